@@ -138,11 +138,16 @@ impl Plan {
         let asked = newest.members.keys().copied().filter(|node| !self.left_out.contains(node));
         let asked = BTreeSet::from_iter(asked);
         let view = later.unwrap_or(newest);
+        // The operator has named the hosts of such a rival by their old ids.
+        let mut gone = self.strangers.clone();
+        if let Some(rival) = rival.filter(|it| self.has_left_out_the_makers_of(it)) {
+            gone.extend((1..).map(NodeId).take_while(|node| rival.knows_node(*node)));
+        }
         // This may settle the names, which must wait for any views that a returning host remembers.
         let next = match is_sound && publications::unsettled(records)?.is_empty() {
             true => None,
             false => {
-                let (found, strangers) = (found.as_ref(), Strangers::Named(&self.strangers));
+                let (found, strangers) = (found.as_ref(), Strangers::Named(&gone));
                 publications::past_lost_views(records, inbox, view, found, &asked, strangers)?
             }
         };

@@ -16,6 +16,12 @@ No fix is possible. Host A keeps day 0, and hears nothing for a while.
 
 A is the same in both. The first needs `ValueLost`. The second needs day 0, or a confirmed checkpoint is lost though its keeper lives. So a restore gives the answer that loses nothing, as in [bug 305](bug-305-unpublish-without-its-keepers.md).
 
+A `publish` that waited for the old keepers could part the two, so that was tried: it returned only once the replaced edition's ticket had ended. It was undone, for two reasons.
+
+- It does not mend the bug. With two copies on three hosts, A was paused and expelled, and its copies were replaced. A `publish` then returned at once, and after the loss a restore on A still gave day 0.
+  No view names such a host any more, so nobody can tell it, or learn that it has died. To wait for every host that has ever kept the object, one that never came back would have to stop the name for good.
+- While the old object's only keeper was silent, each `publish` of that name raised `Timeout`, in all three tests with that scene that were run. So one silent host would keep a job from saving the checkpoint that replaces what it had.
+
 **Cost.** None besides.
 
 **Test.** `test_a_lost_edition_in_a_group_of_a_lost_view_gives_way_to_no_older_one` in `tests/test_repeated_restores.py` fails without the fix. `test_a_publish_outlives_the_registry_and_all_who_heard_of_it` there is expected to fail.

@@ -121,6 +121,10 @@ Each was true: `mpi4py.futures` ([bug 784](bug-784-mpi4py-futures-results.md)), 
 
 All true: bugs [1060](bug-1060-a-refused-restore-has-removed-records.md), [1061](bug-1061-two-restores-over-a-rival-view.md) and [1062](bug-1062-a-sweep-skips-a-newcomers-view.md).
 
+## An interrupted `restore --without` may make a later one ignore an `unpublish`
+
+True: [bug 1063](bug-1063-an-interrupted-restore-vouches.md).
+
 ## Not settled
 
 Testers had no time for these. Each comes from reading, unless it says otherwise.
@@ -130,7 +134,7 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - `restore` never asks absent keepers, so one that has joined again unseen could fork the history. An etcd that is split by `--force-new-cluster` was not tried.
 - A damaged name that a restore leaves out, because a host has just joined, may never be told to its worker.
 - A sweep may skip a confirmation if a discard's id is used again meanwhile. A restore that sees a ticket half saved may note only some of its groups.
-- An interrupted `restore --without` may vouch for names without those hosts' memory, so that a later one ignores their `unpublish`. A removal's revision is no part of a restore's horizon.
+- A removal's revision is no part of a restore's horizon.
 - Seen: a full host whose worker has only the handle evicts the last good bytes of a value for their own repair, as in bug 842.
 - A stand-in's first load probably ignores `fetch(timeout=)`.
 - A machine that is cloned while it runs has its original's seat, so a namesake skips the watch of bug 743.

@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,9 +12,11 @@ import pytest
 import moorings
 from faults import Etcd, Saved, paused
 from network import isolated, shell
-from support import MB, SETTLE_SECONDS, command, eventually
+from support import MB, MOORINGS, SETTLE_SECONDS, command, eventually
 from test_old_registry import go_back, kill_and_forget, listed, restore, stalls
 from test_registry_tampering import Intruder
+from test_restore_races import Gate as RequestGate
+from test_restore_races import declare_dead
 from toolchain import need
 
 pytestmark = pytest.mark.slow
@@ -414,3 +417,32 @@ def test_a_publisher_whose_commit_got_no_answer_frees_nothing_if_the_record_is_d
         time.sleep(SETTLE_SECONDS)
         restore(home)
         assert reader.lookup("checkpoint", timeout=5) == "day 7"
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 1063")
+@isolated
+def test_a_restore_that_was_interrupted_undoes_no_unpublish(start, connect, tmp_path):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        disk = Intruder(etcd.clients[0])
+        cluster, gate = start(2, registry=disk.url, copies=3, expel_after=600), RequestGate(disk)
+        caller, witness = cluster.nodes
+        home, gone = gate.add_node(cluster), caller.id
+        connect(home).publish("state", "day 1")
+        worker, reader = connect(caller), connect(witness)
+        # The last host becomes a keeper of every group, so the restore hears them all.
+        time.sleep(3)
+        cut_off([home], [caller, witness])
+        assert worker.unpublish("state", timeout=20)
+        caller.kill()
+        disk.empty()
+        words = [MOORINGS, "restore", "--without", f"{gone},{witness.id}", "--node", home.address]
+        with gate.holding("published/state", "names/") as reached, subprocess.Popen(words) as it:
+            assert reached.wait(10)
+            it.kill()
+            it.wait()
+        shell("nft delete table inet cut")
+        words = ["restore", "--without", gone]
+        eventually(lambda: command(*words, node=witness, check=False).returncode == 0, 30)
+        declare_dead(gone, witness)
+        names = reader.published(timeout=20)
+        demand(names == [], names)

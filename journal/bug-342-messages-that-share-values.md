@@ -15,7 +15,7 @@ counting as free the room that only held-back parcels have. The values of the ot
 They are kept however many they are, and count against the 32 MiB for new enclosures. A carried handoff is covered as soon as its bytes are *at hand*: in the store, or beside it.
 A value stays in the store if a worker holds it, has it pinned, fetches it or has sent it on, or if this host keeps it.
 
-**Cost.** Values may be copied twice. What is set aside takes memory outside the store, which can be more than 32 MiB. It is limited only by what the held-back parcels carry.
+**Cost.** Values may be copied twice. What is set aside takes memory outside the store, which can be more than 32 MiB. It was limited only by what the held-back parcels carry, until [bug 941](bug-941-what-is-set-aside-has-no-bound.md) was fixed.
 A message that is within one value of the most that a store can take is now refused even if its last value is here. No format changed.
 
 **Test.** `test_a_later_message_does_not_keep_the_room_that_an_earlier_one_needs` in `tests/test_waiting_for_room.py`, and the four after it: two senders, a sender's host that is killed before or after the values are set aside,

@@ -1,4 +1,4 @@
-# Bug 941: what a node sets aside for waiting messages has no bound
+# Bug 941: what a node sets aside for waiting messages had no bound
 
 **How it showed.** A host of 128 MiB was half full, and one message of carried values waited there for room. Its sender sent 14 batches, each a third of a store, to that worker and to another on the same host, which read and dropped each.
 The node grew by 43 MiB a batch, to 5.7 times `--memory`. P37 allows 2.25. No `send` waited or failed, and every message arrived once there was room.
@@ -6,9 +6,20 @@ If the two workers get different values, it takes 1.4 times. No fault is needed,
 
 **Found by.** A tester of the bound on memory. It is the cost of the fix for bug 342, and has the same cause as [bug 841](bug-841-set-aside-values-and-fetches-add-up.md).
 
-**Cause.** `plan_room`, in `crates/daemon/src/copies.rs`, moves every movable value of a postponed message from the store to the heap. Nothing counts those bytes against later arrivals.
+**Cause.** `plan_room`, in `crates/daemon/src/copies.rs`, moved every movable value of a postponed message from the store to the heap. Nothing counted those bytes against later arrivals.
 
-**Still open.** There was no time to try a fix.
-Untried: while more than 32 MiB is enclosed, don't cover the handoff of a message that is held back just because its value happens to be here. The sender then keeps the bytes, and this copy can be dropped. Or count what is set aside towards throttling that sender.
+**Fix.** Bytes had to be set aside because their handoffs had been covered, so the bound is on that (`protocol/copies.rs`). A host *vouches* for at most 96 MiB of the values of held-back parcels, in its store or beside it, and the last 32 MiB of that only for enclosures.
+The handoffs of the rest are covered when their parcel is opened, or when they can be vouched for as they are set aside. Until then their senders keep them. So they are dropped in place of being set aside, and pulled again.
+If that sender's host has been expelled, its messages end at the first that has lost a value in this way (`protocol/mail.rs`).
 
-**Test.** `test_what_is_set_aside_for_waiting_messages_is_bounded` in `tests/test_set_aside.py` is expected to fail. It stops as soon as the node passes the bound.
+The invariant: a value is dropped only if no handoff of it to a waiting parcel is covered, and no parcel waits for bytes from a host that has been expelled. Below 64 MiB, nothing has changed.
+Waiting parcels still keep no room, as bug 342 needs. Throttling the sender would give no bound, since messages that wait already can get their values later.
+
+**Cost.** Beyond those 64 MiB, a message whose values have to leave the store has not arrived. Unless it was flushed, it can be lost with its sender's host, as it could have been had they never been there. Its sender keeps their room, and a drain of that host waits.
+So full hosts that swap over 64 MiB of values that the other has already can now meet [bug 530](bug-530-two-full-hosts-swap-messages.md) too. Values may be pulled twice. No format changed.
+
+The 96 MiB, and about 1 kB of records for each waiting value, come on top of the store's 2.25 times, as all messages do. The first script now ends at 1.56 times `--memory`, with 136 MiB of heap.
+
+**Test.** `test_what_is_set_aside_for_waiting_messages_is_bounded` in `tests/test_set_aside.py` fails without the fix, and now also reads every message. `test_the_rest_stays_with_its_sender` guards what was safe before, with a sender that lives and one that is killed, before or after its values must go.
+A test in `protocol/copies.rs` has the limit, and one in `mail.rs` the expelled sender. In six runs, two senders sent about 290 MiB of shared values to three workers on a full host of 64 MiB, and one was killed, paused or closed. Only the killed one's last messages were lost, and nothing was left.
+The simulator and the models never set a value aside.

@@ -372,7 +372,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [921](bug-921-a-reader-costs-a-holder-its-name.md) | With a reader, a take-over that times out costs a busy holder its name | **open** |
 | [922](bug-922-a-worker-that-never-beat.md) | A worker that was paused before its first heartbeat was spared by its node's stop | fixed |
 | [940](bug-940-withheld-files-keep-out-their-replacements.md) | Withheld copies on a full disk kept out their own replacements | fixed |
-| [941](bug-941-what-is-set-aside-has-no-bound.md) | What a node sets aside for waiting messages has no bound | **open** |
+| [941](bug-941-what-is-set-aside-has-no-bound.md) | What a node sets aside for waiting messages had no bound | fixed |
 | [950](bug-950-a-backup-of-a-lost-view-frees-a-checkpoint.md) | A backup made in views that were lost freed a checkpoint confirmed since | fixed |
 | [951](bug-951-a-reused-node-id-drops-messages.md) | A node that was given the id of one from a lost view lost its first messages | fixed |
 | [952](bug-952-a-sweep-skips-views-that-are-not-lost.md) | A sweep skipped views that live members had, and split the cluster for good | fixed |

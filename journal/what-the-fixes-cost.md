@@ -102,6 +102,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 | `recv` or `dumps` raises `StoreFull` | The message, or what an addressed ticket carries, is larger than the receiver's store. | [75](bug-075-body-larger-than-the-store.md) |
 | A message that carries values, or has a long body, takes up to 20 ms longer | Its host awaits one whose carried values need over a quarter of the store. That one waits until there is room for all of them. | [203](bug-203-half-arrived-message.md) |
 | The same, and values that were in the store wait in memory beside it, even beyond 32 MiB | Its host awaits any message that has no room for all its values. | [342](bug-342-messages-that-share-values.md) |
+| A sender keeps the carried values of a message that waits, and its drain waits. Unflushed, that message can be lost with its host | The receiver's host has 64 MiB of values for waiting messages already. | [941](bug-941-what-is-set-aside-has-no-bound.md) |
 | Puts and backups on a full host wait | A message there waits for room, and is getting nearer to it. Otherwise for up to 5 s in every 30. | [481](bug-481-puts-starve-a-message.md) |
 | `publish` waits | An owner has found its copy of one of the values damaged, and has yet to mend it or to find it lost. | [790](bug-790-a-publish-during-an-inquiry.md) |
 | A put takes up to 500 ms longer | Its worker wrote nothing of it for 250 ms. Pulls have a new word for that, in wire version 31. | [106](bug-106-waiting-threads-take-the-gil.md) |

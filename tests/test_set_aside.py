@@ -1,5 +1,6 @@
 """What a node sets aside for messages that wait for room keeps to its bound on memory."""
 
+import contextlib
 import re
 import time
 from pathlib import Path
@@ -8,7 +9,9 @@ import numpy as np
 import pytest
 
 import moorings
-from test_unnoticed_rollbacks import WrongAnswer, demand
+from support import await_empty
+from test_unnoticed_rollbacks import demand
+from test_waiting_for_room import await_arrival
 
 pytestmark = pytest.mark.slow
 
@@ -23,12 +26,16 @@ def carried(worker, count):
     return handles
 
 
+def check(handles, count):
+    assert len(handles) == count
+    assert all((handle.fetch() == number).all() for number, handle in enumerate(handles))
+
+
 def heap(node):
     status = Path(f"/proc/{node.pid}/status").read_text()
     return int(re.search(r"RssAnon:\s*(\d+)", status)[1]) << 10
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 941")
 def test_what_is_set_aside_for_waiting_messages_is_bounded():
     with moorings.LocalCluster(1, memory=1024 * MIB, copies=1, expel_after=120) as cluster:
         node = cluster.add_node(memory=STORE)
@@ -52,3 +59,42 @@ def test_what_is_set_aside_for_waiting_messages_is_bounded():
                 times = (heap(node) - idle + STORE // 2) / STORE
                 demand(times <= 2.25, f"the node takes {times:.2f} times its store")
             del half
+            check(waiting.recv(timeout=20).body, VALUES_IN_A_STORE * 9 // 10)
+            for _ in range(14):
+                check(waiting.recv(timeout=20).body, VALUES_IN_A_STORE // 3)
+
+
+@pytest.mark.parametrize("killed", [None, "before", "after"])
+def test_the_rest_stays_with_its_sender(start, connect, killed):
+    """A message of 24 MiB waits, with some of 16 MiB behind it. Two of those are set aside."""
+    cluster = start(2, memory=512 * MIB, copies=1, expel_after=3)
+    sender, other = connect(cluster.nodes[0]), connect(cluster.nodes[0])
+    node, counts = (
+        cluster.add_node(memory=64 * MIB),
+        [1500] + [1000] * (3 if killed == "before" else 5),
+    )
+    waiting, reader = connect(node), connect(node)
+    full = waiting.put(bytes(60 * MIB))
+    sender.send(waiting, carried(sender, counts[0]))
+    for count in counts[1:]:
+        received = None
+        sender.send(reader, batch := carried(sender, count))
+        received = reader.recv(timeout=20)
+        sender.send(waiting, batch)
+        await_arrival(sender, other, waiting)
+        del batch
+    if killed != "before":
+        received = None
+    if killed:
+        cluster.nodes[0].kill()
+        with pytest.raises(moorings.PeerGone):
+            waiting.recv(sender=other.id, timeout=20)
+    del received
+    time.sleep(0.3)
+    full.drop()
+    for count in counts[:3] if killed else counts:
+        check(waiting.recv(sender=sender.id, timeout=20).body, count)
+    with contextlib.suppress(moorings.PeerGone):
+        while killed:
+            check(waiting.recv(sender=sender.id, timeout=20).body, counts[-1])
+    await_empty(waiting)

@@ -8,8 +8,9 @@
 //! unless it is evicted.
 //!
 //! One that is carried only by parcels that are held back can be *set aside*: it leaves the store, and
-//! waits beside it for room. A carried handoff is covered once its bytes are *at hand*, in the store or
-//! beside it, so such bytes may be the last, and are never dropped while a parcel has them.
+//! waits beside it for room. The handoffs of such parcels are covered once the bytes are *at hand*, in the
+//! store or beside it. Those may then be the last, so they are *vouched for*: never dropped while a parcel
+//! has them. Only so many are. The rest stay with their senders too, and are dropped in place of being set aside.
 //!
 //! A repair keeps a fetched copy only within the host's capacity. The room beyond that is for fetches,
 //! and a kept copy would never leave it. But one that a worker carries, or may be about to, can't go.
@@ -37,8 +38,13 @@ use crate::{
 
 /// Enclosures wait for room outside the store, and any number of workers may send to a full host. Those
 /// beyond this many bytes are dropped, and pulled when there is room. Their senders still have them.
-/// What has been set aside counts too, but is kept however much it is.
+/// What has been set aside counts too.
 const MOST_ENCLOSED_BYTES: usize = 32 << 20;
+
+/// All that is vouched for may come to be set aside. Only enclosures have the last part of this, so that
+/// a long message that is being pulled does not take it all.
+const MOST_VOUCHED_BYTES: u64 = 96 << 20;
+const MOST_VOUCHED_BYTES_UNLESS_ENCLOSED: u64 = MOST_VOUCHED_BYTES - MOST_ENCLOSED_BYTES as u64;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Copies {
@@ -50,6 +56,8 @@ pub(crate) struct Copies {
     kept_bytes: u64,
     /// The length of all that are [`Bytes::Enclosed`].
     enclosed_bytes: usize,
+    /// The size of all that are vouched for, which includes those.
+    vouched_bytes: u64,
     /// Never forgotten, even in an expulsion, since a carried handle can bring the bytes at any time.
     called_lost: BTreeSet<ValueId>,
     /// Those that a `publish` here has found no keeper can read, which the view does not show.
@@ -72,6 +80,8 @@ struct LocalCopy {
     carriers: Entries,
     fetches: BTreeSet<CallKey>,
     arriving: BTreeMap<Lane, Arriving>,
+    /// Its part of [`Copies::vouched_bytes`], while some are arriving. Without one, none of them is covered.
+    vouched_bytes: Option<u64>,
     /// The member that aimed a put at this host. It says when it no longer has the value.
     expected_from: Option<NodeId>,
 }
@@ -80,7 +90,7 @@ struct LocalCopy {
 #[derive(Clone, Debug, Default, Hash)]
 struct Arriving {
     handles: usize,
-    /// The handoffs of the newest, by number, until the bytes are at hand.
+    /// The handoffs of the newest, by number, until the bytes are vouched for.
     uncovered: VecDeque<u64>,
 }
 
@@ -278,7 +288,7 @@ impl Copies {
     }
 
     /// For a parcel that is held back. Its sender may have the only bytes, so it holds on until they
-    /// are at hand, or the parcel is [dequeued](Self::on_dequeued).
+    /// are vouched for, or the parcel is [dequeued](Self::on_dequeued).
     pub fn on_handoff(
         &mut self,
         cx: &mut Context,
@@ -290,19 +300,37 @@ impl Copies {
         let arriving = copy.arriving.entry(lane).or_default();
         arriving.handles += 1;
         arriving.uncovered.push_back(number);
-        if copy.bytes != Bytes::Here {
-            if copy.bytes.enclosed().is_none()
-                && let Some(bytes) = enclosed
-                && self.enclosed_bytes + bytes.len() <= MOST_ENCLOSED_BYTES
-            {
+        let (is_here, was_at_hand) = (copy.bytes == Bytes::Here, self.is_at_hand(handle.value));
+        let enclosed = enclosed.filter(|it| self.enclosed_bytes + it.len() <= MOST_ENCLOSED_BYTES);
+        let is_taken = enclosed.is_some() && self.vouch(cx, handle.value, enclosed.as_ref());
+        if !is_here {
+            if let Some(bytes) = enclosed.filter(|_| is_taken && !was_at_hand) {
                 self.set_bytes(handle.value, Bytes::Enclosed(bytes.len()));
                 cx.emit(Event::Unpack { value: handle.value, bytes });
             }
             cx.signal(Signal::Review(handle.value));
         }
-        if self.is_at_hand(handle.value) || cx.has(Flaw::CarriedWithoutBytes) {
-            self.copy_of(handle).cover_arriving(cx);
+        if !is_taken && (was_at_hand || cx.has(Flaw::CarriedWithoutBytes)) {
+            self.vouch(cx, handle.value, None);
         }
+    }
+
+    /// Covers the arriving handoffs of bytes that are at hand, unless too many would be vouched for.
+    fn vouch(&mut self, cx: &mut Context, value: ValueId, enclosed: Option<&Body>) -> bool {
+        let copy = self.copies.get_mut(&value).expect("the caller has seen it");
+        if copy.vouched_bytes.is_none() {
+            let (length, limit) = match enclosed {
+                Some(bytes) => (bytes.len() as u64, MOST_VOUCHED_BYTES),
+                None => (copy.size, MOST_VOUCHED_BYTES_UNLESS_ENCLOSED),
+            };
+            if self.vouched_bytes.saturating_add(length) > limit {
+                return false;
+            }
+            copy.vouched_bytes = Some(length);
+            self.vouched_bytes += length;
+        }
+        copy.cover_arriving(cx);
+        true
     }
 
     /// For one handle of the lane's oldest parcel, which has been opened or discarded.
@@ -317,6 +345,9 @@ impl Copies {
         }
         if arriving.handles == 0 {
             copy.arriving.remove(&lane);
+        }
+        if copy.arriving.is_empty() {
+            self.vouched_bytes -= copy.vouched_bytes.take().unwrap_or(0);
         }
     }
 
@@ -390,15 +421,19 @@ impl Copies {
         self.review(cx, value, || false);
     }
 
-    /// The bytes wait beside the store as an enclosure's do.
+    /// The bytes wait beside the store as an enclosure's do, or are pulled again when they have room.
     pub fn set_aside(&mut self, cx: &mut Context, value: ValueId, read: impl FnOnce() -> Body) {
         if !self.can_set_aside(value) {
             return;
         }
-        let bytes = read();
-        self.set_bytes(value, Bytes::Enclosed(bytes.len()));
         cx.emit(Event::Discard(value));
-        cx.emit(Event::Unpack { value, bytes });
+        if self.vouch(cx, value, None) {
+            let bytes = read();
+            self.set_bytes(value, Bytes::Enclosed(bytes.len()));
+            cx.emit(Event::Unpack { value, bytes });
+        } else {
+            self.set_bytes(value, Bytes::Wanted);
+        }
         cx.signal(Signal::Review(value));
     }
 
@@ -486,11 +521,11 @@ impl Copies {
             self.set_keeping(value, Keeping::Kept);
             cx.signal(Signal::Arrived(value));
         }
-        let copy = self.copies.get_mut(&value).expect("the caller has seen it");
-        if !copy.arriving.is_empty() {
-            copy.cover_arriving(cx);
+        if !self.copies[&value].arriving.is_empty() {
+            self.vouch(cx, value, None);
             cx.signal(Signal::CarriedBytesArrived(value));
         }
+        let copy = self.copies.get_mut(&value).expect("the caller has seen it");
         for key in take(&mut copy.fetches) {
             self.end_fetch(cx, key, Ok(Outcome::Fetched(value)));
         }
@@ -557,6 +592,7 @@ impl Copies {
     fn discard(&mut self, cx: &mut Context, value: ValueId) {
         let mut copy = self.copies.remove(&value).expect("the caller has seen it");
         self.enclosed_bytes -= copy.bytes.enclosed().unwrap_or(0);
+        self.vouched_bytes -= copy.vouched_bytes.unwrap_or(0);
         assert!(!copy.is_needed(), "{value} is still needed");
         cx.emit(Event::Discard(value));
         copy.cover_arriving(cx);
@@ -665,7 +701,7 @@ impl Copies {
 
     /// Entries in every table that empties.
     pub fn len(&self) -> usize {
-        self.copies.len() + self.fetches.len()
+        self.copies.len() + self.fetches.len() + usize::from(self.vouched_bytes > 0)
     }
 }
 
@@ -809,6 +845,35 @@ mod tests {
         copies.release(&mut cx, carried(2), Holder::Worker(1), HoldKind::Handle);
         copies.review(&mut cx, handle(2).value, || false);
         assert_eq!([4, 5, 6].map(|n| is_taken(&mut copies, &mut cx, n)), [true, true, false]);
+    }
+
+    /// Leaves one of 32 MiB here for a parcel from A alone. Says whether its handoff was covered.
+    fn hold_back(copies: &mut Copies, cx: &mut Context, serial: u64) -> (Handle, bool) {
+        let handle = Handle { carried: true, size: 32 << 20, ..handle(serial) };
+        copies.adopt(handle);
+        copies.acquire(cx, handle, LANE.1, HoldKind::Handle);
+        copies.on_handoff(cx, handle, (LANE, serial), None);
+        (handle, cx.signals().contains(&Signal::Cover((A, serial), handle.size)))
+    }
+
+    const LANE: Lane = (crate::WorkerId { node: A, index: 1 }, Holder::Worker(1));
+
+    #[test]
+    fn only_so_much_is_set_aside_and_the_rest_stays_with_its_sender() {
+        let (mut copies, mut cx) = (Copies::default(), context(D));
+        let held = [1, 2, 3].map(|serial| hold_back(&mut copies, &mut cx, serial));
+        assert_eq!(held.map(|(_, is_covered)| is_covered), [true, true, false]);
+        for (Handle { value, size, .. }, is_covered) in held {
+            copies.set_aside(&mut cx, value, || vec![0].into());
+            copies.review(&mut cx, value, || false);
+            let next = match is_covered {
+                true => Event::Unpack { value, bytes: vec![0].into() },
+                false => Event::Pull { value, size, sources: vec![A], purpose: Purpose::Fetch },
+            };
+            assert_eq!(cx.events(), [Event::Discard(value), next]);
+        }
+        copies.on_dequeued(&mut cx, held[0].0, LANE);
+        assert!(hold_back(&mut copies, &mut cx, 4).1);
     }
 
     #[test]

@@ -2,7 +2,8 @@
 //!
 //! Invariants: the parcels from one worker to another are opened once and in order, and none before
 //! the bytes of what it carries are here. A message that has reached this host with those bytes is
-//! opened whatever becomes of its sender. A sender that was throttled is resumed as soon as its
+//! opened whatever becomes of its sender, unless they were too many to [set aside](crate::copies).
+//! A sender that was throttled is resumed as soon as its
 //! receiver and the link have room, or the receiver is gone. A receiver that follows a sender is told
 //! that it is exhausted only after the last of its parcels, and as soon as that is so.
 
@@ -397,12 +398,22 @@ impl Mail {
     }
 
     /// Some bytes have left the store, so each queue looks at its first parcel from the start.
-    pub fn on_set_aside(&mut self, cx: &Context, is_here: impl Fn(ValueId) -> bool) {
+    /// Those that were dropped can't come again from a sender that has been expelled.
+    pub fn on_set_aside(
+        &mut self,
+        cx: &mut Context,
+        is_here: impl Fn(ValueId) -> bool,
+        is_at_hand: impl Fn(ValueId) -> bool,
+    ) {
         self.awaited.clear();
         for (pair, queue) in &mut self.held_back {
             queue.lacking =
                 first_lacking(cx, &queue.parcels[0], 0, &is_here).unwrap_or(queue.lacking);
             self.awaited.insert((queue.awaited(), *pair));
+        }
+        let orphans = self.held_back.keys().filter(|(_, sender)| !cx.is_member(sender.node));
+        for pair in orphans.copied().collect::<Vec<_>>() {
+            self.keep_only_whole_messages(cx, pair, &is_here, &is_at_hand);
         }
     }
 
@@ -678,6 +689,21 @@ mod tests {
         cx.change([Change::Expel(B)]);
         mail.install(&mut cx, |_| false, |value| value == handle(1).value);
         assert_eq!(cx.events(), []);
+        mail.on_arrived(&mut cx, handle(1).value, |_| true);
+        assert!(matches!(cx.events()[..], [Event::Deliver { .. }, Event::Exhausted { .. }]));
+        assert_eq!(mail.len(), 0);
+    }
+
+    #[test]
+    fn an_expelled_senders_messages_end_at_one_whose_bytes_are_dropped_later() {
+        let ((mut mail, mut cx), sender) = (mail_with_worker_7(), WorkerId { node: B, index: 1 });
+        for n in 1..=3 {
+            mail.on_parcel(&mut cx, B, carrying(1, n..=n), |_| false);
+        }
+        mail.follow(&mut cx, 7, sender, true);
+        cx.change([Change::Expel(B)]);
+        mail.install(&mut cx, |_| false, |_| true);
+        mail.on_set_aside(&mut cx, |_| false, |value| value != handle(2).value);
         mail.on_arrived(&mut cx, handle(1).value, |_| true);
         assert!(matches!(cx.events()[..], [Event::Deliver { .. }, Event::Exhausted { .. }]));
         assert_eq!(mail.len(), 0);

@@ -5,7 +5,7 @@
 //!
 //! Invariant: a parcel that can't have room for all of its values keeps none, and neither do the parcels
 //! that are held back behind it. So no parcel waits for room that only a waiting parcel on its host has.
-//! A sender's room is free only once its values are at hand here (bug 530).
+//! A sender's room is free only once its values are vouched for here (bug 530).
 
 use std::{collections::BTreeSet, mem::replace};
 

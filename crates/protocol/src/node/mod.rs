@@ -263,7 +263,11 @@ impl Node {
     /// Not one that a worker has pinned, since it may yet carry it. `read` gives a value's bytes.
     pub fn set_aside(&mut self, values: &[ValueId], read: impl Fn(ValueId) -> Body) {
         values.iter().for_each(|&value| self.copies.set_aside(&mut self.cx, value, || read(value)));
-        self.mail.on_set_aside(&self.cx, |value| self.copies.has(value));
+        self.mail.on_set_aside(
+            &mut self.cx,
+            |value| self.copies.has(value),
+            |value| self.copies.is_at_hand(value),
+        );
         self.route_signals();
     }
 

@@ -201,6 +201,37 @@ def test_hashing_and_copying_are_steady_and_hold_nothing(client, a):
     assert all(client.gather(futures)) and is_right(delayed.compute().handle, 1)
 
 
+@pytest.mark.parametrize("attached", [False, True])
+def test_a_token_leaves_the_handles_of_a_scripts_class_as_they_were(start, attached):
+    program = f"""
+        import sys, dask.tokenize, moorings, moorings.dask
+        worker = moorings.connect(sys.argv[1])
+        if {attached}:
+            moorings.dask.install(worker.address)
+        class Owner:
+            def __init__(self, handle):
+                self.handle = handle
+            def __del__(self):
+                if isinstance(self.handle, moorings.Handle):
+                    self.handle.drop()
+        class Model:
+            depth = worker.put(4000)
+            salt = Owner(worker.put(35))
+            def top(self):
+                return SST.fetch()
+        SST, depth, wind = worker.put(15), Model.depth, Owner(worker.put(7))
+        def token():
+            return dask.tokenize.tokenize(Model().top, wind, ensure_deterministic=True)
+        first = token()
+        assert token() == first and Model.depth is depth
+        print(depth.fetch(), Model.salt.handle.fetch(), Model().top(), wind.handle.fetch())
+        SST = worker.put(16)
+        print(token() != first, Model().top())
+    """
+    with script(program, start(2).nodes[0].address) as process:
+        assert process.communicate(timeout=SECONDS)[0] == "4000 35 15 7\nTrue 16\n"
+
+
 def test_a_task_whose_worker_is_killed_runs_again(client, a, tmp_path):
     def die_once(argument, result):
         assert is_right(argument, 1) and is_right(result, 2)

@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from contextvars import ContextVar, copy_context
 from typing import Any
 
-from . import _notebook
+from . import _notebook, _tokens
 from ._inner import InnerHandles, LongSearch
 from ._native import Collector, Handle, Unpickling
 from ._signals import FINALIZE, handlers, handlers_code, is_from_handler, is_interruption
@@ -337,7 +337,7 @@ def instead_of_ticket(handle: Handle) -> Any:
             "inside an object; use numpy.savez(path, **handles), or save what fetch() returns"
         )
     if module == "dask.tokenize":
-        return tuple, (("moorings.Handle", handle.id),)
+        return _tokens.reduce(handle.id)
     if (inner := _writing.get()) is None or not _is_for_outer_pickle(inner):
         return None
     index = inner.add(handle)

@@ -384,6 +384,9 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [963](bug-963-one-decorator-twice.md) | A `find_class` with the same decorator as its base's spends inner tickets early | fixed |
 | [980](bug-980-without-gives-up-a-live-newcomer.md) | `restore --without` a dead member also gives up a live newcomer | fixed |
 | [1020](bug-1020-a-token-replaces-a-class-handle.md) | Dask's token replaced the handles of a script's class by tuples | fixed |
+| [1022](bug-1022-a-result-beside-an-open-file.md) | A handle after an open netCDF4 or h5py file in a Dask result was freed at its spill | fixed |
+| [1029](bug-1029-a-dropped-twin-frees-a-result.md) | A dropped handle in a Dask result hid a live one, which was freed at its spill | fixed |
+| [1030](bug-1030-results-from-before-attach.md) | A Dask result from before `attach` was freed at its spill | fixed |
 | [1060](bug-1060-a-refused-restore-has-removed-records.md) | A restore that was refused had already removed a rival view's records | fixed |
 | [1061](bug-1061-two-restores-over-a-rival-view.md) | Of two restores over a rival view, one removed what the other had written | fixed |
 | [1062](bug-1062-a-sweep-skips-a-newcomers-view.md) | The sweep that settles the names skipped a live newcomer's view | fixed |

@@ -33,6 +33,7 @@ from distributed import (
     get_worker,
     wait,
 )
+from distributed.protocol import dask_deserialize, dask_serialize
 
 import moorings
 import moorings.dask
@@ -67,7 +68,7 @@ def client(cluster, a):
 
 
 @contextlib.contextmanager
-def dask_on(cluster, hosts=(1, 2), **left):
+def dask_on(cluster, hosts=(1, 2), attach=True, **left):
     def on(node):
         env = {"MOORINGS_NODE": node.address, "PYTHONPATH": os.path.dirname(__file__)}
         options = {"nthreads": 1, "host": "127.0.0.1", "env": env, "dashboard_address": None}
@@ -78,7 +79,8 @@ def dask_on(cluster, hosts=(1, 2), **left):
     workers["left"]["options"] |= left
     with SpecCluster(workers, scheduler) as dask_cluster, Client(dask_cluster) as client:
         client.wait_for_workers(2)
-        moorings.dask.attach(client)
+        if attach:
+            moorings.dask.attach(client)
         yield client
 
 
@@ -400,6 +402,71 @@ def test_spilled_results_keep_their_values(client, a, at_once):
         time.sleep(SETTLE_SECONDS)
         check = client.submit(lambda box: is_right(box.handle, 1), used, workers=[name], pure=False)
         assert check.result(SECONDS)
+
+
+class OpenFile:
+    """Like those of netCDF4 and h5py, it refuses pickle, and Dask has its own way to send it."""
+
+    def __reduce__(self):
+        raise NotImplementedError
+
+
+dask_serialize.register(OpenFile, lambda _file: ({}, []))
+
+
+@dask_deserialize.register(OpenFile)
+def open_again(_header, _frames):
+    return OpenFile()
+
+
+def after_an_open_file():
+    return {"file": OpenFile(), "sst": make(1)}
+
+
+def before_a_dropped_twin():
+    with make(1) as handle:
+        return {"sst": copy.copy(handle), "history": [handle]}
+
+
+def check_after_spills(client, day):
+    for name in ("left", "right"):
+        assert sum(client.run(spill).values()) >= 1
+        time.sleep(SETTLE_SECONDS)
+        check = client.submit(lambda day: is_right(day["sst"], 1), day, workers=[name], pure=False)
+        assert check.result(SECONDS)
+
+
+@pytest.mark.parametrize(
+    ("task", "at_once"),
+    [(after_an_open_file, False), (after_an_open_file, True), (before_a_dropped_twin, False)],
+)
+def test_a_spill_holds_a_handle_that_the_search_of_its_result_missed(client, a, task, at_once):
+    if at_once:
+        client.run(spill_everything_at_once)
+    wait(day := client.submit(task, workers=["left"]))
+    check_after_spills(client, day)
+    client.run(spill)
+
+
+def test_a_spill_holds_a_result_from_before_attach(cluster, a):
+    with dask_on(cluster, attach=False) as client:
+        wait(day := client.submit(lambda: {"sst": make(1)}, workers=["left"]))
+        moorings.dask.attach(client)
+        check_after_spills(client, day)
+        del day
+        await_empty(a)
+
+
+def test_in_threads_a_closed_workers_spilled_results_hold_nothing(start, connect):
+    user = connect(start(2).nodes[0])
+    with Client(processes=False, n_workers=1, dashboard_address=":0") as client:
+        moorings.dask.attach(client)
+        wait(result := client.submit(make, 1))
+        assert list(client.run(spill).values()) == [1]
+        (dask_worker,) = client.cluster.workers.values()
+        client.sync(dask_worker.close)
+        del result
+        await_empty(user)
 
 
 def test_the_other_ways_in_and_out(client, a, tmp_path):

@@ -24,7 +24,7 @@ from tornado.ioloop import PeriodicCallback
 
 from .. import Error, Handle, PeerGone, Refused, Worker, current_worker
 from .._worker import _current_worker
-from . import _exceptions, _pickles, _requests, _runs, _shuffles, _threads
+from . import _exceptions, _pickles, _requests, _runs, _shuffles, _spills, _threads
 from ._pickles import Anchor, LostHandle, own_worker
 
 __all__ = ["LostHandle", "attach"]
@@ -61,6 +61,7 @@ def install(address: str) -> None:
     _exceptions.install()
     _requests.install()
     _shuffles.install()
+    _spills.install()
     _threads.install()
 
 
@@ -131,6 +132,7 @@ class OnWorker(WorkerPlugin):
         self.handlers.restore()
         self.answers.unread.clear()
         self.unanchored.clear()
+        _spills.forget_if_closing(worker)
         for key in list(self.results):
             self.release(key)
 

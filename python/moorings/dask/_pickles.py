@@ -59,6 +59,8 @@ request: ContextVar[Request | None] = ContextVar("request", default=None)
 # While this task answers `Client.run`: it has the answer's handles held, or says that it can't.
 hold_answer: ContextVar[Callable[[list[Anchor]], bool] | None] = ContextVar("hold", default=None)
 _is_spilling = ContextVar("is_spilling", default=False)
+# While a spilled result is written or read: what holds the values of its file's tickets.
+file_keepers: ContextVar[list[object] | None] = ContextVar("file_keepers", default=None)
 # Set when a pickle gets a `LostHandle` that another try might not give it.
 is_spoilt = ContextVar("is_spoilt", default=False)
 # While this task sends or writes the shards of a shuffle: how to reduce a handle in them.
@@ -284,6 +286,7 @@ class LateHandle(LostHandle):
     def __reduce__(self) -> Any:
         is_dasks = pickling_module() == "distributed.protocol.pickle"
         if is_dasks and getattr(_sending, "anchors", None) is None and not self._is_dropped:
+            keep_with_file(self)
             return load, (self.ticket,)  # Like any other, it is good for as long as this lives.
         try:
             return operator.getitem, ((self._loaded(),), 0)
@@ -362,12 +365,18 @@ def reduce(handle: Handle) -> Any:
         anchor = Anchor.of(handle)
     except Error as error:
         return instead_of_handle(error)
+    keep_with_file(anchor)
     if anchors is not None:
         anchors[handle.id] = anchor
     elif handle.carried and not anchor.results:
         # Like any other, this pickle must be good for as long as the handle lives.
         UntilDropped.add(weakref.finalize(handle, id, anchor))
     return loader, (anchor.ticket,)
+
+
+def keep_with_file(keeper: Anchor | LateHandle) -> None:
+    if _is_spilling.get() and (keepers := file_keepers.get()) is not None:
+        keepers.append(keeper)
 
 
 def instead_of_handle(error: Error) -> Any:
@@ -412,7 +421,8 @@ def load(ticket: bytes) -> Any:
         return loaded
     for each in (tickets := list(being_read())):
         each.is_needed = True
-    return LateHandle(loaded.error, ticket, (tickets, Anchor.latest.get(ticket_value(ticket)[0])))
+    anchor = Anchor.latest.get(ticket_value(ticket)[0])
+    return LateHandle(loaded.error, ticket, (tickets, anchor, file_keepers.get()))
 
 
 def load_or_ask_again(ticket: bytes) -> Any:
@@ -534,7 +544,7 @@ class Search(cloudpickle.Pickler):
         self.lost: list[LostHandle] = []
         self.arrays: list[numpy.ndarray[Any, Any]] = []
         self.is_complete = False
-        # What can't be pickled never leaves the process, where its handles hold themselves.
+        # Handles that this misses hold themselves. If Dask sends or spills one, that holds it.
         with contextlib.suppress(Exception):
             self.dump(value)
             self.is_complete = True
@@ -557,7 +567,7 @@ class Nowhere:
 
 
 def handles_in(value: object) -> list[Handle]:
-    return list({handle.id: handle for handle in Search(value).handles}.values())
+    return Search(value).handles
 
 
 def passing_error_in(value: object) -> Error | None:

@@ -17,5 +17,6 @@ Until the wall is found, [the second fix of bug 741](bug-741-a-host-that-cannot-
 **Cost.** A dial-back every 3 s, where it was 4. A node takes 3 s for each member on its side and up to 5 s for each across, so at 60 hosts it finds a whole wall only after minutes.
 If no value can cross, repairs meanwhile rely on the rule of [bug 914](bug-914-a-trickle-keeps-a-lossy-backup.md). Groups that spanned the wall are copied to one side, even if that is one rack. The workers of a side that is shut off can't put.
 
-**Test.** In `tests/test_shut_off_hosts.py`, `test_two_hosts_behind_one_firewall_do_not_vouch_for_each_other` and `test_no_repair_goes_to_a_larger_side_that_gets_no_full_packets` fail without the fix.
+**Test.** `test_two_hosts_behind_one_firewall_do_not_vouch_for_each_other` in `tests/test_shut_off_hosts.py` fails without the fix, and so does `a_backup_across_a_wall_is_replaced_only_if_this_side_has_enough_hosts` in `crates/protocol/tests/unreadable.rs`.
+`test_no_repair_goes_to_a_larger_side_that_gets_no_full_packets` fails only if the fix of bug 914 is left out too, which ends that repair more slowly.
 `test_the_two_oldest_hosts_of_four_do_not_wall_in_the_others` and `test_a_cut_with_a_way_round_shuts_nobody_off` guard against false alarms.

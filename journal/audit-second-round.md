@@ -256,5 +256,5 @@ In no run did a fetch give wrong bytes, or a listing lack a value that was held.
 - It has no slow disk, no starved CPU, no racks, no `moorings run`, and no C or Fortran.
 - When faults overlap, nearly any wait has a cause. The storms test what is lost, leaked or wrong, and hardly the waits.
 - Nothing says where a published object itself is kept, so any double death explains `ValueLost` from a `lookup`.
-- Under full load the largest group is about 1 GB, so by the page's 20 MB/s a repair is not due for 40 to 55 s. Late repairs and slow ticket calls can hardly show there, and are left to the light runs.
+- Under full load the largest group is about 1 GB, so by the page's 20 MB/s a repair is not due for 40 to 55 s. Late repairs and slow ticket calls could hardly show there. It is [now due in 9.5 s](test-changes.md#the-time-that-the-judges-give-a-repair-bug-2).
 - The full runs have no slow link, no suspension, no overlapping faults of hosts, and no two deaths 10 s apart. The crowd's fetches are uniform, and not Zipf.

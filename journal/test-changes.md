@@ -880,3 +880,23 @@ It now has one copy, so the host is still a keeper, and another host holds the v
 The first was then the very history of a sound host that pulls a long value, which must not be dismissed. The second demanded at 8 s what `a_backup_that_never_gets_a_value_is_replaced_though_it_is_not_found_slow` forbids until 30 s, after the same steps.
 Each has one more line, in which the host does what its driver does: it says that the pull crawls, and loses a trial if the owner asks for one. Their demands and times are the same.
 `test_a_repair_leaves_a_host_that_loses_large_packets_within_10_s` shows the whole on real processes.
+
+## The time that the judges give a repair (bug 2)
+
+The promise is 5 s, plus the time to copy the group. Both judges gave more. Each change only takes an excuse away, and none found a bug.
+
+| judge | it gave | it now gives |
+| --- | --- | --- |
+| The audit's `repair_seconds` | The time to copy at 20 MB/s: up to 55 s at full load. | The same, but at most 9.5 s in all. It already demanded that keepers which die so far apart lose nothing. [A busy machine copied a host's 2 GB in 1 to 2 s](repair-figures.md). |
+| The audit's `explains_wait` | The 5 s twice: a call could end 5 s after its repair was due. | It must end when that is due. |
+| The check, under `delay` | A round trip for every four values, a figure that was fitted to a red run. An instant of delay earned all of it. | One for every six, and never more time than the delay lasted. |
+
+**Why a delay needs some allowance.** A repair pulls at most six values at once from the same sources (`daemon/repairs.rs`), and each takes a round trip, which is then 0.3 s. So that is the least time in which such a group can be copied.
+With no allowance, CI's record of `crowd` holds with between 1 and 2 s to spare, which is too little to rely on. The twelve other runs have over 2.5 s.
+
+**What was run.** The records of a whole CI run hold under the new judges: the check's 14 runs with no planted flaw, and both of the audit's. Fresh runs of CI's seeds held too: the audit's two, and the check's `crowd`, `lost-hosts`, `early-repair` and `partitions` on four cores.
+So did the audit's `full-hosts` at a tenth of the full load, where the 9.5 s was the limit for every fault. The whole load was not run, and a group that truly takes longer to copy there would be a false alarm.
+
+**Tests.** `test_a_ticket_waits_for_a_dead_keeper_only_until_its_repair_is_due` and `test_a_delay_excuses_no_more_time_than_it_lasted` fail with the old judges. One case of `test_a_repair_has_the_time_to_copy_its_group` now allows 7 s, and not 8.
+
+**What is left.** The audit still gives every value the time of the largest group on the failed host, and gives it again when a fault ends.

@@ -297,7 +297,7 @@ def test_a_ticket_waits_longer_only_while_no_repair_is_possible(violations, obst
 
 
 @pytest.mark.parametrize(
-    ("count", "words", "delayed", "took_s"), [(1, 5 << 20, 3, 7), (40, 1, 0, 8), (40, 1, 3, 5)]
+    ("count", "words", "delayed", "took_s"), [(1, 5 << 20, 3, 7), (40, 1, 0, 7), (40, 1, 3, 5)]
 )
 def test_a_repair_has_the_time_to_copy_its_group(violations, count, words, delayed, took_s):
     """That is 40 MB, or many small values where round trips are long."""
@@ -305,6 +305,13 @@ def test_a_repair_has_the_time_to_copy_its_group(violations, count, words, delay
         events = slow_load(took_s + extra_s)
         events[0] += [event for n in range(count) for event in another(f"v1.{n}", words, 35)]
         assert violations(events, [death(1, 40), Fault("delay", 38, 60, [delayed])]) == expected
+
+
+def test_a_delay_excuses_no_more_time_than_it_lasted(violations):
+    for took_s, expected in [(6, []), (6.2, ["loads Timeout"])]:
+        events = slow_load(took_s)
+        events[0] += [event for n in range(400) for event in another(f"v1.{n}", 1, 35)]
+        assert violations(events, [death(1, 40), Fault("delay", 42, 43, [0])]) == expected
 
 
 @pytest.mark.parametrize(

@@ -170,6 +170,29 @@ def test_a_load_leaves_its_ticket_only_if_its_host_is_lost_before_it_is_settled(
     assert History(events).ticket_end(made, was_posted=True) == ends
 
 
+@pytest.mark.parametrize(
+    ("group_mb", "waited", "is_explained"),
+    [(20, 5.9, True), (20, 6.1, False), (1000, 9.4, True), (1000, 9.6, False)],
+)
+def test_a_ticket_waits_for_a_dead_keeper_only_until_its_repair_is_due(
+    group_mb, waited, is_explained
+):
+    def event(op, start, end=None, **facts):
+        return record.Event(op=op, start=start, end=end or start, **facts)
+
+    judge = Judge(
+        [
+            event("run", 0, hosts=4, copies=2),
+            event("connect", 1, worker="n0.1", host=0, slot=0),
+            event("put", 2, worker="n0.1", value="v", nbytes=group_mb * 10**6, inner=[], aim=[]),
+            event("ls", 9, keepers={"v": [0, 1]}, short=[]),
+            event("fault", 10, 100, kind="dead", hosts=[1]),
+            event("dumps", 10, 10 + waited, worker="n0.1", ticket="t", kind="open", values=["v"]),
+        ]
+    )
+    assert ("waits have causes" not in judge.broken) == is_explained
+
+
 def survivor(events):
     return first(events, "connect", is_crowd=True, host=0).worker
 

@@ -210,13 +210,16 @@ class History:
         return any(self.stranders(value, deaths))
 
     def repair_seconds(self, fault):
-        """5 s, and the time to copy the largest group on its hosts at 20 MB/s."""
+        """5 s, and the time to copy the largest group on its hosts at 20 MB/s.
+
+        But keepers may fail 10 s apart at any load that is tried here, so it is never longer.
+        """
         groups = collections.Counter()
         for listing in [each for each in self.of["ls"] if each.end < fault.start][-1:]:
             for value, keepers in listing.keepers.items():
                 if value in self.puts and set(keepers) & set(fault.hosts):
                     groups[tuple(keepers)] += self.puts[value].nbytes
-        return GRACE + max(groups.values(), default=0) / 20e6
+        return min(GRACE + max(groups.values(), default=0) / 20e6, REPAIRED)
 
     def repair_may_run(self, start, end):
         """A fault has begun or ended too recently for its repair to be due, or none can start."""

@@ -205,7 +205,7 @@ class Judge:
         if history.own_trouble(call) or history.may_be_gone(call.worker, call.end):
             return True
         near = history.near(call.start, call.end)
-        waits_for_keeper = history.repair_may_run(call.end - GRACE, call.end) or (
+        waits_for_keeper = history.repair_may_run(call.end, call.end) or (
             len(near) > 1 and any(fault.kind == "pair" for fault in near)
         )
         match call.op:

@@ -21,7 +21,7 @@ from .record import Fault
 from .trouble import SETTLE_S, Trouble
 
 COPY_BYTES_PER_S = 20 << 20  # for one group, while its host's other groups are copied too
-VALUES_PER_ROUND_TRIP = 4
+VALUES_PER_ROUND_TRIP = 6  # a repair pulls no more at once
 NOTICE_S = 2.0  # a host that has been silent for longer is not chosen as a new keeper
 KILL_WITHIN_S = 0.5  # of being recorded
 UNKNOWN = -1  # a keeper that no listing named, and that had no trouble
@@ -107,8 +107,14 @@ class Keepers:
         later = [each.hosts for each in self.listed.get(group, []) if each.began > listed.began]
         copying = {*listed.hosts, *next((hosts for hosts in later if hosts != listed.hosts), [])}
         delays = (fault for fault in self.delays if copying.intersection(fault.hosts))
-        round_trip_s = 2 * DELAY_S * any(fault.overlaps(listed.began, ended) for fault in delays)
-        return sum(sizes) / COPY_BYTES_PER_S + len(sizes) / VALUES_PER_ROUND_TRIP * round_trip_s
+        # A delay can cost no more time than it lasted.
+        delayed_s = sum(
+            min(fault.end, ended) - max(fault.start, listed.began) + 2 * fault.slack_s
+            for fault in delays
+            if fault.overlaps(listed.began, ended)
+        )
+        round_trips_s = len(sizes) / VALUES_PER_ROUND_TRIP * 2 * DELAY_S
+        return sum(sizes) / COPY_BYTES_PER_S + min(round_trips_s, delayed_s)
 
 
 def born_at(value: Value) -> float:

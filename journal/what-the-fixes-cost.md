@@ -151,6 +151,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - `moorings.dask.attach` raises `Refused` if that Dask cluster is attached to another Moorings cluster ([816](bug-816-attach-to-a-second-cluster.md)).
 - A Dask shuffle searches each batch of shards for handles, and waits for the scheduler to hold them ([425](bug-425-dask-shuffle-leaves-tickets.md)). They stay until its last output is made ([855](bug-855-a-shard-is-read-twice.md)).
 - A Dask task whose exception has a handle that can't be passed on just now waits until it can ([783](bug-783-a-handle-in-a-tasks-exception.md)). `str` of a `LostHandle` raises ([850](bug-850-a-lost-handle-is-true.md)).
+- `drop` does nothing to a handle in a script's class that a Dask scheduler in the same process has loaded ([1021](bug-1021-a-dataframe-keeps-the-users-handles.md)).
 - A read of a Dask variable, dataset or metadata raises while the reader can't take hold of its handles ([891](bug-891-a-late-read-holds-nothing.md)).
 - A rank that is interrupted at the very start of a collective waits for the others before it raises ([423](bug-423-mpi-bcast-interrupted.md)).
 - Repairs get room before puts ([2](bug-002-starved-repairs.md)), and the guide asks for more memory ([14](bug-014-sizing-rule.md)).

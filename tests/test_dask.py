@@ -18,8 +18,10 @@ from queue import Queue
 
 import dask
 import dask.array
+import dask.dataframe
 import distributed
 import numpy as np
+import pandas as pd
 import pytest
 from dask.tokenize import tokenize
 from distributed import (
@@ -132,6 +134,45 @@ def test_an_argument_may_be_dropped_at_once(client, a):
     time.sleep(2 * SETTLE_SECONDS)
     go.set()
     assert all(client.gather(futures + busy))
+
+
+def table_of(handles):
+    def read(handle):
+        return pd.DataFrame({"sst": handle.fetch()})
+
+    return dask.dataframe.from_map(read, handles, meta={"sst": float})
+
+
+@pytest.mark.parametrize("is_read", [False, True])
+def test_a_dataframes_arguments_may_be_dropped_with_the_scheduler_in_this_process(
+    client, a, is_read
+):
+    go, tasks = Event(), client.cluster.scheduler.tasks
+    busy = [client.submit(go.wait, workers=[name], pure=False) for name in ("left", "right")]
+    eventually(lambda: len(tasks) == 2)
+    days = [a.put(np.full(SIZE, 1.0 * day)) for day in range(4)]
+    mean = table_of(days).sst.mean()
+    optimized = mean.optimize()  # The scheduler makes these expressions again.
+    stall_the_scheduler(client)
+    future = client.compute(mean)
+    if is_read:
+        eventually(functools.partial(tasks.__contains__, future.key))
+    for day in days:
+        day.drop()
+    time.sleep(2 * SETTLE_SECONDS)
+    go.set()
+    assert all(client.gather(busy)) and future.result(SECONDS) == 1.5
+    del future
+    await_empty(a)
+    del optimized
+
+
+def test_a_dataframe_does_not_get_the_handles_of_an_equal_one(client, a):
+    with a.put(np.ones(SIZE)) as handle:
+        twin = copy.copy(handle)
+        first = table_of([handle]).sst.sum()
+        second = table_of([twin]).sst.sum()
+    assert second.compute() == SIZE and tokenize(first) == tokenize(second)
 
 
 def test_results_pass_between_workers_and_outlive_their_futures(client, a):
@@ -527,6 +568,63 @@ def test_a_script_with_a_plain_client_and_functions_of_its_own(cluster, a, proce
         assert process.stdout.readline() == "[0, 4, 8, 12, 16]\n"
         await_empty(a)
         assert process.communicate("\n", SECONDS)[0] == "closed\n"
+
+
+def with_a_class_of_its_own(start, connect, ending):
+    """The scheduler is in the script's process, and has read a task whose class has a handle."""
+    program = f"""
+        import sys, time, distributed, moorings, moorings.dask
+        worker = moorings.connect(sys.argv[1])
+        with distributed.Client(n_workers=1, dashboard_address=":0") as client:
+            moorings.dask.attach(client)
+            class Model:
+                depth = worker.put(4000)
+                def deepest(self):
+                    return self.depth.fetch()
+            go = distributed.Event()
+            future = client.submit(lambda _, it: it.deepest(), client.submit(go.wait), Model())
+            while future.key not in client.cluster.scheduler.tasks:
+                time.sleep(0.01)
+            Model.depth.drop()
+            time.sleep({SETTLE_SECONDS})
+            go.set()
+            print(future.exception() or future.result(), flush=True)
+            del future
+            {ending}
+            input()
+    """
+    node = start(2).nodes[0]
+    return connect(node), script(program, node.address)
+
+
+def test_dropping_the_handle_of_a_scripts_class_leaves_it_to_a_task(start, connect):
+    user, running = with_a_class_of_its_own(start, connect, "del Model.depth; client.restart()")
+    with running as process:
+        answer = process.stdout.readline()
+        try:
+            assert answer == "4000\n"
+            await_empty(user)
+        finally:
+            process.communicate("\n", SECONDS)
+
+
+class ValueStays(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=ValueStays, reason="bug 1120")
+def test_the_dropped_handle_of_a_scripts_class_lets_go_once_its_task_has(start, connect):
+    user, running = with_a_class_of_its_own(start, connect, "client.restart()")
+    with running as process:
+        answer = process.stdout.readline()
+        try:
+            assert answer == "4000\n"
+            try:
+                await_empty(user)
+            except AssertionError:
+                raise ValueStays from None
+        finally:
+            process.communicate("\n", SECONDS)
 
 
 def test_closing_a_worker_of_ones_own_takes_no_handle_from_dask(client, a):

@@ -24,7 +24,7 @@ from tornado.ioloop import PeriodicCallback
 
 from .. import Error, Handle, PeerGone, Refused, Worker, current_worker
 from .._worker import _current_worker
-from . import _exceptions, _pickles, _requests, _runs, _shuffles, _spills, _threads
+from . import _exceptions, _expressions, _pickles, _requests, _runs, _shuffles, _spills, _threads
 from ._pickles import Anchor, LostHandle, own_worker
 
 __all__ = ["LostHandle", "attach"]
@@ -59,6 +59,7 @@ def attach(client: Client) -> None:
 def install(address: str) -> None:
     _pickles.install(address)
     _exceptions.install()
+    _expressions.install()
     _requests.install()
     _shuffles.install()
     _spills.install()

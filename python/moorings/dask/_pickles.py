@@ -35,12 +35,13 @@ from .. import (
     Worker,
     current_worker,
 )
-from .._native import ticket_value
+from .._native import shared_handles, ticket_value
 from .._pickling import pickling_module
 from ._retries import PASSING, PASSING_IN_A_LOAD, Retries, is_done
 
 # `anchors`, by value id, while this thread serializes something that may need a real ticket.
 # `may_raise` says whether a caller waits to be told of an error. `error` stands for any new anchor.
+# `loader` is what the receiver calls with each ticket.
 _sending = threading.local()
 _reading = threading.local()
 SWEEP_SECONDS = 1
@@ -305,6 +306,8 @@ class LateHandle(LostHandle):
         return self._hash
 
     def drop(self) -> None:
+        if id(self) in shared_handles():
+            return
         with self._lock:
             self._is_dropped, self._keepers = True, None
         if self._handle is not None:
@@ -356,7 +359,7 @@ def reduce(handle: Handle) -> Any:
         in_shard = reduce_in_shard.get() if module.startswith("distributed.shuffle.") else None
         return in_shard(handle) if in_shard else handle.__reduce__()
     anchors = getattr(_sending, "anchors", None)
-    loader = load if anchors is None or _sending.may_raise else load_or_ask_again
+    loader = load if anchors is None else _sending.loader
     if anchors is not None and handle.id in anchors:
         return loader, (anchors[handle.id].ticket,)
     if anchors is not None and _sending.error:
@@ -425,6 +428,19 @@ def load(ticket: bytes) -> Any:
     return LateHandle(loaded.error, ticket, (tickets, anchor, file_keepers.get()))
 
 
+def load_for_task(ticket: bytes) -> Any:
+    """A scheduler in the client's process fills the user's own classes in with what it loads."""
+    share(loaded := load(ticket))
+    return loaded
+
+
+def share(handle: Handle | LostHandle) -> None:
+    """From now on `drop` does nothing to it, and it lasts until nobody refers to it."""
+    if id(handle) not in shared_handles():
+        shared_handles().add(id(handle))
+        weakref.finalize(handle, shared_handles().discard, id(handle))
+
+
 def load_or_ask_again(ticket: bytes) -> Any:
     """For the receiver of an answer, as `in_an_answer` is for its sender."""
     if id(loaded := load_or_lose(ticket)) in LostHandle.passing:
@@ -484,6 +500,7 @@ def held_on_the_way(dumps: Any, with_ticket: Any, value: object, context: Any) -
     anchors: dict[str, Anchor] = {}
     asking = request.get()
     _sending.anchors, _sending.may_raise, _sending.error = anchors, is_graph or asking, None
+    _sending.loader = load_for_task if is_graph else load if asking else load_or_ask_again
     try:
         header, frames = dumps(value, context)
         held = {id_: each for id_, each in anchors.items() if each.results and not is_graph}

@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import contextlib
 import copy
-import weakref
 from types import FunctionType
 from typing import Any
 
@@ -16,8 +15,7 @@ from distributed.comm.inproc import InProc
 from distributed.protocol.serialize import Pickled, Serialize, Serialized, ToPickle
 
 from .. import Error, Handle
-from .._native import shared_handles
-from ._pickles import Anchor, LostHandle, Search, load
+from ._pickles import Anchor, LostHandle, Search, load, share
 from ._retries import PASSING
 
 PLAIN = {type(None), bool, int, float, str, bytes, Pickled, Serialized}
@@ -54,9 +52,8 @@ def with_own_handles(part: Any) -> Any:
     data = copied(part.data, stand_ins | own) if own else part.data
     new = set(map(id, own.values()))
     for handle in SearchThrough(data).handles:
-        if id(handle) not in new and id(handle) not in shared_handles():
-            shared_handles().add(id(handle))
-            weakref.finalize(handle, shared_handles().discard, id(handle))
+        if id(handle) not in new:
+            share(handle)
     return type(part)(data) if own else part
 
 

@@ -386,6 +386,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1020](bug-1020-a-token-replaces-a-class-handle.md) | Dask's token replaced the handles of a script's class by tuples | fixed |
 | [1021](bug-1021-a-dataframe-keeps-the-users-handles.md) | A Dask DataFrame's tasks had the user's own handles, so `drop` freed their arguments | fixed |
 | [1022](bug-1022-a-result-beside-an-open-file.md) | A handle after an open netCDF4 or h5py file in a Dask result was freed at its spill | fixed |
+| [1028](bug-1028-a-failed-submit-keeps-its-arguments.md) | A Dask `submit` on a closed client left an open ticket | fixed |
 | [1029](bug-1029-a-dropped-twin-frees-a-result.md) | A dropped handle in a Dask result hid a live one, which was freed at its spill | fixed |
 | [1030](bug-1030-results-from-before-attach.md) | A Dask result from before `attach` was freed at its spill | fixed |
 | [1060](bug-1060-a-refused-restore-has-removed-records.md) | A restore that was refused had already removed a rival view's records | fixed |

@@ -537,6 +537,13 @@ def test_a_dropped_handle_is_refused_when_it_is_submitted(client, a):
     assert isinstance(refusal.value.__cause__, moorings.HandleDropped)
 
 
+def test_a_submit_on_a_closed_client_leaves_nothing(client, a):
+    with Client(client.cluster, set_as_default=False) as other:
+        moorings.dask.attach(other)
+    with make(1) as handle, pytest.raises(distributed.client.ClosedClientError):
+        other.submit(is_right, handle, 1)
+
+
 def test_plain_pickling_is_still_an_open_ticket(client, a):
     data = pickle.dumps(make(1))
     time.sleep(SETTLE_SECONDS)

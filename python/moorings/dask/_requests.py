@@ -14,6 +14,7 @@ from typing import Any
 
 import distributed.core
 import distributed.worker
+from distributed.client import Client, ClosedClientError
 from distributed.core import error_message
 from distributed.core import send_recv as plain_send_recv
 from tornado.ioloop import PeriodicCallback
@@ -29,10 +30,22 @@ HAS_READ = "echo"
 PUT_BACK = "moorings-put-back"
 SWEEP_MS = 1000
 
+_plain_send: Any = Client._send_to_scheduler
+
 
 def install() -> None:
     vars(distributed.core)["send_recv"] = send_recv
     vars(distributed.worker)["send_recv"] = send_recv
+    Client._send_to_scheduler = send_to_scheduler  # type: ignore[method-assign]
+
+
+def send_to_scheduler(self: Client, msg: Any) -> None:
+    try:
+        _plain_send(self, msg)
+    except ClosedClientError:  # Nothing was sent, so nobody else would end a graph's ticket.
+        for ticket in _pickles.tickets_in(getattr(msg.get("expr_ser"), "header", {})):
+            _pickles.cancel(ticket)
+        raise
 
 
 async def send_recv(comm: Any, **request: Any) -> Any:

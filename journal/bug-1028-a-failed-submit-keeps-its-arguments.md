@@ -1,0 +1,13 @@
+# Bug 1028: a Dask `submit` on a closed client left an open ticket
+
+**How it showed.** Each `client.submit(f, handle)` on a closed client raised `ClosedClientError`, and left a ticket that held the value until `moorings cancel`.
+
+**Found by.** A tester of the clients.
+
+**Cause.** Dask pickles a graph before it finds that it can't send it.
+
+**Fix.** The graph's ticket is cancelled when the client refuses to send it. A graph that the client has accepted may yet be read, so its ticket stays, as it does when a client is killed.
+
+**Cost.** None.
+
+**Test.** `test_a_submit_on_a_closed_client_leaves_nothing` in `tests/test_dask.py`.

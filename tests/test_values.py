@@ -97,6 +97,36 @@ def test_other_objects_come_back_equal(a, b):
         assert (type(fetched), fetched) == (type(value), value)
 
 
+class Solver:
+    def __init__(self, depth, complaint):
+        self.depth, self.complaint, self.scratch = depth, complaint, np.ones(1000)
+
+    def __setstate__(self, state):
+        vars(self).update(state)
+        try:
+            self.scratch -= 1
+        except ValueError as error:
+            self.depth.drop()
+            if self.complaint:
+                raise self.complaint("no scratch space") from error
+            raise
+
+
+@pytest.mark.parametrize("complaint", [None, LookupError])
+def test_an_object_that_writes_as_it_is_unpickled_gets_copies(a, b, complaint):
+    with a.put(GRID) as depth, a.put({"day": 7, "model": Solver(depth, complaint)}) as saved:
+        with passed(a, b, saved) as handle:
+            try:
+                b.recv(timeout=0)
+            except moorings.Timeout:  # It becomes the context of every error in here.
+                states = handle.fetch(), handle.fetch()
+    for state in states:
+        assert state["day"] == 7 and not state["model"].scratch.any()
+        with state["model"].depth as depth:
+            np.testing.assert_array_equal(depth.fetch(), GRID)
+    await_empty(b)
+
+
 def test_arrays_inside_objects_are_aligned_and_not_copied(a, b):
     state = {"odd": noise(13), "u": GRID, "v": np.asfortranarray(GRID), "none": np.zeros(0)}
     handle = passed(a, b, a.put(state))

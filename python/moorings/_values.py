@@ -14,11 +14,13 @@ import functools
 import math
 import pickle
 import struct
+import sys
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 from . import _elements, _native, _pickling, _slabs
 from ._native import Handle
-from .errors import BadIndex, Refused
+from ._signals import handlers, is_from_handler
+from .errors import BadIndex, Error, Refused
 
 if TYPE_CHECKING:
     from collections.abc import Callable
@@ -28,6 +30,8 @@ if TYPE_CHECKING:
     Dump = Callable[[Any, float | None, list[Any]], tuple[bytes, list[Handle]]]
 
 ALIGNMENT = 64
+# What NumPy, Cython, ctypes and a program's own checks raise for an array that can't be written.
+READ_ONLY_ERRORS = ValueError, TypeError, BufferError, RuntimeError, AssertionError
 
 
 class Masking(NamedTuple):
@@ -187,7 +191,32 @@ def unpack_pickle(view: memoryview, inner: list[Handle]) -> Any:
         offset += -offset % ALIGNMENT
         pieces.append(view[offset : offset + length])
         offset += length
-    return _pickling.load(pieces[0], inner, pieces[1:])
+    data, *buffers = pieces
+    if not buffers:
+        return _pickling.load(data, inner)
+    # An object may need to write to its arrays as it is unpickled. Then all are copied, and it gets
+    # a second try. A try that fails drops its handles.
+    spares, earlier, outer = list(map(Handle.__copy__, inner)), handlers(), sys.exception()
+    try:
+        try:
+            return _pickling.load(data, inner, buffers)
+        except Exception as error:
+            if not may_be_from_a_write(error, outer, earlier):
+                raise
+        copies = list(map(bytearray, buffers))
+        inner, spares = spares, []
+        return _pickling.load(data, inner, copies)
+    finally:
+        for handle in spares:
+            handle.drop()
+
+
+def may_be_from_a_write(error: Exception, outer: object, earlier: tuple[Any, ...]) -> bool:
+    """The words vary too much to go by, and a program may raise an error of its own for it."""
+    errors = [each for each in (error, error.__context__) if each is not None and each is not outer]
+    if any(isinstance(each, Error) or is_from_handler(each, earlier) for each in errors):
+        return False
+    return any(isinstance(each, READ_ONLY_ERRORS) for each in errors)
 
 
 def array_on(buffer: Any, shape: tuple[int, ...], dtype: Any, order: Any) -> NDArray[Any]:

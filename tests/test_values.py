@@ -1,5 +1,7 @@
 """What comes out is what went in."""
 
+import copyreg
+import pickle
 import subprocess
 import sys
 
@@ -125,6 +127,26 @@ def test_an_object_that_writes_as_it_is_unpickled_gets_copies(a, b, complaint):
         with state["model"].depth as depth:
             np.testing.assert_array_equal(depth.fetch(), GRID)
     await_empty(b)
+
+
+def scaled_float(scale):
+    """NumPy's own example of a dtype that is made with its DType API."""
+    return np._core._multiarray_umath._get_sfloat_dtype()(scale)
+
+
+def test_a_dtype_that_has_no_code_is_kept_or_refused(a, b, monkeypatch):
+    dtype = scaled_float(2.0)
+    array = GRID.astype(dtype)
+    with pytest.raises(pickle.PicklingError):
+        a.put(array)
+
+    monkeypatch.setitem(copyreg.dispatch_table, type(dtype), lambda _: (scaled_float, (2.0,)))
+    draft = a.create(GRID.shape, dtype)
+    draft.array[...] = array
+    for handle in passed(a, b, a.put(array)), passed(a, b, draft.seal()):
+        assert (handle.dtype, handle.shape) == (dtype, GRID.shape)
+        assert handle[1].astype(float).tolist() == GRID[1].tolist()
+        assert handle.fetch().astype(float).tolist() == GRID.tolist()
 
 
 def test_arrays_inside_objects_are_aligned_and_not_copied(a, b):

@@ -13,6 +13,7 @@ from __future__ import annotations
 import functools
 import math
 import pickle
+import re
 import struct
 import sys
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
@@ -30,6 +31,7 @@ if TYPE_CHECKING:
     Dump = Callable[[Any, float | None, list[Any]], tuple[bytes, list[Handle]]]
 
 ALIGNMENT = 64
+DTYPE_CODE = re.compile(r"[<>|][a-zA-Z]\d*(\[\w+\])?")
 # What NumPy, Cython, ctypes and a program's own checks raise for an array that can't be written.
 READ_ONLY_ERRORS = ValueError, TypeError, BufferError, RuntimeError, AssertionError
 
@@ -60,8 +62,10 @@ class Layout(NamedTuple):
 
 
 def describe(shape: tuple[int, ...], dtype: Any, fortran: bool) -> bytes:
-    meta = _native.describe_array(dtype.str, shape, fortran)
-    if dtype.kind == "V" or dtype.names or dtype.metadata or dtype.isbuiltin == 2:
+    # One that is made with NumPy's DType API has no code, and gives its `repr` for one.
+    code = dtype.str if DTYPE_CODE.fullmatch(dtype.str) else f"|V{dtype.itemsize}"
+    meta = _native.describe_array(code, shape, fortran)
+    if code[1] == "V" or dtype.kind == "V" or dtype.names or dtype.metadata or dtype.isbuiltin == 2:
         meta += pickle.dumps((shape, dtype), 5)
     return meta
 

@@ -1,0 +1,13 @@
+# Bug 1031: an array of one of NumPy 2's user dtypes was saved, and could never be fetched
+
+**How it showed.** An array of `numpy-quaddtype` was put. Every `fetch` raised `TypeError: data type ... not understood`.
+
+**Found by.** A tester of the clients.
+
+**Cause.** A layout had only `dtype.str`. For a dtype that is made with NumPy's DType API, that is its `repr`, which nothing can read.
+
+**Fix.** A dtype whose `str` is not a code is described as opaque bytes, and its pickle follows, as for a record.
+
+**Cost.** If such a dtype can't be pickled, `put` and `create` raise pickle's error.
+
+**Test.** `test_a_dtype_that_has_no_code_is_kept_or_refused` in `tests/test_values.py`. It uses NumPy's own example of such a dtype.

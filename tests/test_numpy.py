@@ -102,6 +102,24 @@ def test_a_dropped_handle_is_no_array(a):
         np.asarray(handle)
 
 
+@pytest.mark.parametrize("otypes", [None, [float]])
+def test_vectorize_maps_over_the_elements(a, otypes):
+    albedo = np.vectorize(lambda kind: 0.3 if kind == 0 else 0.06, otypes)
+    handle = a.put(GRID)
+    assert albedo(handle).tolist() == albedo(GRID).tolist()
+    assert albedo([handle, handle]).tolist() == albedo([GRID, GRID]).tolist()
+    with pytest.raises(moorings.Refused, match="masked"):
+        albedo(a.put(np.ma.masked_less(GRID, 9)))
+
+
+def test_vectorize_leaves_other_handles_as_they_are(a):
+    grid, table = a.put(GRID), a.put({})
+    same = np.vectorize(lambda each: each, [object])
+    assert same(np.array([grid, table], dtype=object)).tolist() == [grid, table]
+    assert same(table).item() is table
+    assert np.vectorize(lambda _: grid, [object])(0).item() is grid
+
+
 def test_an_array_of_objects_keeps_handles_as_they_are(a):
     handles = [a.put(GRID), a.put(b"tide"), None]
     objects = np.array(handles, dtype=object)

@@ -232,7 +232,8 @@ def array_on(buffer: Any, shape: tuple[int, ...], dtype: Any, order: Any) -> NDA
 def as_array(handle: Handle, meta: bytes, dtype: Any, copy: bool | None) -> NDArray[Any]:
     import numpy
 
-    if dtype is not None and numpy.dtype(dtype).kind == "O":
+    wants_objects = dtype is not None and numpy.dtype(dtype).kind == "O"
+    if wants_objects and (not _is_vectorizing() or layout(meta).shape is None):
         # NumPy asks each element of `array(handles, dtype=object)`, and keeps those of no shape.
         element = numpy.empty((), object)
         element[()] = handle
@@ -247,6 +248,13 @@ def as_array(handle: Handle, meta: bytes, dtype: Any, copy: bool | None) -> NDAr
     if copy is None:
         return numpy.asanyarray(array, dtype)
     return numpy.array(array, dtype, copy=copy, subok=True)
+
+
+def _is_vectorizing() -> bool:
+    """`numpy.vectorize` makes objects of its arguments' elements, and later of its outputs."""
+    frame: Any = sys._getframe(1).f_back  # What has called the handle's `__array__`, if anything.
+    name = frame and frame.f_code.co_qualname.removesuffix(".<locals>.<listcomp>")
+    return name == "vectorize._vectorize_call" and "outputs" not in frame.f_locals
 
 
 def as_element(handle: Handle, meta: bytes, kind: type) -> Any:

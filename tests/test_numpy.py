@@ -120,6 +120,20 @@ def test_vectorize_leaves_other_handles_as_they_are(a):
     assert np.vectorize(lambda _: grid, [object])(0).item() is grid
 
 
+def test_numpys_truth_value_is_no_position(a):
+    class Before23(np.ndarray):
+        """As `numpy.bool_` was."""
+
+        def __index__(self):
+            return int(self.item())
+
+    handle = a.put(GRID)
+    for truth in np.False_, np.True_, np.array(True).view(Before23):
+        for index in truth, (0, truth):
+            with pytest.raises(moorings.BadIndex):
+                handle[index]
+
+
 def test_an_array_of_objects_keeps_handles_as_they_are(a):
     handles = [a.put(GRID), a.put(b"tide"), None]
     objects = np.array(handles, dtype=object)

@@ -61,7 +61,8 @@ def _elements_of(part: slice, length: int) -> range:
 def _position_of(part: Any, axis: int, length: int) -> int:
     try:
         # To NumPy, True is a mask and not 1.
-        position = None if isinstance(part, bool) else operator.index(part)
+        kind = getattr(getattr(part, "dtype", None), "kind", None)
+        position = None if isinstance(part, bool) or kind == "b" else operator.index(part)
     except TypeError:
         position = None
     if position is None:

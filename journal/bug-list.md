@@ -390,6 +390,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1029](bug-1029-a-dropped-twin-frees-a-result.md) | A dropped handle in a Dask result hid a live one, which was freed at its spill | fixed |
 | [1030](bug-1030-results-from-before-attach.md) | A Dask result from before `attach` was freed at its spill | fixed |
 | [1025](bug-1025-a-numpy-boolean-index.md) | With NumPy before 2.3, a NumPy truth value indexed a handle as 0 or 1 | fixed |
+| [1026](bug-1026-a-relayed-class-is-another.md) | Equal instances of a notebook's class were unequal, if one came through a third process | fixed |
 | [1027](bug-1027-vectorize-takes-the-handle.md) | `np.vectorize` called its function on a handle, and not on the elements | fixed |
 | [1031](bug-1031-a-dtype-with-no-code.md) | An array of one of NumPy 2's user dtypes was saved, and could never be fetched | fixed |
 | [1032](bug-1032-an-object-that-writes-as-it-is-unpickled.md) | An object that writes to an array as it is unpickled was saved, and could never be fetched | fixed |

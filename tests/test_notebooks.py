@@ -480,6 +480,51 @@ def test_a_class_that_has_not_changed_is_one_class_by_whatever_way_it_comes(clus
         assert body[2].size() == 12
 
 
+RELAYED = {
+    "inherited fields": "@dataclass\nclass Key(Base):\n    level: int = 2",
+    "shared globals": "class Key(Base):\n    def last(self): return LEVELS[-1]",
+    "a set of tuples": "class Key(Base):\n    LAND = {(row, 'west') for row in range(40)}",
+    "a set of members": "class Key(Base):\n    DRY = frozenset(Month)",
+    "a set of instances": "class Key(Base):\n    LAND = {Base(str(row)) for row in range(40)}",
+    "a shared cell": "class Key(Base):\n    def up(self): super()\n    def down(self): super()",
+}
+
+
+@pytest.mark.parametrize("name", RELAYED)
+def test_nor_does_it_matter_what_a_copy_shares_or_how_its_sets_lie(cluster, a, name):
+    notebook = f"""
+        import enum, sys, moorings
+        from dataclasses import dataclass
+
+        LEVELS, Month = [1, 2], enum.Enum("Month", list("abcdefghijkl"))
+        @dataclass(unsafe_hash=True)
+        class Base:
+            lat: str = "60"
+            def first(self):
+                return LEVELS[0]
+        exec({RELAYED[name]!r})
+
+        worker = moorings.connect(sys.argv[1])
+        for to, body in ("relay", Base()), ("relay", Key()), ("a", Key()):
+            worker.send(to, body)
+        worker.flush()
+    """
+    relay = """
+        import sys, moorings
+
+        worker = moorings.connect(sys.argv[1], name="relay")
+        print("ready")
+        base, key = worker.recv().body, worker.recv().body
+        worker.send("a", key)
+        worker.flush()
+    """
+    with script(relay, cluster.nodes[2].address) as child:
+        child.stdout.readline()
+        with script(notebook, cluster.nodes[1].address):
+            one, other = (a.recv(timeout=60).body for _ in range(2))
+    assert one == other
+
+
 def test_a_class_does_not_depend_on_a_worker_that_received_it_before(cluster, connect, a):
     program = """
         import sys, moorings

@@ -38,7 +38,7 @@ from cloudpickle.cloudpickle import (
 
 from . import _notebook, _pickling
 from ._native import Collector, Handle
-from ._signals import handlers, is_from_handler
+from ._signals import Suppress, handlers, is_from_handler
 
 Name: TypeAlias = tuple[str, str, list[Any]] | None
 """A class's module, qualified name and `positions`, if the sender finds that very class by them."""
@@ -133,17 +133,28 @@ class Pickler(cloudpickle.Pickler):
 
 
 class Digest(cloudpickle.Pickler):
-    """Tells the editions of a class apart. A copy in another process has the same digest."""
+    """Tells the editions of a class apart. A copy in another process has the same digest.
+
+    A pickle shows which objects are shared, and the copies of two classes share none if they came
+    in different messages. So each class that is met is pickled by itself.
+    """
 
     def __init__(self) -> None:
         self.hash = hashlib.sha256()
         self.handles: list[Handle] = []
         self.strings: list[Any] = []
+        self.definitions: list[Any] = []
+        self.current: Any = None
         super().__init__(types.SimpleNamespace(write=self.hash.update), 5)
 
     def of(self, definition: object) -> tuple[bytes, list[Handle]]:
         _pickling.note_try(self.strings)
-        self.dump(definition)
+        self.definitions.append(definition)
+        for each in self.definitions:
+            self.current = each
+            self.dump(each)
+            self.clear_memo()
+            self.globals_ref.clear()
         return self.hash.digest(), self.handles
 
     def persistent_id(self, value: Any) -> Any:
@@ -158,6 +169,8 @@ class Digest(cloudpickle.Pickler):
             return b"p" + hashlib.sha256(value.raw()).digest()
         if type(value) in (set, frozenset) and set(map(type, value)) <= {str, bytes, int}:
             return outline(value)
+        if type(value) in (set, frozenset):
+            return [type(value), *sorted(value, key=sort_key)]
         if type(value) is Handle:
             self.handles.append(value)
             return value.id.encode()
@@ -169,13 +182,45 @@ class Digest(cloudpickle.Pickler):
         reduced = reduce_cache(value) or super().reducer_override(value)
         if reduced is NotImplemented or len(reduced) < 6:
             return reduced
+        if isinstance(value, type) and value is not self.current:
+            if all(each is not value for each in self.definitions):
+                self.definitions.append(value)
+            return slice, ("class", list(map(id, self.definitions)).index(id(value)))
         # These say only what the process has done before.
         attributes, slots = reduced[2]
         attributes.pop("__slotnames__", None)
+        attributes.pop(
+            "__module__", None
+        )  # A class has it here unless it is its base's very string.
         if not attributes.get("__annotations__"):
             attributes.pop("__annotations__", None)
         slots.pop("_cloudpickle_submodules", None)
+        # Copies of functions share no cells.
+        if cells := slots.get("__closure__"):
+            slots["__closure__"] = list(map(contents_of, cells))
         return reduced
+
+
+def contents_of(cell: types.CellType) -> list[Any]:
+    with Suppress(ValueError):  # It is empty.
+        return [cell.cell_contents]
+    return []
+
+
+def sort_key(element: Any) -> str:
+    """Gives a set the same order in each process. A poor key can't make two digests equal."""
+    if isinstance(element, tuple):
+        return f"({','.join(map(sort_key, element))})"
+    if isinstance(element, frozenset):
+        return f"{{{','.join(sorted(map(sort_key, element)))}}}"
+    if isinstance(element, type | types.FunctionType):
+        return element.__name__
+    with Suppress(Exception):
+        has_address = type(element).__repr__ is object.__repr__
+        return type(element).__name__ + repr(
+            object.__getstate__(element) if has_address else element
+        )
+    return ""
 
 
 def reduce_cache(value: Any) -> Any:

@@ -1,0 +1,14 @@
+# Bug 1026: equal instances of a notebook's class were unequal, if one came through a third process
+
+**How it showed.** A notebook sent an instance straight to a reader, and an equal one by a relay. The reader got two classes. It happened to a subclass, to a class with a set of tuples or of members, and on Python 3.13 to every frozen dataclass.
+
+**Found by.** A tester of the clients. The fix for [bug 229](bug-229-notebook-class-refilled.md) caused it.
+
+**Cause.** A class's digest is of a pickle, which shows which objects are shared and how a set lies. A copy shares nothing with a base that came in another message, its functions share no cells, and its sets have another order.
+
+**Fix.** The digest pickles each class by itself, takes a cell for its contents, and sorts every set, by its elements' `repr` or state. The order can only tell equal sets apart, and never makes different ones equal.
+The package now needs cloudpickle 3.1, since 3.0 pickles a copy differently from its original.
+
+**Cost.** What two classes both use is hashed twice. A set in a class costs a `repr` of each element. If those show addresses, the copy's set may still sort differently, and count as another edition.
+
+**Test.** `test_nor_does_it_matter_what_a_copy_shares_or_how_its_sets_lie` in `tests/test_notebooks.py`.

@@ -389,6 +389,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1028](bug-1028-a-failed-submit-keeps-its-arguments.md) | A Dask `submit` on a closed client left an open ticket | fixed |
 | [1029](bug-1029-a-dropped-twin-frees-a-result.md) | A dropped handle in a Dask result hid a live one, which was freed at its spill | fixed |
 | [1030](bug-1030-results-from-before-attach.md) | A Dask result from before `attach` was freed at its spill | fixed |
+| [1023](bug-1023-dask-and-a-notebooks-editions.md) | On a Dask worker, a notebook's stored object computed with another edition's attributes | **part given up** |
 | [1025](bug-1025-a-numpy-boolean-index.md) | With NumPy before 2.3, a NumPy truth value indexed a handle as 0 or 1 | fixed |
 | [1026](bug-1026-a-relayed-class-is-another.md) | Equal instances of a notebook's class were unequal, if one came through a third process | fixed |
 | [1027](bug-1027-vectorize-takes-the-handle.md) | `np.vectorize` called its function on a handle, and not on the elements | fixed |

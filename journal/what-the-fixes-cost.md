@@ -187,6 +187,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - A backup that still lacks values 30 s after a repair stalled is replaced though it gets some, which copies its group once more ([914](bug-914-a-trickle-keeps-a-lossy-backup.md)).
 - A fetch whose unpickling raises a `ValueError` or the like copies the value's arrays, and unpickles it once more ([1032](bug-1032-an-object-that-writes-as-it-is-unpickled.md)).
 - `put` and `create` raise for a dtype of NumPy's DType API that can't be pickled ([1031](bug-1031-a-dtype-with-no-code.md)).
+- On a Dask worker, a fetch takes a digest of a notebook's class that a task has brought too ([1023](bug-1023-dask-and-a-notebooks-editions.md)).
 - Each node has one more process ([94](bug-094-a-killed-nodes-memory.md)) and several more threads, and needs `/proc` ([32](bug-032-closed-descriptors.md)).
 - Each worker maps 128 MiB more of addresses, where it takes its pins. A pin names its place there, in version 18 of what a worker and its node say ([94](bug-094-a-killed-nodes-memory.md)).
 

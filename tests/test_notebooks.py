@@ -525,6 +525,55 @@ def test_nor_does_it_matter_what_a_copy_shares_or_how_its_sets_lie(cluster, a, n
     assert one == other
 
 
+def carried_both_ways(cluster, a):
+    """Dask carries a class by plain cloudpickle. Gives such pickles, and handles, by `dt`."""
+    program = """
+        import dataclasses, sys, cloudpickle, moorings
+
+        worker = moorings.connect(sys.argv[1])
+        @dataclasses.dataclass(frozen=True)
+        class Model:
+            def step(self):
+                steps.append(dt)
+                return self.days * dt
+
+        steps, pickles, handles = [], {}, {}
+        for Model.days, dt in (1, 60), (2, 300):
+            pickles[Model.days * dt] = cloudpickle.dumps(Model())
+            handles[Model.days * dt] = worker.put(Model())
+        worker.send("a", (pickles, handles))
+        worker.flush()
+    """
+    with script(program, cluster.nodes[1].address):
+        return a.recv(timeout=60).body
+
+
+def test_a_stored_object_does_not_take_the_edition_that_cloudpickle_has_brought(cluster, a):
+    pickles, handles = carried_both_ways(cluster, a)
+    for brought in 60, 600, 60:
+        plain = cloudpickle.loads(pickles[brought])
+        for _ in range(2):
+            assert [handle.fetch().step() for handle in handles.values()] == [60, 600]
+            assert handles[brought].fetch() == plain
+
+
+def test_nor_one_that_cloudpickle_has_written_over_its_own(cluster, a):
+    pickles, handles = carried_both_ways(cluster, a)
+    first = handles[60].fetch()
+    assert first == cloudpickle.loads(pickles[60]) == handles[60].fetch()
+    plain = cloudpickle.loads(pickles[600])
+    assert [handle.fetch().step() for handle in handles.values()] == [60, 600]
+    assert handles[600].fetch() == plain
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1023")
+def test_cloudpickle_does_not_change_an_object_that_was_fetched_before(cluster, a):
+    pickles, handles = carried_both_ways(cluster, a)
+    first = handles[60].fetch()
+    cloudpickle.loads(pickles[600])
+    assert first.step() == 60
+
+
 def test_a_class_does_not_depend_on_a_worker_that_received_it_before(cluster, connect, a):
     program = """
         import sys, moorings

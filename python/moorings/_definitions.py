@@ -8,7 +8,8 @@ Four rules are added to cloudpickle's.
 - A definition fills in only a class that was made for it. cloudpickle would overwrite a class's
   methods and attributes when its instances came home.
 - A class is filled in once. If the sender's attributes, or the globals that its methods use, have
-  changed since, that is another edition, and gets a class of its own.
+  changed since, that is another edition, and gets a class of its own. Plain cloudpickle, as in
+  Dask, fills one class in again and again. That one serves for the edition that it has just now.
 - A script's own function is the receiver's, if that has one of the same name and code. But where a
   copied function has it as a global, it is copied too, like the other globals.
 """
@@ -49,6 +50,8 @@ CACHED = type(functools.cache(abs))
 # The classes that this process has made from others' definitions, with the handles in each.
 _made_here: weakref.WeakKeyDictionary[type, list[weakref.ref[Handle]]] = weakref.WeakKeyDictionary()
 _editions: weakref.WeakValueDictionary[tuple[Any, ...], type] = weakref.WeakValueDictionary()
+# For each class that was sent or received, a `filling` and the editions that it has been since.
+_known: weakref.WeakKeyDictionary[type, tuple[str, set[Any]]] = weakref.WeakKeyDictionary()
 _unfilled: weakref.WeakSet[type] = weakref.WeakSet()
 _making = threading.RLock()
 
@@ -119,7 +122,7 @@ class Pickler(cloudpickle.Pickler):
         make, arguments, state, _, _, fill = reduced
         claimed = value.__module__, value.__qualname__, positions(value)
         name = claimed if own_class(claimed) is value else None
-        earlier = handlers()
+        earlier, editions = handlers(), editions_of(value)
         try:
             digest, handles = Digest().of(value)
         except (pickle.PicklingError, TypeError) as error:
@@ -128,6 +131,7 @@ class Pickler(cloudpickle.Pickler):
             return own_or_refuse, (name, str(error))
         if value in _made_here:  # It may have been changed here, and must be known again.
             _editions.setdefault(edition(digest, handles), value)
+        editions.add(edition(digest, handles))
         making = name, digest, handles, make, arguments
         return own_or_new, making, (fill, state), None, None, fill_if_new
 
@@ -482,7 +486,52 @@ def edition(digest: bytes, handles: list[Handle]) -> tuple[Any, ...]:
 
 
 def has_dropped_handles(cls: type) -> bool:
-    return any(getattr(handle(), "dropped", False) for handle in _made_here[cls])
+    return any(getattr(handle(), "dropped", False) for handle in _made_here.get(cls, ()))
+
+
+def is_defined_here(cls: type) -> bool:
+    """As far as can be told. A copy has a bare name, and methods with globals of their own."""
+    if cls in _made_here:
+        return False
+    if "<locals>" in cls.__qualname__:
+        return True
+    module = getattr(sys.modules.get(cls.__module__), "__dict__", None)
+    return in_main(cls.__qualname__) is cls or any(
+        type(each) is types.FunctionType and each.__globals__ is module
+        for each in list(vars(cls).values())
+    )
+
+
+def filling(cls: type) -> str:
+    """cloudpickle notes the class's id each time that it loads it, as a new string object."""
+    return _DYNAMIC_CLASS_TRACKER_BY_CLASS[cls]
+
+
+def editions_of(cls: type) -> set[tuple[Any, ...]]:
+    """Those that it has been since it was last filled in. The program may have changed it."""
+    latest, known = filling(cls), _known.get(cls)
+    if known is None or known[0] is not latest:
+        known = _known[cls] = latest, set()
+    return known[1]
+
+
+def is_edition(cls: type, wanted: tuple[Any, ...]) -> bool:
+    if not (editions := editions_of(cls)):
+        with Suppress(Exception):  # The program may have put anything in it.
+            _pickling.dump(Trial(cls, wanted, editions))
+    return wanted in editions
+
+
+class Trial:
+    """Takes a digest inside a pickling, which ends any tickets that the class's objects make."""
+
+    def __init__(self, cls: type, wanted: tuple[Any, ...], editions: set[Any]) -> None:
+        self.cls, self.wanted, self.editions = cls, wanted, editions
+
+    def __reduce__(self) -> Any:
+        if edition(*Digest().of(self.cls)) == self.wanted:
+            self.editions.add(self.wanted)
+        return tuple, ()
 
 
 def own_or_new(
@@ -495,18 +544,21 @@ def own_or_new(
     with _making:
         # cloudpickle knows a class that was defined here, or that came by another route.
         cls = _DYNAMIC_CLASS_TRACKER_BY_ID.get(tracking_id)
-        if cls is not None and cls not in _made_here:
+        if cls is not None and is_defined_here(cls):
             return cls
-        cls = _editions.get(edition(digest, handles))
-        if cls is None or has_dropped_handles(cls):
-            cls = make(*skeleton, None, extra)
-            # Each mention of a handle is loaded as an object of its own.
-            mentions = filter(set(handles).__contains__, _pickling.handles_being_read())
-            _made_here[cls] = list(map(weakref.ref, mentions))
-            _unfilled.add(cls)
-            _DYNAMIC_CLASS_TRACKER_BY_CLASS[cls] = tracking_id
-            _DYNAMIC_CLASS_TRACKER_BY_ID.setdefault(tracking_id, cls)
-            _editions[edition(digest, handles)] = cls
+        wanted = edition(digest, handles)
+        for found in cls, _editions.get(wanted):
+            if found is not None and not has_dropped_handles(found) and is_edition(found, wanted):
+                return found
+        cls = make(*skeleton, None, extra)
+        # Each mention of a handle is loaded as an object of its own.
+        mentions = filter(set(handles).__contains__, _pickling.handles_being_read())
+        _made_here[cls] = list(map(weakref.ref, mentions))
+        _unfilled.add(cls)
+        _known[cls] = tracking_id, {wanted}
+        _DYNAMIC_CLASS_TRACKER_BY_CLASS[cls] = tracking_id
+        _DYNAMIC_CLASS_TRACKER_BY_ID.setdefault(tracking_id, cls)
+        _editions[wanted] = cls
     return cls
 
 

@@ -1,0 +1,19 @@
+# Bug 1023: on a Dask worker, a notebook's stored object computed with another edition's attributes
+
+**How it showed.** A notebook's class reached a Dask worker both in a task and in a value, and its `dt` changed in between. Objects that were put with 600 and 60 were fetched with 60 and 600.
+
+**Found by.** A tester of the clients.
+
+**Cause.** Plain cloudpickle keeps one copy of a class, and fills it in again at each load. A fetch took that copy for the receiver's own class, whatever was in it. And it trusted an edition of its own that cloudpickle had since written over.
+
+**Fix.** A class that cloudpickle has filled in serves only if its digest is the sender's. That is checked again after each load by cloudpickle. Otherwise the edition gets a class of its own.
+A class that was defined here is still always used. It is told by its name, by its methods' globals, or by having been sent in that edition.
+
+**Given up.** An object that has been fetched already, or is being fetched, still changes when Dask writes over its class. We tried keeping our copies from cloudpickle. That cured it, but then a fetched
+object and a task's own were of two classes though nothing had changed, so `==` and `isinstance` were false in ordinary use. The class must be chosen at the fetch, when nobody knows whether the next task will bring it changed.
+Nor can a copy be told from the original if it is an enumeration that was defined inside a function. It is trusted, as before.
+
+**Cost.** A digest of the class at the first fetch after each task that brings it, and at each fetch of another edition. If the task has changed the class before that first fetch, the object gets a second class.
+
+**Test.** `test_a_stored_object_does_not_take_the_edition_that_cloudpickle_has_brought` and `test_nor_one_that_cloudpickle_has_written_over_its_own` in `tests/test_notebooks.py`.
+`test_cloudpickle_does_not_change_an_object_that_was_fetched_before` is expected to fail.

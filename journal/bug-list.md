@@ -386,13 +386,14 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1020](bug-1020-a-token-replaces-a-class-handle.md) | Dask's token replaced the handles of a script's class by tuples | fixed |
 | [1021](bug-1021-a-dataframe-keeps-the-users-handles.md) | A Dask DataFrame's tasks had the user's own handles, so `drop` freed their arguments | fixed |
 | [1022](bug-1022-a-result-beside-an-open-file.md) | A handle after an open netCDF4 or h5py file in a Dask result was freed at its spill | fixed |
-| [1028](bug-1028-a-failed-submit-keeps-its-arguments.md) | A Dask `submit` on a closed client left an open ticket | fixed |
-| [1029](bug-1029-a-dropped-twin-frees-a-result.md) | A dropped handle in a Dask result hid a live one, which was freed at its spill | fixed |
-| [1030](bug-1030-results-from-before-attach.md) | A Dask result from before `attach` was freed at its spill | fixed |
 | [1023](bug-1023-dask-and-a-notebooks-editions.md) | On a Dask worker, a notebook's stored object computed with another edition's attributes | **part given up** |
+| [1024](bug-1024-fortran-id-in-threads.md) | In OpenMP threads, Fortran's `moorings_id` gave an id of the wrong length | fixed |
 | [1025](bug-1025-a-numpy-boolean-index.md) | With NumPy before 2.3, a NumPy truth value indexed a handle as 0 or 1 | fixed |
 | [1026](bug-1026-a-relayed-class-is-another.md) | Equal instances of a notebook's class were unequal, if one came through a third process | fixed |
 | [1027](bug-1027-vectorize-takes-the-handle.md) | `np.vectorize` called its function on a handle, and not on the elements | fixed |
+| [1028](bug-1028-a-failed-submit-keeps-its-arguments.md) | A Dask `submit` on a closed client left an open ticket | fixed |
+| [1029](bug-1029-a-dropped-twin-frees-a-result.md) | A dropped handle in a Dask result hid a live one, which was freed at its spill | fixed |
+| [1030](bug-1030-results-from-before-attach.md) | A Dask result from before `attach` was freed at its spill | fixed |
 | [1031](bug-1031-a-dtype-with-no-code.md) | An array of one of NumPy 2's user dtypes was saved, and could never be fetched | fixed |
 | [1032](bug-1032-an-object-that-writes-as-it-is-unpickled.md) | An object that writes to an array as it is unpickled was saved, and could never be fetched | fixed |
 | [1060](bug-1060-a-refused-restore-has-removed-records.md) | A restore that was refused had already removed a rival view's records | fixed |

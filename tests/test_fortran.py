@@ -1,6 +1,7 @@
 """The Fortran module, through tests/programs/peer.f90 and a program for every kind and rank."""
 
 import math
+import re
 import subprocess
 
 import numpy as np
@@ -81,6 +82,38 @@ def test_every_kind_and_rank_crosses_both_ways(tools, cluster, a, tmp_path):
             assert array.flags.f_contiguous
             a.send(message.sender, [a.put(expected), a.put(expected.T)])
         assert process.wait(60) == 0
+
+
+def test_threads_do_not_share_the_length_of_an_id_or_an_error(tools, cluster, tmp_path):
+    source = tmp_path / "lengths.f90"
+    source.write_text("""
+      use moorings
+      type(moorings_worker) :: worker
+      type(moorings_handle) :: handle
+      character(:), allocatable :: text
+      integer :: stat
+      call moorings_connect(worker)
+      call moorings_put(worker, 1, handle)
+      !$omp parallel num_threads(2)
+      call show(moorings_id(worker), moorings_id(handle), moorings_last_error())
+      !$omp end parallel
+      call moorings_drop(handle)
+      text = moorings_id(handle, stat)
+      if (stat == 0 .or. len(text) /= 0) error stop "a dropped handle has an id"
+      call moorings_refuse("too deep ", stat)
+      if (moorings_last_error() // "." /= "too deep .") error stop "the error is cut or padded"
+      contains
+      subroutine show(one, other, error)
+        character(*), intent(in) :: one, other, error
+        if (scan(one // other, " " // char(0)) /= 0 .or. len(error) /= 0) error stop "padded"
+      end subroutine
+      end
+    """)
+    flags = ["-fopenmp", "-fdump-tree-original"]
+    tools.run(tools.compile_fortran(source, tmp_path, flags=flags), node=cluster.nodes[0])
+    # The race is rare, so this looks for its cause: the compiler's static variable for a length.
+    code = "".join(path.read_text() for path in tmp_path.glob("*.original"))
+    assert "show" in code and not re.findall(r"static .* slen\b.*", code)
 
 
 def test_sections_expressions_and_slices(tools, peer, cluster, a):

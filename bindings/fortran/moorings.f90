@@ -362,8 +362,12 @@ contains
 
   !> What went wrong in the last call that failed on this thread, and what to do.
   function moorings_last_error() result(message)
-    character(:), allocatable :: message
-    call from_c_string(c_last_error(), message)
+    ! No result has a deferred length: gfortran keeps that in a variable that all threads share.
+    character(c_strlen(c_last_error())) :: message
+    character(:), allocatable :: found
+
+    call from_c_string(c_last_error(), found)
+    message = found
   end function
 
   !> For layers on top of this one: fails as moorings_refused, with their own message.
@@ -376,21 +380,25 @@ contains
   function worker_id(worker, stat) result(text)
     type(moorings_worker), intent(in) :: worker
     integer, intent(out), optional :: stat
-    character(:), allocatable :: text
+    character(c_worker_id_length(worker)) :: text
+    character(:), allocatable :: found
     type(id_t) :: id
 
     call report(c_worker_id(worker, id), stat)
-    call read_id(id, text)
+    call read_id(id, found)
+    text = found
   end function
 
   function value_id(handle, stat) result(text)
     type(moorings_handle), intent(in) :: handle
     integer, intent(out), optional :: stat
-    character(:), allocatable :: text
+    character(c_value_id_length(handle)) :: text
+    character(:), allocatable :: found
     type(id_t) :: id
 
     call report(c_value_id(handle, id), stat)
-    call read_id(id, text)
+    call read_id(id, found)
+    text = found
   end function
 
   include "moorings_kinds.inc"

@@ -98,7 +98,7 @@ type, bind(c) :: names_t
 end type
 
 interface
-  type(c_ptr) function c_last_error() bind(c, name="moorings_last_error")
+  pure type(c_ptr) function c_last_error() bind(c, name="moorings_last_error")
     import
   end function
 
@@ -107,7 +107,7 @@ interface
     character(kind=c_char), intent(in) :: message(*)
   end function
 
-  integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
+  pure integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
     import
     type(c_ptr), value :: text
   end function
@@ -156,6 +156,12 @@ interface
     type(worker_list_t), intent(out) :: list
   end function
 
+  pure integer(c_size_t) function c_worker_id_length(worker) &
+      bind(c, name="moorings_worker_id_length")
+    import
+    type(moorings_worker), value :: worker
+  end function
+
   integer(c_int) function c_worker_id(worker, id) bind(c, name="moorings_worker_id")
     import
     type(moorings_worker), value :: worker
@@ -183,6 +189,12 @@ interface
     import
     type(moorings_handle), value :: handle
     type(layout_t), intent(out) :: layout
+  end function
+
+  pure integer(c_size_t) function c_value_id_length(handle) &
+      bind(c, name="moorings_value_id_length")
+    import
+    type(moorings_handle), value :: handle
   end function
 
   integer(c_int) function c_value_id(handle, id) bind(c, name="moorings_value_id")

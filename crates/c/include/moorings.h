@@ -321,6 +321,9 @@ moorings_status moorings_describe(moorings_handle handle, moorings_layout *layou
 // The value's id, as `moorings why` takes it.
 moorings_status moorings_value_id(moorings_handle handle, moorings_id *id);
 
+// For Fortran: the length of the text that `moorings_value_id` gives, or 0 if that would fail.
+size_t moorings_value_id_length(moorings_handle handle);
+
 // The whole value, with no copy once it is on this host. Unpin it after its last use.
 moorings_status moorings_fetch(moorings_handle handle, double timeout, moorings_array *array);
 
@@ -377,6 +380,9 @@ moorings_status moorings_workers(moorings_worker worker,
 
 // The id by which others can address this worker.
 moorings_status moorings_worker_id(moorings_worker worker, moorings_id *id);
+
+// For Fortran: the length of the text that `moorings_worker_id` gives, or 0 if that would fail.
+size_t moorings_worker_id_length(moorings_worker worker);
 
 // Drops every handle and leaves, as the end of the process does. Closing again does nothing.
 void moorings_close(moorings_worker worker);

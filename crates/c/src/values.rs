@@ -104,6 +104,12 @@ pub unsafe extern "C" fn moorings_value_id(
     answer(id, || Ok(moorings_id::new(&handle.get()?.id())))
 }
 
+/// For Fortran: the length of the text that `moorings_value_id` gives, or 0 if that would fail.
+#[unsafe(no_mangle)]
+pub extern "C" fn moorings_value_id_length(handle: moorings_handle) -> usize {
+    handle.get().map_or(0, |handle| handle.id().len())
+}
+
 /// The whole value, with no copy once it is on this host. Unpin it after its last use.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn moorings_fetch(

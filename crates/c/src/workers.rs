@@ -140,6 +140,12 @@ pub unsafe extern "C" fn moorings_worker_id(
     answer(id, || Ok(moorings_id::new(worker.get()?.id())))
 }
 
+/// For Fortran: the length of the text that `moorings_worker_id` gives, or 0 if that would fail.
+#[unsafe(no_mangle)]
+pub extern "C" fn moorings_worker_id_length(worker: moorings_worker) -> usize {
+    worker.get().map_or(0, |worker| worker.id().len())
+}
+
 /// Drops every handle and leaves, as the end of the process does. Closing again does nothing.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorings_close(worker: moorings_worker) {

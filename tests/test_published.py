@@ -244,6 +244,24 @@ def test_a_name_outlives_all_the_hosts_that_first_kept_it_one_after_another(star
 
 
 @pytest.mark.slow
+def test_a_field_with_one_copy_left_does_not_replace_a_checkpoint(start, connect):
+    cluster = start(2, memory=128 * MB, expel_after=EXPEL_AFTER_SECONDS)
+    owner, backup = cluster.nodes
+    publisher = connect(owner)
+    field = publisher.put(np.zeros(32 * MB, np.uint8))
+    small = cluster.add_node(memory=16 * MB)
+    backup.kill()
+    command("expel", "--dead", backup.id, node=owner)
+    publish_edition(publisher, 1)
+    with pytest.raises(moorings.Timeout):
+        publisher.publish("state", (2, [field]), timeout=2)
+    assert read_edition(connect(small)) == 1
+    roomy = cluster.add_node(memory=128 * MB)
+    publisher.publish("state", field, timeout=30)
+    assert keepers(field, cluster) == [owner, roomy]
+
+
+@pytest.mark.slow
 def test_a_name_whose_keepers_all_died_is_lost_until_it_is_published_again(start, connect):
     cluster = start(5, expel_after=EXPEL_AFTER_SECONDS)
     connect(cluster.nodes[0]).publish("state", "first")

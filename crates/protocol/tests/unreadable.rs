@@ -9,7 +9,7 @@ use std::{
 use moorings_model::profile;
 use moorings_protocol::{
     CallId, Change, ClusterId, Event, Group, Handle, Health, Message, NODE_ITSELF, Node, NodeId,
-    Outcome, Reason, Settings, Step, Store, TicketId, ValueId, View, WorkerId,
+    Outcome, Reason, Settings, Step, Store, Ticket, TicketId, TicketKind, ValueId, View, WorkerId,
     published::KeepersTask,
 };
 
@@ -751,4 +751,116 @@ fn a_publish_waits_until_the_owner_has_mended_its_copy() {
     k.stuck.clear();
     k.settle();
     assert_eq!(k.results, [Ok(Outcome::Nothing)]);
+}
+
+/// Begins to save the first value under a name, or in an open ticket.
+fn begin_to_save(k: &mut Nodes, is_published: bool) {
+    let handles = k.handles[..1].to_vec();
+    let maker = WorkerId { node: O, index: if is_published { NODE_ITSELF } else { 1 } };
+    let id = TicketId { maker, serial: 1 };
+    if is_published {
+        k.node(O).ask_keepers(CallId(1), "state", KeepersTask::Save { id, handles, required: 1 });
+    } else {
+        let ticket = Ticket { id, kind: TicketKind::Open, handles };
+        k.node(O).make_ticket(maker, CallId(1), ticket, 1, None).unwrap();
+    }
+    k.settle();
+}
+
+/// A backup has died, and the newcomer has none of the bytes yet.
+fn with_a_dead_backup(count: usize, copies: usize) -> Nodes {
+    let mut k = Nodes::new(count, copies, 1);
+    k.change(Change::Dead(k.group().keepers[1]));
+    k.stuck.extend(k.group().keepers.clone().into_iter().map(|node| (node, k.handles[0].value)));
+    k.repair();
+    k
+}
+
+fn refuse_for_want_of_room(k: &mut Nodes) {
+    let (newcomer, v) = (k.group().newcomer.unwrap(), k.handles[0].value);
+    k.node(newcomer).no_room(v);
+    k.repair();
+}
+
+fn assert_is_saved_only_with(k: &mut Nodes, copies: usize) {
+    assert_eq!(k.results, [], "it is confirmed with a copy too few");
+    k.stuck.clear();
+    k.repair();
+    assert_eq!(k.results, [Ok(Outcome::Nothing)]);
+    assert_eq!(k.hosts_with(k.handles[0].value), copies);
+}
+
+#[test]
+fn a_name_or_an_open_ticket_waits_for_the_repair_after_a_death() {
+    for (copies, is_published) in [(2, true), (2, false), (3, true), (3, false)] {
+        let mut k = with_a_dead_backup(copies + 1, copies);
+        begin_to_save(&mut k, is_published);
+        assert_is_saved_only_with(&mut k, copies);
+    }
+}
+
+#[test]
+fn a_name_or_an_open_ticket_waits_for_a_backup_that_lacks_its_value() {
+    for is_published in [true, false] {
+        let mut k = with_a_dead_backup(3, 2);
+        let (newcomer, v) = (k.group().newcomer.unwrap(), k.handles[0].value);
+        begin_to_save(&mut k, is_published);
+        k.node(newcomer).stalled(v);
+        k.repair();
+        assert_eq!(k.group().keepers, [O, newcomer]);
+        assert_is_saved_only_with(&mut k, 2);
+    }
+}
+
+#[test]
+fn a_publish_that_waits_for_a_backup_fails_if_the_owners_copy_is_damaged_too() {
+    let mut k = Nodes::new(2, 2, 1);
+    let (v, b) = (k.handles[0].value, k.group().keepers[1]);
+    k.stuck.insert((O, v));
+    k.node(b).unreadable(v);
+    k.settle();
+    begin_to_save(&mut k, true);
+    k.node(O).unreadable(v);
+    k.settle();
+    assert_eq!(k.results, [Err(Reason::ValueLost)]);
+}
+
+#[test]
+fn a_publish_waits_for_room_for_the_repair() {
+    let mut k = with_a_dead_backup(3, 2);
+    refuse_for_want_of_room(&mut k);
+    begin_to_save(&mut k, true);
+    assert_is_saved_only_with(&mut k, 2);
+}
+
+#[test]
+fn a_lone_host_confirms_no_publish() {
+    let mut k = with_a_dead_backup(2, 2);
+    begin_to_save(&mut k, true);
+    assert_eq!(k.results, []);
+}
+
+#[test]
+fn an_open_ticket_waits_for_the_repair_though_one_host_is_full() {
+    let mut k = with_a_dead_backup(4, 2);
+    begin_to_save(&mut k, false);
+    refuse_for_want_of_room(&mut k);
+    assert_is_saved_only_with(&mut k, 2);
+}
+
+#[test]
+fn an_open_ticket_waits_for_no_more_copies_than_there_are_hosts() {
+    let mut k = with_a_dead_backup(3, 3);
+    begin_to_save(&mut k, false);
+    assert_eq!(k.results, [Ok(Outcome::Nothing)]);
+}
+
+/// What is left of bug 1000.
+#[test]
+#[should_panic(expected = "it is confirmed with a copy too few")]
+fn an_open_ticket_has_a_backup_though_every_other_host_is_full() {
+    let mut k = with_a_dead_backup(3, 2);
+    begin_to_save(&mut k, false);
+    refuse_for_want_of_room(&mut k);
+    assert_is_saved_only_with(&mut k, 2);
 }

@@ -5,6 +5,7 @@
 //! | [`lists`] | who holds each value, in the groups that this node owns |
 //! | [`open_tickets`] | which tickets hold each value |
 //! | [`owner`], [`follower`] | what has yet to be confirmed in a group's present epoch |
+//! | [`saves`] | which tickets wait for their values to have enough copies |
 //! | [`inquiries`] | who may still have each value that the owner can't read |
 //! | [`repair`] | nothing: it decides what to ask of the view |
 //!
@@ -24,6 +25,7 @@ mod lists;
 mod open_tickets;
 mod owner;
 mod repair;
+mod saves;
 
 use std::ops::Bound;
 use std::{
@@ -38,6 +40,7 @@ use self::{
     open_tickets::OpenTickets,
     owner::Owner,
     repair::{Attempt, Repair, Situation},
+    saves::{Save, Wait},
 };
 use crate::{
     Change, EntryKey, Event, Flaw, Group, GroupId, Handle, Health, Holder, ListUpdate, Message,
@@ -139,6 +142,52 @@ impl Replica {
     fn is_saving(&self, value: ValueId) -> bool {
         matches!(&self.role, Role::Owner(owner) if owner.is_saving(value))
     }
+
+    /// A ticket is saved like a put, and a publish ends the name's last object. So either is answered
+    /// only when enough keepers can read each of its values, or that is known to be lost.
+    fn answer_once_safe(&mut self, cx: &mut Context, save: Save) {
+        let needed = self.copies_needed(cx, &save);
+        let Role::Owner(owner) = &mut self.role else { return };
+        let is_short = |value: &&ValueId| match self.values.get(value).map(|stored| stored.bytes) {
+            Some(Bytes::Here) => 1 + owner.backups_of(**value) < needed,
+            bytes => bytes == Some(Bytes::Unreadable),
+        };
+        if !owner.has_keepers(cx, needed) {
+            owner.saves.file(Wait::Keepers, save);
+        } else if let Some(&value) = save.values.iter().find(is_short) {
+            owner.saves.file(Wait::Copy(value), save);
+        } else {
+            self.answer(cx, &save);
+        }
+    }
+
+    /// `copies`, or as many as there are hosts for, but not one where there should be more. Only an open
+    /// ticket does with fewer, once every other host has been found full: it ends nothing, and handing
+    /// values on may be what makes room.
+    fn copies_needed(&self, cx: &Context, save: &Save) -> usize {
+        let view = cx.view();
+        let keepers = &view.groups[&save.values[0].group()].keepers;
+        if keepers.len() >= view.copies {
+            return view.copies;
+        }
+        let may_join = |node: &&NodeId| view.is_staying(**node) && !keepers.contains(node);
+        let others = Vec::from_iter(view.members.keys().filter(may_join));
+        let is_full = |node: &&NodeId| self.full_until.contains_key(node);
+        if !save.is_published && !others.is_empty() && others.iter().all(is_full) {
+            return keepers.len();
+        }
+        (keepers.len() + others.len()).clamp(2, view.copies)
+    }
+
+    fn answer(&mut self, cx: &mut Context, save: &Save) {
+        let Role::Owner(owner) = &mut self.role else { return };
+        let bytes_of = |value: &ValueId| self.values.get(value).map(|stored| stored.bytes);
+        // Only a publish fails for a value that nobody can read.
+        let checked = if save.is_published { save.values.as_slice() } else { &[] };
+        let are_there = checked.iter().all(|value| bytes_of(value).is_some());
+        let lost = checked.iter().copied().filter(|v| bytes_of(v) == Some(Bytes::Lost)).collect();
+        owner.answer_save(cx, save, Message::Answer { token: save.token, are_there, lost });
+    }
 }
 
 /// Views and memberships.
@@ -183,6 +232,7 @@ impl Keeper {
                 }
             }
             self.owner(id).into_iter().for_each(|owner| owner.ask_leavers_to_forgo(cx));
+            self.resume_saves(cx, id, Wait::Keepers);
         }
         if cx.has(Flaw::NoBarrier) {
             self.free_all_unheld(cx);
@@ -410,12 +460,13 @@ impl Keeper {
         // Even a plain no waits for the followers: one may have taken over, and still have the value.
         owner.mirror(cx, op.clone(), values.clone());
         match op {
-            TicketOp::Save(id, Term::Open(_)) => {
-                owner.answer_saving(cx, asker, answer, Some((id, values.clone())))
-            }
-            TicketOp::Save(_, Term::Published(_)) => {
-                owner.publishes.push((asker, token, values.clone()));
-                self.answer_publishes(cx, group);
+            TicketOp::Save(ticket, ref term) => {
+                let is_published = matches!(term, Term::Published(_));
+                if !is_published {
+                    owner.unconfirmed.insert(ticket, (asker, values.clone()));
+                }
+                let save = Save { ticket, is_published, asker, token, values: values.clone() };
+                self.replica(group).answer_once_safe(cx, save);
             }
             TicketOp::Reopen(id, _) => owner.answer_reopening(cx, asker, token, id),
             _ => owner.answer(cx, asker, answer),
@@ -423,23 +474,14 @@ impl Keeper {
         self.apply(cx, &op, &values);
     }
 
-    /// A publish ends the name's last object. So it is answered only when each of its values has been
-    /// mended, or is known to be lost.
-    fn answer_publishes(&mut self, cx: &mut Context, group: GroupId) {
-        let Some(Replica { role: Role::Owner(owner), values: stored, .. }) =
-            self.replicas.get_mut(&group)
-        else {
-            return;
-        };
-        let bytes_of = |value: &ValueId| stored.get(value).map(|stored| stored.bytes);
-        let is_settled = |(_, _, values): &mut (_, _, Vec<ValueId>)| {
-            values.iter().all(|value| bytes_of(value) != Some(Bytes::Unreadable))
-        };
-        for (asker, token, mut lost) in Vec::from_iter(owner.publishes.extract_if(.., is_settled)) {
-            let are_there = lost.iter().all(|value| bytes_of(value).is_some());
-            lost.retain(|value| bytes_of(value) == Some(Bytes::Lost));
-            owner.answer(cx, asker, Message::Answer { token, are_there, lost });
-        }
+    /// Looks again at the tickets that waited for this.
+    fn resume_saves(&mut self, cx: &mut Context, group: GroupId, wait: Wait) {
+        let saves = self.owner(group).map(|owner| owner.saves.take_all(wait)).unwrap_or_default();
+        saves.into_iter().for_each(|save| self.replica(group).answer_once_safe(cx, save));
+    }
+
+    fn replica(&mut self, group: GroupId) -> &mut Replica {
+        self.replicas.get_mut(&group).expect("the group names this node")
     }
 
     fn free_all_unheld(&mut self, cx: &mut Context) {
@@ -460,7 +502,6 @@ impl Keeper {
             owner.free(cx, value);
             cx.signal(Signal::Freed(Handle { value, size, carried: false }));
             self.forget(cx, value);
-            self.answer_publishes(cx, value.group());
         }
     }
 
@@ -478,7 +519,7 @@ impl Keeper {
         if let Some(stored) = self.stored(value) {
             stored.bytes = Bytes::Here;
             self.owner(value.group()).into_iter().for_each(|owner| owner.inquiries.close(value));
-            self.answer_publishes(cx, value.group());
+            self.resume_saves(cx, value.group(), Wait::Copy(value));
             self.follower(value.group()).into_iter().for_each(|f| f.on_arrived(cx, value));
         }
     }
@@ -620,7 +661,7 @@ impl Keeper {
             Role::Follower(follower) => follower.stop_awaiting(cx, value),
             Role::None => {}
         }
-        self.answer_publishes(cx, value.group());
+        self.resume_saves(cx, value.group(), Wait::Copy(value));
         if was.is_none_or(|stored| stored.bytes != Bytes::Lost) {
             cx.signal(Signal::Unkeep(value));
             cx.signal(Signal::StartOver(value));
@@ -643,7 +684,10 @@ impl Keeper {
             return;
         }
         match (&mut replica.role, message) {
-            (Role::Owner(owner), Message::Kept(value)) => owner.on_kept(cx, from, value),
+            (Role::Owner(owner), Message::Kept(value)) => {
+                owner.on_kept(cx, from, value);
+                self.resume_saves(cx, group, Wait::Copy(value));
+            }
             (Role::Owner(owner), Message::Synced(_)) => {
                 if owner.lacking().all(|node| node != from) {
                     replica.full_until.remove(&from);
@@ -651,6 +695,7 @@ impl Keeper {
                 }
                 owner.on_synced(cx, from);
                 owner.ask_leavers_to_forgo(cx);
+                self.resume_saves(cx, group, Wait::Keepers);
             }
             // A `Free` or a `Lose` may have crossed it.
             (Role::Owner(owner), Message::Lacks(value))
@@ -670,6 +715,7 @@ impl Keeper {
             (Role::Owner(_), Message::NoRoomForInventory(_)) => {
                 replica.full_until.insert(from, cx.now() + FULL_FOR);
                 cx.want_view();
+                self.resume_saves(cx, group, Wait::Keepers);
             }
             (Role::Owner(_), Message::Ask { token, op, handles }) => {
                 self.on_ask(cx, from, token, op, &handles);
@@ -724,6 +770,11 @@ impl Keeper {
                 TicketOp::Save(id, term) => self.tickets.save((value, *id, term.clone()), cx),
                 TicketOp::Confirm(edition) => self.tickets.confirm(edition),
                 TicketOp::End(id) | TicketOp::EndInGroup(id) => {
+                    // To call a ticket saved that has ended promises nothing.
+                    let owner = self.owner(value.group());
+                    if let Some(save) = owner.and_then(|owner| owner.saves.take(*id, value)) {
+                        self.replica(value.group()).answer(cx, &save);
+                    }
                     self.tickets.end(value, *id);
                     self.free_if_unheld(cx, value);
                 }

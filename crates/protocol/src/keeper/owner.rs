@@ -7,7 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::inquiries::Inquiries;
+use super::{
+    inquiries::Inquiries,
+    saves::{Save, Saves},
+};
 use crate::{
     Flaw, Group, GroupId, Handle, Message, NodeId, TicketId, TicketOp, TicketPage, ValueId,
     context::{Context, Signal},
@@ -19,9 +22,7 @@ pub(super) struct Owner {
     /// The open tickets that no answer has confirmed, with who asked and their values in this group.
     /// No worker has their bytes. That stays true in a later epoch only if this node still owns it.
     pub unconfirmed: BTreeMap<TicketId, (NodeId, Vec<ValueId>)>,
-    /// The published tickets that are saved here, and have a value that is being inquired into: who
-    /// asked, the token, and their values.
-    pub publishes: Vec<(NodeId, u64, Vec<ValueId>)>,
+    pub saves: Saves,
     group: GroupId,
     followers: Vec<Follower>,
     /// The puts that are not yet saved, and who has yet to confirm each.
@@ -87,7 +88,7 @@ impl Owner {
         let mut owner = Self {
             inquiries: Inquiries::default(),
             unconfirmed: BTreeMap::new(),
-            publishes: Vec::new(),
+            saves: Saves::default(),
             group: id,
             followers: followers.collect(),
             puts: BTreeMap::new(),
@@ -152,22 +153,13 @@ impl Owner {
 
     /// Sends an answer once the followers have confirmed all that was mirrored so far.
     pub fn answer(&mut self, cx: &mut Context, asker: NodeId, message: Message) {
-        self.answer_saving(cx, asker, message, None);
+        self.queue(cx, Answer { asker, message, saved: None, reopening: None });
     }
 
-    /// The same for an answer without which no worker can be given the ticket that was `saved`.
-    pub fn answer_saving(
-        &mut self,
-        cx: &mut Context,
-        asker: NodeId,
-        message: Message,
-        saved: Option<(TicketId, Vec<ValueId>)>,
-    ) {
-        let saved = saved.map(|(id, values)| {
-            self.unconfirmed.insert(id, (asker, values));
-            id
-        });
-        self.queue(cx, Answer { asker, message, saved, reopening: None });
+    /// The same for an answer without which no worker can be given the ticket.
+    pub fn answer_save(&mut self, cx: &mut Context, save: &Save, message: Message) {
+        let saved = (!save.is_published).then_some(save.ticket);
+        self.queue(cx, Answer { asker: save.asker, message, saved, reopening: None });
     }
 
     /// The asker holds the ticket's values until this answer, lest a later owner take them for spent.
@@ -295,6 +287,17 @@ impl Owner {
         self.followers.iter().any(|follower| follower.is_keeper && follower.lacks.contains(&value))
     }
 
+    /// Whether there are so many keepers, this node included, and each has said what it lacks.
+    pub fn has_keepers(&self, cx: &Context, count: usize) -> bool {
+        1 + self.followers.iter().filter(|follower| follower.is_keeper).count() >= count
+            && (self.is_informed() || cx.has(Flaw::AnswerBeforeInventory))
+    }
+
+    /// How many backups have not said that they lack the value.
+    pub fn backups_of(&self, value: ValueId) -> usize {
+        self.followers.iter().filter(|f| f.is_keeper && !f.lacks.contains(&value)).count()
+    }
+
     pub fn is_saving(&self, value: ValueId) -> bool {
         self.puts.contains_key(&value)
     }
@@ -320,7 +323,7 @@ impl Owner {
             + self.answers.values().map(Vec::len).sum::<usize>()
             + self.inquiries.len()
             + self.unconfirmed.len()
-            + self.publishes.len()
+            + self.saves.len()
             + self.followers.iter().map(|follower| follower.lacks.len()).sum::<usize>()
     }
 

@@ -1,0 +1,18 @@
+# Bug 1000: `publish` and `dumps` confirmed what had one copy
+
+**How it showed.** A field's backup was restarted, and the field was then published. `publish` returned in 10 ms, and freed the old checkpoint. The owner alone died, and the name raised `ValueLost`. So did an open ticket.
+
+**Found by.** A tester of the core.
+
+**Cause.** An answer waited for whoever the view named. Once a dead backup is struck, that is at most a newcomer, which confirms a ticket before it has any bytes. Only a put counted the keepers. Nor did anything ask whether a backup lacked the value.
+
+**Fix.** An owner answers the save of a published or open ticket only when `--copies` keepers can read each of its values, or that is lost. With fewer hosts than that it needs them all, and at least two.
+The ticket is stored meanwhile, and is withdrawn if its call gives up. Loads, lookups and cancels wait no more than they did.
+
+**Cost.** After a death, or when a copy is known to be damaged, `publish` and the making of an open ticket wait for the repair of their values, as they do beside a silent keeper. With no room for that, `publish` times out, and the old object stays.
+
+**Given up.** An open ticket is still confirmed with the keepers that are left, once every other host has been found too full for the repair. We made it wait there too, and the simulator failed 4 of 400 seeds with `--aimed --tight`, such as 100026: the call never ended.
+The documents promise that ticket calls in a full cluster go on once the keeper is known to be dead, and handing values on may be the only way to make room. Unlike a publish, the ticket ends nothing, and it is lost only together with its value.
+
+**Test.** `test_a_field_with_one_copy_left_does_not_replace_a_checkpoint` in `tests/test_published.py` fails without the fix. So do `a_name_or_an_open_ticket_waits_for_the_repair_after_a_death` and the five after it, in `crates/protocol/tests/unreadable.rs`.
+`an_open_ticket_has_a_backup_though_every_other_host_is_full` is expected to fail.

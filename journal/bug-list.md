@@ -383,6 +383,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [962](bug-962-shards-in-memory-are-void.md) | With Dask's shards in memory, a node's restart voids a rechunk's handles | fixed |
 | [963](bug-963-one-decorator-twice.md) | A `find_class` with the same decorator as its base's spends inner tickets early | fixed |
 | [980](bug-980-without-gives-up-a-live-newcomer.md) | `restore --without` a dead member also gives up a live newcomer | fixed |
+| [1000](bug-1000-a-publish-confirmed-one-copy.md) | `publish` and `dumps` confirmed what had one copy | **part given up** |
 | [1020](bug-1020-a-token-replaces-a-class-handle.md) | Dask's token replaced the handles of a script's class by tuples | fixed |
 | [1021](bug-1021-a-dataframe-keeps-the-users-handles.md) | A Dask DataFrame's tasks had the user's own handles, so `drop` freed their arguments | fixed |
 | [1022](bug-1022-a-result-beside-an-open-file.md) | A handle after an open netCDF4 or h5py file in a Dask result was freed at its spill | fixed |
@@ -397,6 +398,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1031](bug-1031-a-dtype-with-no-code.md) | An array of one of NumPy 2's user dtypes was saved, and could never be fetched | fixed |
 | [1032](bug-1032-an-object-that-writes-as-it-is-unpickled.md) | An object that writes to an array as it is unpickled was saved, and could never be fetched | fixed |
 | [1000](bug-1000-a-publish-confirmed-one-copy.md) | `publish` and `dumps` confirmed what had one copy | **part given up** |
+| [1041](bug-1041-a-drain-that-nobody-knew-of.md) | `drain` returned when only the drained node knew of the hand-over | fixed |
 | [1060](bug-1060-a-refused-restore-has-removed-records.md) | A restore that was refused had already removed a rival view's records | fixed |
 | [1061](bug-1061-two-restores-over-a-rival-view.md) | Of two restores over a rival view, one removed what the other had written | fixed |
 | [1062](bug-1062-a-sweep-skips-a-newcomers-view.md) | The sweep that settles the names skipped a live newcomer's view | fixed |

@@ -419,6 +419,25 @@ def test_a_publisher_whose_commit_got_no_answer_frees_nothing_if_the_record_is_d
         assert reader.lookup("checkpoint", timeout=5) == "day 7"
 
 
+def test_a_drain_that_only_its_own_host_could_record_outlasts_the_registry(start, connect, disk):
+    cluster = start(1, registry=disk.url, copies=1)
+    leaver = cluster.nodes[0]
+    with contextlib.closing(Gate(disk.etcd)) as gate:
+        cluster.registry = f"etcd://{gate.address}{disk.prefix}"
+        heir = cluster.add_node()
+        reader = connect(heir)
+        with moorings.connect(leaver.address) as maker:
+            maker.publish("state", maker.put(b"x" * MB))
+        time.sleep(SETTLE_SECONDS)
+        gate.shuts_if = lambda: True
+        command("drain", node=leaver)
+        leaver.kill()
+        disk.empty()
+        gate.open()
+        restore(heir, without=[leaver.id])
+        assert reader.lookup("state").fetch(timeout=10) == b"x" * MB
+
+
 @pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 1063")
 @isolated
 def test_a_restore_that_was_interrupted_undoes_no_unpublish(start, connect, tmp_path):

@@ -86,6 +86,8 @@ pub enum Input {
     },
     /// For each of these members, what `Host::sound_out` says.
     SoundOut(Vec<NodeId>, mpsc::Sender<Vec<Option<u64>>>),
+    SpreadView(mpsc::Sender<Option<u64>>),
+    HasSpread(u64, mpsc::Sender<bool>),
     SentMail(mpsc::Sender<SentMail>),
     HasDelivered(SentMail, mpsc::Sender<bool>),
     Order(Change),

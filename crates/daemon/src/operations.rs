@@ -633,7 +633,14 @@ impl<'a> Cluster<'a> {
         self.view = now.ok_or_else(not_a_member)?.view;
         self.give_up_groups()?;
         drop(turn);
+        self.await_spread_of_view()?;
         self.await_deliveries()
+    }
+
+    /// Otherwise a restore without this host could bring back a view in which its groups still need it.
+    fn await_spread_of_view(&self) -> Result<()> {
+        let view = self.inbox.ask(Input::SpreadView).flatten().ok_or_else(not_a_member)?;
+        self.wait_until(|_| Ok(self.inbox.ask(|reply| Input::HasSpread(view, reply)) == Some(true)))
     }
 
     fn give_up_groups(&self) -> Result<()> {

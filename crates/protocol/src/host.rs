@@ -508,6 +508,29 @@ impl Host {
         has_delivered
     }
 
+    /// Has every other member get this node's view, from here if it lacks the registry. Gives its number.
+    pub fn spread_view(&mut self) -> Option<u64> {
+        let (me, view) = self.node.as_ref().map(|node| (node.id(), node.view().clone()))?;
+        for peer in view.members.keys().filter(|peer| **peer != me) {
+            self.tell_host(*peer, Message::CatchUp);
+        }
+        Some(view.number)
+    }
+
+    /// Whether that view would outlive both this host and the registry: every member that is heard from
+    /// has it, and one of those is staying. Ask until it would.
+    pub fn has_spread(&mut self, number: u64) -> bool {
+        let Some(node) = &self.node else { return false };
+        let (me, view) = (node.id(), node.view().clone());
+        let has_it = |peer: &NodeId| self.links.get(peer).is_some_and(|l| l.peer_has_view(number));
+        let (informed, behind): (Vec<NodeId>, Vec<NodeId>) =
+            view.members.keys().copied().filter(|peer| *peer != me).partition(has_it);
+        // The acknowledgement will say which view it has.
+        behind.iter().for_each(|peer| self.probe(*peer));
+        informed.iter().any(|peer| view.is_staying(*peer))
+            && behind.iter().all(|peer| self.reach.health().unheard.contains(peer))
+    }
+
     /// The next peer that has new [`Self::unwritten`] bytes.
     pub fn poll_transmit(&mut self) -> Option<NodeId> {
         self.written_to.pop_first()

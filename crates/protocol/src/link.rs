@@ -207,6 +207,10 @@ impl Link {
         self.acknowledged >= number && self.peers_view >= view
     }
 
+    pub fn peer_has_view(&self, view: u64) -> bool {
+        self.peers_view >= view
+    }
+
     pub fn is_full(&self) -> bool {
         self.weight() > BACKLOG_LIMIT + self.extra_backlog
             || self.body_bytes > BACKLOG_LIMIT.max(self.extra_body_bytes)

@@ -153,6 +153,8 @@ pub enum Message {
 
     /// To every member: whether the sender is shut off, so that its copies don't count.
     ShutOff(bool),
+    /// It says nothing. But like all of these it waits for its view, so the receiver sets out to get that.
+    CatchUp,
 
     // Hosts handle the rest, whatever their views, and their nodes never see them.
     /// From a host that is behind and can't reach the registry.

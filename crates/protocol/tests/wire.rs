@@ -132,6 +132,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::ChangeRequest(vec![Change::Step { group, epoch: n, step: Step::Retire }]),
         Message::Settled,
         Message::ShutOff(true),
+        Message::CatchUp,
         Message::Stalled,
         Message::Aside(n.to_le_bytes().into()),
         Message::Doubts(list.iter().map(|n| NodeId(*n as u32)).collect()),

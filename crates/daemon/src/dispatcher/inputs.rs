@@ -104,6 +104,8 @@ impl Dispatcher {
             Input::SoundOut(nodes, reply) => {
                 _ = reply.send(nodes.into_iter().map(|node| self.host.sound_out(node)).collect());
             }
+            Input::SpreadView(reply) => _ = reply.send(self.host.spread_view()),
+            Input::HasSpread(view, reply) => _ = reply.send(self.host.has_spread(view)),
             Input::SentMail(reply) => {
                 self.serve_workers();
                 _ = reply.send(self.host.sent_mail());

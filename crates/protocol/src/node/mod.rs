@@ -377,6 +377,7 @@ impl Node {
             Message::Unexpect(value) => self.unexpect(value),
             Message::Lost(value) => self.copies.on_lost(cx, value),
             Message::ShutOff(is_shut_off) => self.note_shut_off(from, is_shut_off),
+            Message::CatchUp => {}
             Message::Pulling => self.puts.on_pulling(cx, from),
             Message::NoRoom(value) => self.puts.on_no_room(cx, from, value),
             Message::FoundRoom(value) => self.puts.on_found_room(from, value),

@@ -16,3 +16,4 @@ The documents promise that ticket calls in a full cluster go on once the keeper 
 
 **Test.** `test_a_field_with_one_copy_left_does_not_replace_a_checkpoint` in `tests/test_published.py` fails without the fix. So do `a_name_or_an_open_ticket_waits_for_the_repair_after_a_death` and the five after it, in `crates/protocol/tests/unreadable.rs`.
 `an_open_ticket_has_a_backup_though_every_other_host_is_full` is expected to fail.
+The script that first showed it passes, but for its case with no room. There `publish` now times out, yet the old checkpoint's body is on the very two hosts that die. With that body on the third, the old checkpoint is read.

@@ -192,6 +192,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - On a Dask worker, a fetch takes a digest of a notebook's class that a task has brought too ([1023](bug-1023-dask-and-a-notebooks-editions.md)).
 - Each node has one more process ([94](bug-094-a-killed-nodes-memory.md)) and several more threads, and needs `/proc` ([32](bug-032-closed-descriptors.md)).
 - Each worker maps 128 MiB more of addresses, where it takes its pins. A pin names its place there, in version 18 of what a worker and its node say ([94](bug-094-a-killed-nodes-memory.md)).
+- A host's status says more of its room, in wire version 33, and takes another pass over its copies ([1042](bug-1042-status-counts-room-that-is-taken.md)).
 
 ## Formats
 

@@ -222,3 +222,65 @@ def test_status_says_when_the_room_adds_up_but_no_host_has_enough_for_a_group(st
     cluster, reader, _ = fill_evenly(start, connect, 6, kept=8 * MB, memory=11 * MB)
     assert set(reader.stats()["irreplaceable"]) == {node.id for node in cluster.nodes}
     assert "no room to repair the loss of" in command("status", node=cluster.nodes[0]).stdout
+
+
+def two_keepers_and_a_third(start, connect, count, size, **third):
+    cluster = start(2, memory=32 * MB)
+    worker = connect(cluster.nodes[0])
+    held = [worker.put(bytes(size)) for _ in range(count)]
+    node = cluster.add_node(**third)
+    eventually(lambda: node.id in worker.stats()["hosts"])
+    return cluster, worker, held
+
+
+def fetch_elsewhere(handle, giver, reader):
+    handle = reader.loads(giver.dumps(handle, to=reader.id))
+    return handle, handle.fetch()
+
+
+def assert_is_replaceable(cluster, reader):
+    eventually(lambda: reader.stats()["irreplaceable"] == [])
+    lose(cluster.nodes[0], cluster.nodes[2])
+    await_repair(reader)
+
+
+@pytest.mark.parametrize("has_disk", [False, True])
+def test_status_counts_no_room_that_fetched_arrays_take(start, connect, tmp_path, has_disk):
+    """Bug 1042. A disk makes up for that, until the arrays have taken all of the memory."""
+    spill = {"spill_directory": tmp_path} if has_disk else {}
+    cluster, worker, _held = two_keepers_and_a_third(start, connect, 8, MB, memory=16 * MB, **spill)
+    reader, arrays = connect(cluster.nodes[2]), []
+    for _ in range(17 if has_disk else 12):
+        with worker.put(bytes(MB)) as handle:
+            theirs, array = fetch_elsewhere(handle, worker, reader)
+            theirs.drop()
+        arrays.append(array)
+    await_stats(reader, values=8)
+    assert set(reader.stats()["irreplaceable"]) == {node.id for node in cluster.nodes[:2]}
+    del arrays[: 5 if has_disk else 6]
+    assert_is_replaceable(cluster, reader)
+
+
+@pytest.mark.parametrize("keeps_arrays", [False, True])
+def test_status_needs_no_second_room_for_what_a_host_has_fetched(start, connect, keeps_arrays):
+    cluster, worker, held = two_keepers_and_a_third(start, connect, 12, MB, memory=16 * MB)
+    reader = connect(cluster.nodes[2])
+    _fetched = [fetch_elsewhere(handle, worker, reader)[: 1 + keeps_arrays] for handle in held]
+    assert_is_replaceable(cluster, reader)
+
+
+@pytest.mark.parametrize(
+    ("size", "has_disk", "fits"),
+    [(4096, False, True), (4200, False, False), (20_000, True, True), (16_000, True, False)],
+)
+def test_status_counts_whole_pages_and_no_disk_for_small_values(
+    start, connect, tmp_path, size, has_disk, fits
+):
+    """Bug 1042."""
+    spill = {"spill_directory": tmp_path} if has_disk else {}
+    cluster, _, _held = two_keepers_and_a_third(start, connect, 750, size, memory=4 * MB, **spill)
+    reader = connect(cluster.nodes[2])
+    if fits:
+        assert_is_replaceable(cluster, reader)
+    else:
+        assert set(reader.stats()["irreplaceable"]) == {node.id for node in cluster.nodes[:2]}

@@ -648,6 +648,20 @@ impl Copies {
         pressed.map_or(0, |spills| spills.headroom_missing(self.allocator.usage(), now))
     }
 
+    /// The copies that could leave memory for the disk, with their sizes.
+    pub fn spillable(&self, node: &Node) -> impl Iterator<Item = (ValueId, u64)> {
+        let large = self.spills().into_iter().flat_map(Spills::large_in_memory);
+        large.filter_map(move |value| Some((value, idle_blob(&self.blobs, value, node)?.len())))
+    }
+
+    /// Its size, if it is in memory and a repair would keep it as it is.
+    pub fn keepable_bytes(&self, value: ValueId) -> Option<u64> {
+        let is_spilled = self.spills().is_some_and(|spills| spills.file(value).is_some());
+        let blob =
+            self.blobs.get(&value).filter(|_| !is_spilled && !self.withheld.contains(&value));
+        blob.map(|blob| blob.len())
+    }
+
     pub fn spill(&mut self, bytes: u64, node: &Node, now: Time) {
         let Some(spills) = &mut self.spills else { return };
         for value in spills.make_room(bytes, now, |value| idle_blob(&self.blobs, value, node)) {

@@ -1,39 +1,118 @@
 //! Whether the other hosts have room to replace each host, so that an operator hears of it in time.
 //!
 //! A group is repaired whole, onto one host. So it is not enough that their room adds up.
+//!
+//! Invariant: all that the store has in use counts as taken, unless a repair could evict or spill it.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use moorings_protocol::{GroupId, NodeId, View};
+use moorings_protocol::{Description, GroupId, NodeId, View, room_in_store};
+use moorings_shm::Usage;
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+
+use crate::{copies::Copies, spills::Spills};
 
 /// What one host knows of that.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct SpareRoom {
-    /// How many more bytes it could keep.
-    pub bytes: u64,
+    free: Amounts,
     /// No value may be larger, whatever room its disk has.
-    pub memory_bytes: u64,
-    /// The size of each group that it describes, and of that group's largest value.
-    pub groups: Vec<(GroupId, u64, u64)>,
+    memory_bytes: u64,
+    /// What each group that it describes needs, and the size of that group's largest value.
+    groups: Vec<(GroupId, Amounts, u64)>,
+    /// The room that its workers' arrays take, and that a repair of their group would not need again.
+    at_hand: BTreeMap<GroupId, Amounts>,
+}
+
+/// A repair must fit by each of these measures.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Amounts {
+    /// The lengths of kept copies, by which the protocol goes.
+    kept_bytes: u64,
+    /// Pages and slots, in memory or on the disk.
+    stored_bytes: u64,
+    /// Those of them that must be in memory.
+    unspillable_bytes: u64,
+}
+
+impl Amounts {
+    fn add(&mut self, size: u64, carry_limit: u64) {
+        self.kept_bytes += size;
+        self.stored_bytes += room_in_store(size);
+        self.unspillable_bytes += if size <= carry_limit { room_in_store(size) } else { 0 };
+    }
+
+    /// What is left of this room, if it is enough.
+    fn after(self, needed: Self, at_hand: Self) -> Option<Self> {
+        let left = |bytes: fn(Self) -> u64| {
+            bytes(self).checked_sub(bytes(needed).saturating_sub(bytes(at_hand)))
+        };
+        Some(Self {
+            kept_bytes: self.kept_bytes.checked_sub(needed.kept_bytes)?,
+            stored_bytes: left(|it| it.stored_bytes)?,
+            unspillable_bytes: left(|it| it.unspillable_bytes)?,
+        })
+    }
+}
+
+impl SpareRoom {
+    /// Takes time in proportion to the host's copies.
+    pub fn of(part: Description, copies: &Copies) -> Self {
+        let (node, spills) = (part.node, copies.spills());
+        let Usage { mut used, capacity, .. } = copies.allocator.usage();
+        let (mut evictable, mut at_hand) = (FxHashSet::default(), BTreeMap::<_, Amounts>::new());
+        for value in node.spares() {
+            if let Some(size) = copies.unused_bytes(value) {
+                used = used.saturating_sub(room_in_store(size));
+                evictable.insert(value);
+            } else if let Some(size) = copies.keepable_bytes(value) {
+                at_hand.entry(value.group()).or_default().add(size, node.carry_limit());
+            }
+        }
+        let mut unwritten_bytes = 0;
+        for (value, size) in copies.spillable(node).filter(|(v, _)| !evictable.contains(v)) {
+            used = used.saturating_sub(room_in_store(size));
+            unwritten_bytes +=
+                if spills.and_then(|it| it.file(value)).is_some() { 0 } else { size };
+        }
+        // The way to the disk is through the memory.
+        let disk_bytes = spills.filter(|_| used <= capacity).map_or(0, Spills::free_bytes);
+        let unspillable_bytes = capacity.saturating_sub(used);
+        let free = Amounts {
+            kept_bytes: node.room_to_keep(spills.map_or(0, Spills::capacity)),
+            stored_bytes: unspillable_bytes
+                .saturating_add(disk_bytes)
+                .saturating_sub(unwritten_bytes),
+            unspillable_bytes,
+        };
+        let groups = part.groups().map(|(id, sizes)| {
+            let mut needed = Amounts::default();
+            let largest = sizes.inspect(|size| needed.add(*size, node.carry_limit())).max();
+            (id, needed, largest.unwrap_or(0))
+        });
+        Self { free, memory_bytes: capacity, groups: groups.collect(), at_hand }
+    }
 }
 
 /// The keepers whose groups would not all find another. A group that every member keeps is left out,
 /// since no amount of memory would help it.
 pub fn irreplaceable(view: &View, hosts: &BTreeMap<NodeId, SpareRoom>) -> Vec<NodeId> {
     let mut groups: Vec<_> = hosts.values().flat_map(|host| &host.groups).collect();
-    groups.sort_unstable_by_key(|(_, bytes, _)| Reverse(*bytes));
+    groups.sort_unstable_by_key(|(_, needed, _)| Reverse(needed.stored_bytes));
     let can_be_replaced = |keeper: &NodeId| {
         let staying = hosts.iter().filter(|(node, _)| view.is_staying(**node));
-        let mut room: Vec<_> = staying.map(|(node, host)| (*node, host.bytes)).collect();
-        groups.iter().all(|&&(id, bytes, largest)| {
+        let mut room: Vec<_> = staying.map(|(node, host)| (node, host, host.free)).collect();
+        groups.iter().all(|&&(id, needed, largest)| {
             let kept = view.groups.get(&id).filter(|group| group.keepers.contains(keeper));
             let Some(group) = kept else { return true };
-            let others = room.iter_mut().filter(|(node, _)| !group.keepers.contains(node));
-            let takes = |node: &NodeId| largest <= hosts[node].memory_bytes;
-            others.max_by_key(|(node, room)| (takes(node), *room)).is_none_or(|(node, room)| {
-                takes(node) && room.checked_sub(bytes).map(|left| *room = left).is_some()
-            })
+            let others = room.iter_mut().filter(|(node, ..)| !group.keepers.contains(node));
+            let offers = others.map(|(_, host, free)| {
+                let left = free.after(needed, host.at_hand.get(&id).copied().unwrap_or_default());
+                (left.filter(|_| largest <= host.memory_bytes), free)
+            });
+            let best = offers.max_by_key(|(left, _)| left.map(|left| left.stored_bytes));
+            best.is_none_or(|(left, free)| left.map(|left| *free = left).is_some())
         })
     };
     let keepers = view.members.keys().chain(view.absent.keys()).copied();

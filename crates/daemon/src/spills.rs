@@ -158,6 +158,11 @@ impl Spills {
         self.files.keys().copied()
     }
 
+    /// The copies in memory that are large enough to spill.
+    pub fn large_in_memory(&self) -> impl Iterator<Item = ValueId> {
+        self.order.iter().map(|(value, _)| value).chain(self.writing.keys().copied())
+    }
+
     /// How much should leave memory for the sake of the next puts.
     pub fn headroom_missing(&self, Usage { used, capacity, .. }: Usage, now: Time) -> u64 {
         let headroom = capacity / HEADROOM_SHARE;
@@ -283,8 +288,11 @@ impl Spills {
 
     /// What is on the disk, and what more it would take.
     pub fn capacity(&self) -> u64 {
-        let free = if self.can_write() { self.free_bytes.load(Relaxed) } else { 0 };
-        self.spilled_bytes.saturating_add(free)
+        self.spilled_bytes.saturating_add(self.free_bytes())
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        if self.can_write() { self.free_bytes.load(Relaxed) } else { 0 }
     }
 
     pub fn damaged_copies(&self) -> u64 {

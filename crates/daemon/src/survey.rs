@@ -271,11 +271,7 @@ impl Survey<'_> {
             silent_workers: silent.collect(),
             expelled_workers: self.workers.tally.lately_expelled.iter().cloned().collect(),
             finds_slow: self.transport.slow_peers().iter().map(NodeId::to_string).collect(),
-            spare_room: Some(SpareRoom {
-                bytes: self.node.room_to_keep(self.copies.spills().map_or(0, Spills::capacity)),
-                memory_bytes: usage.capacity,
-                groups: self.part.groups().collect(),
-            }),
+            spare_room: Some(SpareRoom::of(self.part, self.copies)),
             ..HostStatus::default()
         }
     }

@@ -87,7 +87,7 @@ pub use moorings_types::*;
 pub use node::{Census, Description, Listing, Missing, NODE_ITSELF, Node};
 pub use puts::LONG_PUT_BYTES;
 pub use reach::Health;
-pub use room::{RoomPlan, Shortage, Whereabouts};
+pub use room::{RoomPlan, Shortage, Whereabouts, room_in_store};
 pub use settings::{Flaw, Settings};
 pub use silence::Silence;
 pub use view::{Change, Group, Member, Profile, Step, View};

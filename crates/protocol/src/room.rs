@@ -19,15 +19,20 @@ pub(crate) fn limit_for_fetches(store_bytes: u64) -> u64 {
     store_bytes.saturating_add(store_bytes / 4)
 }
 
+/// What a value of this size takes of the store.
+pub fn room_in_store(size: u64) -> u64 {
+    match size {
+        // The store cuts pages into slots for these.
+        1..LEAST_PAGE_BYTES => size.next_power_of_two().max(LEAST_SLOT_BYTES),
+        _ => size.next_multiple_of(LEAST_PAGE_BYTES),
+    }
+}
+
 pub(crate) fn room_for_all<'a>(handles: impl IntoIterator<Item = &'a Handle>) -> u64 {
     // Slots of different sizes share no page.
     let mut totals = [0u64; LEAST_PAGE_BYTES.ilog2() as usize + 1];
     for handle in handles {
-        let room = match handle.size {
-            // The store cuts pages into slots for these.
-            size @ 1..LEAST_PAGE_BYTES => size.next_power_of_two().max(LEAST_SLOT_BYTES),
-            size => size.next_multiple_of(LEAST_PAGE_BYTES),
-        };
+        let room = room_in_store(handle.size);
         let total = &mut totals[room.clamp(1, LEAST_PAGE_BYTES).ilog2() as usize];
         *total = total.saturating_add(room);
     }

@@ -47,12 +47,9 @@ impl Description<'_> {
         self.group_ids().flat_map(move |id| self.node.keeper.values_in(id))
     }
 
-    /// The groups that they are in, each with its size and that of its largest value.
-    pub fn groups(self) -> impl Iterator<Item = (GroupId, u64, u64)> {
-        self.group_ids().map(move |id| {
-            let sizes = self.node.keeper.values_in(id).map(|(_, size)| size);
-            sizes.fold((id, 0, 0), |(id, all, most), size| (id, all + size, size.max(most)))
-        })
+    /// The groups that they are in, each with its values' sizes.
+    pub fn groups(self) -> impl Iterator<Item = (GroupId, impl Iterator<Item = u64>)> {
+        self.group_ids().map(move |id| (id, self.node.keeper.values_in(id).map(|(_, size)| size)))
     }
 
     /// The largest of those values, largest first, from behind the one of this size and id if any.

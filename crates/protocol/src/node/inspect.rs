@@ -66,6 +66,11 @@ impl Node {
         self.description(missing).values()
     }
 
+    /// No value of up to this size is ever spilled.
+    pub fn carry_limit(&self) -> u64 {
+        self.cx.settings().carry_limit
+    }
+
     /// How many more bytes this host could keep, once its spares had made way.
     pub fn room_to_keep(&self, disk_bytes: u64) -> u64 {
         let settings = self.cx.settings();

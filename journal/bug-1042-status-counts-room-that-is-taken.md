@@ -1,0 +1,17 @@
+# Bug 1042: `status` counted room that a repair could not use
+
+**How it showed.** Two hosts kept a checkpoint, and only a third could take it over. `irreplaceable` was empty. One keeper died, the repair found no room, and a second death 15 s later lost the values.
+The third host had fetched arrays in its memory; or the values were of 4,200 bytes, and took two pages each; or its room was on a disk, and they were too small to spill.
+
+**Found by.** A tester of operations.
+
+**Cause.** A host's room was its capacity less the lengths of its kept copies. But the store admits a repair by the pages that are in use, whatever for.
+
+**Fix.** All that the store has in use counts as taken, unless a repair could evict or spill it (`SpareRoom::of`). A group is measured in pages and slots, and its values of up to `--carry-limit` must fit in memory.
+A disk is no room while what can't be spilled has taken more than the memory. An array that a host has of the group's own values is not counted twice.
+
+**Cost.** A host's status has more numbers, in wire version 33, and takes another pass over its copies. The warning can come and go with a host's arrays, drafts and fetches.
+A group's small values are told by the `--carry-limit` of the host that describes it, so the hosts must have the same, as [the limits](../docs/limits.md) ask.
+
+**Test.** `test_status_counts_no_room_that_fetched_arrays_take` and `test_status_counts_whole_pages_and_no_disk_for_small_values`, in `tests/test_repairs.py`, fail without the fix.
+`test_status_needs_no_second_room_for_what_a_host_has_fetched` guards against a false warning. Wherever they see no warning, they kill a keeper and wait for the repair.

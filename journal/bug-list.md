@@ -399,6 +399,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1032](bug-1032-an-object-that-writes-as-it-is-unpickled.md) | An object that writes to an array as it is unpickled was saved, and could never be fetched | fixed |
 | [1041](bug-1041-a-drain-that-nobody-knew-of.md) | `drain` returned when only the drained node knew of the hand-over | fixed |
 | [1042](bug-1042-status-counts-room-that-is-taken.md) | `status` counted room that a repair could not use | fixed |
+| [1043](bug-1043-ls-counts-a-value-twice.md) | `ls` counted a value once for each handle in a reusable or addressed ticket | fixed |
 | [1060](bug-1060-a-refused-restore-has-removed-records.md) | A restore that was refused had already removed a rival view's records | fixed |
 | [1061](bug-1061-two-restores-over-a-rival-view.md) | Of two restores over a rival view, one removed what the other had written | fixed |
 | [1062](bug-1062-a-sweep-skips-a-newcomers-view.md) | The sweep that settles the names skipped a live newcomer's view | fixed |

@@ -1,6 +1,7 @@
 """Seeing who holds the memory: the page in a real browser, the metrics, and `moorings top`."""
 
 import contextlib
+import copy
 import html
 import http.client
 import json
@@ -361,6 +362,16 @@ def test_cancel_frees_a_forgotten_ticket(cluster, a, b, kind):
     with pytest.raises(moorings.HandleExpired):
         b.loads(data)
     assert "no host has ticket" in command("cancel", ticket["id"], node=node, check=False).stderr
+
+
+@pytest.mark.parametrize("kind", [{}, {"to": "b"}, {"reusable": True}], ids=str)
+def test_ls_counts_each_value_of_a_ticket_once(cluster, a, b, kind):
+    """Bug 1043."""
+    grid = a.put(noise(MB))
+    a.dumps([grid, copy.copy(grid), a.put([grid])], **kind)
+    listed = json.loads(command("ls", "--json", node=cluster.nodes[2]).stdout)
+    (ticket,) = listed["tickets"]
+    assert ticket["nbytes"] == sum(value["nbytes"] for value in listed["values"])
 
 
 def test_a_new_owner_counts_no_holders_while_a_member_has_yet_to_report(start, connect):

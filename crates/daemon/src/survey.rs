@@ -331,7 +331,8 @@ impl Survey<'_> {
             tally.age = tally.age.max(age);
         }
         let held = node.held_tickets().map(|(id, index, handles, age)| {
-            let nbytes = handles.iter().map(|handle| handle.size).sum();
+            let sizes = FxHashMap::from_iter(handles.iter().map(|it| (it.value, it.size)));
+            let nbytes = sizes.values().sum();
             Tally { id, worker: Some(WorkerId { node: node.id(), index }), name: None, nbytes, age }
         });
         held.chain(open.into_values()).collect()

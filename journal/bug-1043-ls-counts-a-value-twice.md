@@ -1,0 +1,13 @@
+# Bug 1043: `ls` counted a value once for each handle in a reusable or addressed ticket
+
+**How it showed.** A ticket had 40 handles to one value of 10 MB. `ls` gave its size as 400 MB.
+
+**Found by.** A tester of operations.
+
+**Cause.** The size of such a ticket was the sum over its handles. An open one was already tallied by value.
+
+**Fix.** It is the sum over its distinct values.
+
+**Cost.** None.
+
+**Test.** `test_ls_counts_each_value_of_a_ticket_once`, in `tests/test_watching.py`, fails without the fix for both kinds.

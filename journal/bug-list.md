@@ -413,3 +413,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1104](bug-1104-a-shuffles-ticket-outlives-its-maker.md) | A shuffle's ticket stays if its worker is killed while the scheduler's node is down | **open** |
 | [1105](bug-1105-more-loads-than-the-notes-hold.md) | A process that ends just after a million scattered loads opens some tickets again | **open** |
 | [1120](bug-1120-a-scripts-class-keeps-its-handles.md) | A script's class that has been through Dask keeps its handles after `drop` | **open** |
+| [1180](bug-1180-a-published-container-with-a-lost-value.md) | `publish` accepts a container in which a value is lost | no bug |

@@ -83,6 +83,24 @@ def test_publishing_a_lost_value_saves_the_copy_that_this_host_has(start, connec
             Saved(handle, saved.seed).check()
 
 
+def test_a_lost_value_stops_a_publish_unless_it_is_in_a_container(start, connect):
+    """Bug 1180, which is none: a lost value in a container fails only its own fetch."""
+    value = Doomed(start(4), connect, MB)
+    value.lose()
+    other, lost, sound = value.other, value.unread.handle, Saved.put(value.other, MB)
+    box = other.put([lost, sound.handle])
+    other.publish("state", "old")
+    for obj in ({"fields": [lost, sound.handle]}, [box, lost]):
+        with pytest.raises(moorings.ValueLost):
+            other.publish("state", obj)
+        assert other.lookup("state") == "old"
+    other.publish("state", box)
+    first, second = other.lookup("state").fetch()
+    Saved(second, sound.seed).check()
+    with pytest.raises(moorings.ValueLost):
+        first.fetch()
+
+
 def test_a_second_load_says_lost_too_when_the_first_has_freed_the_rest(start, connect):
     """The first may have been cancelled, so that nobody saw what it raised."""
     value = Doomed(start(4), connect, MB)

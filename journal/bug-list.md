@@ -400,6 +400,8 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1041](bug-1041-a-drain-that-nobody-knew-of.md) | `drain` returned when only the drained node knew of the hand-over | fixed |
 | [1042](bug-1042-status-counts-room-that-is-taken.md) | `status` counted room that a repair could not use | fixed |
 | [1043](bug-1043-ls-counts-a-value-twice.md) | `ls` counted a value once for each handle in a reusable or addressed ticket | fixed |
+| [1044](bug-1044-a-restore-leaves-a-live-twin.md) | A host of a lost view confirmed puts for the next host that had its id | fixed |
+| [1045](bug-1045-a-restore-shuts-out-returned-keepers.md) | A restore shut out keepers that had just joined again | fixed |
 | [1060](bug-1060-a-refused-restore-has-removed-records.md) | A restore that was refused had already removed a rival view's records | fixed |
 | [1061](bug-1061-two-restores-over-a-rival-view.md) | Of two restores over a rival view, one removed what the other had written | fixed |
 | [1062](bug-1062-a-sweep-skips-a-newcomers-view.md) | The sweep that settles the names skipped a live newcomer's view | fixed |
@@ -413,4 +415,5 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1104](bug-1104-a-shuffles-ticket-outlives-its-maker.md) | A shuffle's ticket stays if its worker is killed while the scheduler's node is down | **open** |
 | [1105](bug-1105-more-loads-than-the-notes-hold.md) | A process that ends just after a million scattered loads opens some tickets again | **open** |
 | [1120](bug-1120-a-scripts-class-keeps-its-handles.md) | A script's class that has been through Dask keeps its handles after `drop` | **open** |
+| [1150](bug-1150-a-keeper-that-joins-unheard.md) | A restore shuts out a keeper that joined again while it was cut off | **open** |
 | [1180](bug-1180-a-published-container-with-a-lost-value.md) | `publish` accepts a container in which a value is lost | no bug |

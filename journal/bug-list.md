@@ -405,7 +405,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1060](bug-1060-a-refused-restore-has-removed-records.md) | A restore that was refused had already removed a rival view's records | fixed |
 | [1061](bug-1061-two-restores-over-a-rival-view.md) | Of two restores over a rival view, one removed what the other had written | fixed |
 | [1062](bug-1062-a-sweep-skips-a-newcomers-view.md) | The sweep that settles the names skipped a live newcomer's view | fixed |
-| [1063](bug-1063-an-interrupted-restore-vouches.md) | An interrupted `restore --without` makes the next one ignore an `unpublish` | **open** |
+| [1063](bug-1063-an-interrupted-restore-vouches.md) | An interrupted `restore --without` made the next one ignore an `unpublish` | fixed |
 | [1080](bug-1080-a-paused-backup-gave-way-to-a-shut-off-host.md) | A paused backup lost its place to a host that couldn't be dialled | fixed |
 | [1090](bug-1090-a-repair-evicts-the-last-bytes.md) | A full host evicted the last good bytes for their own repair | fixed |
 | [1100](bug-1100-a-private-method-is-copied.md) | A lambda in a message made a script's private method use the sender's globals | fixed |

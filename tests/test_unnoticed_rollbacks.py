@@ -438,7 +438,6 @@ def test_a_drain_that_only_its_own_host_could_record_outlasts_the_registry(start
         assert reader.lookup("state").fetch(timeout=10) == b"x" * MB
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 1063")
 @isolated
 def test_a_restore_that_was_interrupted_undoes_no_unpublish(start, connect, tmp_path):
     with Etcd(tmp_path / "etcd", 1) as etcd:

@@ -16,7 +16,7 @@ use crate::{
     names::{self, ClaimStatus, Names},
     operations,
     past_claims::PastClaims,
-    publications::{self, Strangers},
+    publications::{self, Strangers, Vouching},
     registry::{self, LEASES, Records, Result, VIEW},
     report::Restored,
     survey::Question,
@@ -158,20 +158,24 @@ impl Plan {
                 && next.is_none()
                 && self.newest.fault_in(found.as_ref(), &registry::read_leases(ours)?).is_none())
         };
-        let (mut written, forged) = publications::restore(
-            records,
-            inbox,
-            view,
-            next.as_ref(),
-            asked.clone(),
-            is_still_sound,
-        )?;
+        let restore_published = |vouching| {
+            let (next, asked) = (next.as_ref(), asked.clone());
+            publications::restore(records, inbox, view, next, asked, is_still_sound, vouching)
+        };
+        // Until the hosts that are left out have been expelled, the command may end, and the next may ask
+        // them. What they know of removals must then count. But on a sound registry readers don't wait.
+        let vouching =
+            if is_sound || self.left_out.is_empty() { Vouching::Now } else { Vouching::Later };
+        let (mut written, forged) = restore_published(vouching)?;
         removed += forged;
         written += annals::restore(ours, inbox, &asked)?;
         written += self.write_names(records, inbox, &asked, &leases)?;
         for &node in &self.left_out {
             self.check_is_meant(commander)?;
             written += raise_lease(records, node, Lease::Expelled)?;
+        }
+        if vouching == Vouching::Later {
+            written += restore_published(Vouching::Now)?.0;
         }
         let has_rival = rival.is_some();
         // What those hosts sent in the lost views must not pass for being of the skipped ones.

@@ -158,6 +158,22 @@ pub fn past_lost_views(
     Ok(last)
 }
 
+/// Whether a restore vouches for the names that it leaves, after which no earlier removal counts against them.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Vouching {
+    Now,
+    /// The caller must restore them again before the nodes go on.
+    Later,
+}
+
+/// What all the passes of one restore go by.
+struct Terms {
+    view: View,
+    /// No view, even a lost one, is known to be after this.
+    last_view: u64,
+    vouching: Vouching,
+}
+
 /// Says how many records it wrote, and how many forgeries it removed. `is_sound` is asked once
 /// the records are read, and is false if the registry is known to have lost something.
 /// `next` is what [`past_lost_views`] gave, which is yet to be written.
@@ -168,16 +184,17 @@ pub fn restore(
     next: Option<&View>,
     asked: BTreeSet<NodeId>,
     is_sound: impl Fn() -> Result<bool>,
+    vouching: Vouching,
 ) -> Result<(usize, usize)> {
     let ours = &*records.of_this_cluster();
     let removed = ours.remove_forgery(UNSETTLED)? + ours.remove_forgeries_in_pages(FOLDER)?;
     // The members would take no revision of a view that they have yet to read.
     let mut basis = next.unwrap_or(view).clone();
     let last_view = std::mem::replace(&mut basis.number, view.number);
+    let terms = Terms { view: basis, last_view, vouching };
     let (mut written, mut only) = (0, None);
     for _ in 0..PASSES {
-        let (count, changed) =
-            mend(records, inbox, (&basis, last_view), &asked, &is_sound, removed, only)?;
+        let (count, changed) = mend(records, inbox, &terms, &asked, &is_sound, removed, only)?;
         written += count;
         if changed.is_empty() {
             break;
@@ -188,11 +205,11 @@ pub fn restore(
 }
 
 /// One pass, over all names or `only` those. Says how many records it wrote, and which need another
-/// because they changed after it had read them. No view, even a lost one, is known to be after `last_view`.
+/// because they changed after it had read them.
 fn mend(
     records: &Records,
     inbox: &Inbox,
-    (view, last_view): (&View, u64),
+    Terms { view, last_view, vouching }: &Terms,
     asked: &BTreeSet<NodeId>,
     is_sound: impl Fn() -> Result<bool>,
     forgeries: usize,
@@ -289,7 +306,8 @@ fn mend(
     // A change to it may have been lost, though the record looks the same.
     let needs_vouching = |restored: &Record, found: &Record| {
         restored.current().is_some_and(|it| {
-            is_served(it, &unheard_since)
+            *vouching == Vouching::Now
+                && is_served(it, &unheard_since)
                 && (!is_sound || !is_served(it, &doubted) || found.current() != Some(it))
         })
     };
@@ -493,7 +511,7 @@ fn settle(records: &Records, inbox: &Inbox, view: &View) -> Result<()> {
     let all = view.members.keys().copied().collect();
     match past_lost_views(records, inbox, view, Some(view), &all, Strangers::Remembered)? {
         Some(next) => records.swap_view(Some(view), &next).map(drop),
-        None => restore(records, inbox, view, None, all, || Ok(true)).map(drop),
+        None => restore(records, inbox, view, None, all, || Ok(true), Vouching::Now).map(drop),
     }
 }
 

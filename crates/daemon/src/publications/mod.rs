@@ -28,7 +28,7 @@ use self::{
     stored::{Question, Readers},
 };
 pub use self::{
-    mending::{Page, Strangers, past_lost_views, restore, unsettled},
+    mending::{Page, Strangers, Vouching, past_lost_views, restore, unsettled},
     stored::{FOLDER, Finding, editions},
 };
 use crate::{

@@ -397,6 +397,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1030](bug-1030-results-from-before-attach.md) | A Dask result from before `attach` was freed at its spill | fixed |
 | [1031](bug-1031-a-dtype-with-no-code.md) | An array of one of NumPy 2's user dtypes was saved, and could never be fetched | fixed |
 | [1032](bug-1032-an-object-that-writes-as-it-is-unpickled.md) | An object that writes to an array as it is unpickled was saved, and could never be fetched | fixed |
+| [1040](bug-1040-a-long-expel-after-slows-the-sweep.md) | A long `--expel-after` put off the sweep, and an expelled host's return | fixed |
 | [1041](bug-1041-a-drain-that-nobody-knew-of.md) | `drain` returned when only the drained node knew of the hand-over | fixed |
 | [1042](bug-1042-status-counts-room-that-is-taken.md) | `status` counted room that a repair could not use | fixed |
 | [1043](bug-1043-ls-counts-a-value-twice.md) | `ls` counted a value once for each handle in a reusable or addressed ticket | fixed |

@@ -65,6 +65,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 | A restore is refused until it is run on a newcomer, or names each in `--without` | The members have a link with a node, or were told of a change to a name, in a view that none of them has read. | [954](bug-954-a-restore-skips-the-views-of-a-live-host.md), [980](bug-980-without-gives-up-a-live-newcomer.md) |
 | The names stay unsettled until another restore | The registry loses a join, and a change to a name in that view, while they are unsettled. | [1062](bug-1062-a-sweep-skips-a-newcomers-view.md) |
 | A restore goes over the published names twice | It leaves members out, and the registry has lost something. | [1063](bug-1063-an-interrupted-restore-vouches.md) |
+| The published names are swept and reviewed as often as by default | `--expel-after` is over 30 s. | [1040](bug-1040-a-long-expel-after-slows-the-sweep.md) |
 | A node asks three members for all the editions and removals that they remember | It joins while the names are unsettled. | [605](bug-242-restore-frees-a-republished-checkpoint.md) |
 | A restore asks the members two more questions, and their answers about editions have a new format | It changes a name. | [510](bug-510-a-late-edition-drops-the-name.md), [512](bug-512-late-news-displaces-an-edition.md) |
 | A restore goes over the published names again, up to three times | A record that it meant to change has changed since it was read. | [518](bug-518-a-restore-passes-over-a-changed-name.md) |

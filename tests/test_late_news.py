@@ -34,7 +34,7 @@ def gate(disk):
 @pytest.fixture
 def day_1(start, connect, disk, gate):
     """Gives the worker that published it, a node behind the gate, and a worker there."""
-    # No sweep comes for over a minute.
+    # No sweep finishes a commit that has been held up for under 4 s.
     cluster = start(2, registry=disk.url, expel_after=600)
     other, node = connect(in_order(cluster)[0]), gate.add_node(cluster)
     other.publish("state", "day 1")

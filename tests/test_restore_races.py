@@ -456,7 +456,7 @@ def look_up(worker):
 
 @pytest.fixture
 def unswept(start, connect, disk, gate):
-    """A worker that has published, and one behind the gate. No sweep comes for over a minute."""
+    """A worker that has published, and one behind the gate, whose commit no sweep ends for 4 s."""
     cluster = start(2, registry=disk.url, expel_after=600)
     other = connect(in_order(cluster)[0])
     other.publish("state", "day 1")

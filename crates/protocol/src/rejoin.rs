@@ -18,7 +18,7 @@ pub(crate) struct Rejoin {
 
 impl Rejoin {
     pub fn new(settings: &Settings) -> Self {
-        Self { silence: Silence::new(settings), renewing: [].into(), reached: [].into() }
+        Self { silence: Silence::of_renewals(settings), renewing: [].into(), reached: [].into() }
     }
 
     pub fn observe(&mut self, now: Time, view: &View, leases: &BTreeMap<NodeId, Lease>) {

@@ -79,7 +79,7 @@ impl Settings {
 
     /// How often a node renews its lease and reads its peers'. However late they would expel it, the
     /// lease is how they tell that it is not dead.
-    pub(crate) fn renew_every(&self) -> Duration {
+    pub fn renew_every(&self) -> Duration {
         self.beat().min(Duration::from_secs(1))
     }
 

@@ -73,6 +73,11 @@ impl<K: Copy + Ord> Silence<K> {
         Self { grace: settings.renew_every(), has_registry: true, ..Self::new(settings) }
     }
 
+    /// For leases that count as [`Self::lapsed`] once a renewal is missed, however long `expel_after` is.
+    pub(crate) fn of_renewals(settings: &Settings) -> Self {
+        Self { beat: settings.renew_every(), ..Self::new(settings) }
+    }
+
     /// For leases that are overdue after only `repair_after`, and so must be watched without a break.
     pub(crate) fn brief(settings: &Settings) -> Self {
         let longest_step = settings.renew_every() * 5 / 4;

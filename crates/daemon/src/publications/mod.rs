@@ -45,8 +45,8 @@ use crate::{
 /// How long a call that needs only the registry tries for.
 const REGISTRY_WAIT: Duration = Duration::from_secs(10);
 
-/// Two sweeps and the frees that follow must fit in the 15 s of promise 5.
-const BEATS_BETWEEN_SWEEPS: u32 = 4;
+/// Two sweeps and the frees that follow must fit in the 15 s of promise 5, however long `expel_after` is.
+const RENEWALS_BETWEEN_SWEEPS: u32 = 4;
 
 /// Each member reads all the names when it joins, and then after as many sweeps as there are members,
 /// or this many. So it comes to know of whatever it was not told.
@@ -227,17 +227,21 @@ impl Publications {
         let is_first =
             |node: &&moorings_protocol::Node| node.view().members.keys().next() == Some(&node.id());
         if self.next_sweep <= now && means.host.node().filter(is_first).is_some() {
-            self.next_sweep = now + BEATS_BETWEEN_SWEEPS * self.settings.beat();
+            self.next_sweep = now + self.between_sweeps();
             if !self.jobs.values().any(|job| matches!(job.work, Work::Sweep)) {
                 self.begin(Work::Sweep, None, means);
             }
         }
         if self.next_review <= now && means.host.node().is_some() {
-            self.next_review = now + BEATS_BETWEEN_SWEEPS * self.settings.beat();
+            self.next_review = now + self.between_sweeps();
             if !self.jobs.values().any(|job| matches!(job.work, Work::Review)) {
                 self.begin(Work::Review, None, means);
             }
         }
+    }
+
+    fn between_sweeps(&self) -> Duration {
+        RENEWALS_BETWEEN_SWEEPS * self.settings.renew_every()
     }
 
     /// This node's membership has ended, so others will sweep up after it.
@@ -380,7 +384,7 @@ impl Publications {
             (_, Ok(Finding::Review { news, editions })) => {
                 let members = means.host.node().map_or(0, |node| node.view().members.len());
                 let sweeps = members.max(SWEEPS_BETWEEN_REVIEWS) as u32;
-                self.next_review = means.now + sweeps * BEATS_BETWEEN_SWEEPS * self.settings.beat();
+                self.next_review = means.now + sweeps * self.between_sweeps();
                 self.has_reviewed = true;
                 self.inbox.send(Input::Reviewed(news));
                 self.inbox.send(Input::Inherited(editions));

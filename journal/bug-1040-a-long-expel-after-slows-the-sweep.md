@@ -1,0 +1,14 @@
+# Bug 1040: a long `--expel-after` put off the sweep, and an expelled host's return
+
+**How it showed.** With `--expel-after 3600`, what a dead publisher had left stayed stored, and names stayed `Unavailable` for minutes after a restore's absent keepers were back.
+An expelled host also waited 3 minutes to join again if most members were dead.
+
+**Found by.** A tester of operations.
+
+**Cause.** Sweeps, reviews and that wait were counted in beats, which grow with `--expel-after`.
+
+**Fix.** They are counted in renewals of a lease, which come at least once a second. Nothing changes at 30 s or less.
+
+**Cost.** With a longer `--expel-after`, the names are read as often as with the default.
+
+**Test.** All three in `tests/test_long_expel_after.py` fail without the fix.

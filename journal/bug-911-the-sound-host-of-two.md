@@ -6,9 +6,11 @@
 
 **Cause.** Neither of two hosts can tell whose fault a failed dial-back is, so both are shut off. Only a success ended that.
 
-**Fix.** A host is not shut off while it is alone, or while every other is being drained. Such a drain may as well move the values from the sound host to the other, since the two cases look alike.
-But a host gets them only if it can pull them, and since [the second fix of bug 741](bug-741-a-host-that-cannot-be-dialled.md) one that can't be dialled serves them all the same.
+**Fix.** A host that is left alone is no longer shut off.
 
-**Cost.** If all the other hosts are drained, the last one counts for a copy though it can't be dialled.
+**Given up.** The drain waits until the firewall is opened. We tried never shutting off the last host that is staying. A drain then ended on a host that could serve nothing (bug [1163](bug-1163-a-drain-ends-on-a-host-that-serves-nothing.md)), which is worse than waiting, so that was undone.
+A dial-back that says which half failed is untried. `test_the_second_of_two_hosts_can_be_drained_though_it_cannot_dial` is expected to fail.
 
-**Test.** `test_a_host_that_is_left_alone_is_not_shut_off` and `test_the_second_of_two_hosts_can_be_drained_though_it_cannot_dial` in `tests/test_shut_off_hosts.py` fail without the fix.
+**Cost.** None.
+
+**Test.** `test_a_host_that_is_left_alone_is_not_shut_off` in `tests/test_shut_off_hosts.py` fails without the fix.

@@ -364,8 +364,8 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [894](bug-894-dask-in-threads-keeps-a-stand-in.md) | With Dask in threads, a passing fault replaced a result by a lasting stand-in | fixed |
 | [895](bug-895-a-late-handle-sums-to-nought.md) | A stand-in for a handle could be iterated over | fixed |
 | [910](bug-910-slow-names-shut-every-host-off.md) | A slow or absent name service shut every host off | fixed |
-| [911](bug-911-the-sound-host-of-two.md) | The sound host of two shuts itself off | fixed |
-| [912](bug-912-two-walled-hosts.md) | Two hosts behind one firewall vouch for each other | fixed |
+| [911](bug-911-the-sound-host-of-two.md) | The sound host of two shuts itself off | **partly open** |
+| [912](bug-912-two-walled-hosts.md) | Two hosts behind one firewall vouch for each other | **partly open** |
 | [913](bug-913-no-repair-onto-the-only-host.md) | No repair went to a host that was shut off, though it was the only one left | fixed |
 | [914](bug-914-a-trickle-keeps-a-lossy-backup.md) | A lossy backup that got a value now and then was not replaced | fixed |
 | [920](bug-920-a-suspension-after-an-outage-expels.md) | A suspended job lost hosts if one host had just lacked the registry | fixed |
@@ -384,6 +384,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [963](bug-963-one-decorator-twice.md) | A `find_class` with the same decorator as its base's spends inner tickets early | fixed |
 | [980](bug-980-without-gives-up-a-live-newcomer.md) | `restore --without` a dead member also gives up a live newcomer | fixed |
 | [1000](bug-1000-a-publish-confirmed-one-copy.md) | `publish` and `dumps` confirmed what had one copy | **part given up** |
+| [1001](bug-1001-detours-shut-a-sound-host-off.md) | A host that needed detours to a few others shut itself off | fixed |
 | [1020](bug-1020-a-token-replaces-a-class-handle.md) | Dask's token replaced the handles of a script's class by tuples | fixed |
 | [1021](bug-1021-a-dataframe-keeps-the-users-handles.md) | A Dask DataFrame's tasks had the user's own handles, so `drop` freed their arguments | fixed |
 | [1022](bug-1022-a-result-beside-an-open-file.md) | A handle after an open netCDF4 or h5py file in a Dask result was freed at its spill | fixed |
@@ -417,4 +418,8 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1105](bug-1105-more-loads-than-the-notes-hold.md) | A process that ends just after a million scattered loads opens some tickets again | **open** |
 | [1120](bug-1120-a-scripts-class-keeps-its-handles.md) | A script's class that has been through Dask keeps its handles after `drop` | **open** |
 | [1150](bug-1150-a-keeper-that-joins-unheard.md) | A restore shuts out a keeper that joined again while it was cut off | **open** |
+| [1160](bug-1160-a-wall-puts-both-copies-in-one-rack.md) | A one-way firewall put both copies in one rack | fixed |
+| [1161](bug-1161-a-larger-side-is-shut-off.md) | The larger side of a wall was shut off for good | fixed |
+| [1162](bug-1162-no-drain-onto-a-walled-side.md) | Old hosts could not be drained onto two that they can't dial | fixed |
+| [1163](bug-1163-a-drain-ends-on-a-host-that-serves-nothing.md) | A drain ended on a host that could serve nothing | fixed |
 | [1180](bug-1180-a-published-container-with-a-lost-value.md) | `publish` accepts a container in which a value is lost | no bug |

@@ -900,3 +900,8 @@ So did the audit's `full-hosts` at a tenth of the full load, where the 9.5 s was
 **Tests.** `test_a_ticket_waits_for_a_dead_keeper_only_until_its_repair_is_due` and `test_a_delay_excuses_no_more_time_than_it_lasted` fail with the old judges. One case of `test_a_repair_has_the_time_to_copy_its_group` now allows 7 s, and not 8.
 
 **What is left.** The audit still gives every value the time of the largest group on the failed host, and gives it again when a fault ends.
+
+## A cut with a way round (bug 912)
+
+`test_a_cut_with_a_way_round_shuts_nobody_off` demanded that every far host log a detour in an idle cluster. Only the search for walls made each of them dial, and [that is undone](bug-912-two-walled-hosts.md).
+It now demands that each far host fetch values from across the cut. Its timing, and its demand that nobody be shut off, are as they were.

@@ -181,7 +181,6 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - After a stop, a node asks its peers for how long they have run, while one of its workers stays silent. A heartbeat is a time, in version 19 of what a worker and its node say ([800](bug-800-a-nodes-pause-spares-its-worker.md)).
 - An idle cluster is no longer silent: nodes probe each other once a second ([5](bug-005-silence-in-an-idle-cluster.md)), and workers beat eight times a second ([109](bug-109-pause-of-over-30-seconds.md)).
 - Each worker maps 16 MiB more of addresses, where it notes the loads that it has kept while its ring is full, in version 19 of what a worker and its node say ([702](bug-702-an-exit-reopens-loads.md)).
-- Each node asks every member in turn to dial it back, one every 3 s. Groups move to their owner's side of a wall, and puts raise `NotSaved` on a side that is smaller and lacks the oldest member ([912](bug-912-two-walled-hosts.md)).
 - A pull that can't dial its source asks to be dialled, which takes 3 s the first time if a firewall drops the dial. That takes one more message and kind of connection, in wire version 33 ([741](bug-741-a-host-that-cannot-be-dialled.md)).
 - Each node has itself dialled back every 4 s, and pulls no repair before the first verdict. Puts raise `NotSaved` on a host that can't dial or be dialled, and where it is the only backup. That takes one more message, in wire version 32 ([741](bug-741-a-host-that-cannot-be-dialled.md), [747](bug-747-a-host-that-cannot-pull.md)).
 - A host can be beyond its memory by one value while a repair replaces its spare copy of that ([1090](bug-1090-a-repair-evicts-the-last-bytes.md)).

@@ -228,6 +228,7 @@ def test_a_host_that_is_left_alone_is_not_shut_off(start, connect, tmp_path):
         eventually(lambda: worker.stats()["under_replicated"] == 0)
 
 
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 911")
 @isolated
 def test_the_second_of_two_hosts_can_be_drained_though_it_cannot_dial(start, connect, tmp_path):
     cluster = start(1, copies=1, carry_limit=1)
@@ -240,12 +241,11 @@ def test_the_second_of_two_hosts_can_be_drained_though_it_cannot_dial(start, con
             raise WrongAnswer(error) from error
 
 
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 912")
 @isolated
 def test_two_hosts_behind_one_firewall_do_not_vouch_for_each_other(start, connect, tmp_path):
     cluster = start(2)
-    network, _, last = cluster.nodes[-1].host.rpartition(".")
-    pair = f"{{ {network}.{int(last) + 1}, {network}.{int(last) + 2} }}"
-    afflict(pair, [f"ip saddr != HOST {CLOSED_PORT[0]}"])
+    wall_in(cluster, 2)
     walled = [cluster.add_node() for _ in range(2)]
     time.sleep(15)
     for node in walled:
@@ -266,6 +266,7 @@ def test_the_two_oldest_hosts_of_four_do_not_wall_in_the_others(start, connect, 
     assert [last_verdict(node) == "could dial it back" for node in nodes] == [1, 1, 0, 0]
 
 
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 912")
 @isolated
 def test_no_repair_goes_to_a_larger_side_that_gets_no_full_packets(start, connect, tmp_path):
     cluster = start(3, carry_limit=1)
@@ -280,7 +281,10 @@ def test_no_repair_goes_to_a_larger_side_that_gets_no_full_packets(start, connec
         cluster.add_node()
     time.sleep(15)
     bury(first, third)
-    eventually(lambda: copies_on(third) == len(handles), 20)
+    try:
+        eventually(lambda: copies_on(third) == len(handles), 20)
+    except AssertionError as error:
+        raise WrongAnswer(error) from error
     bury(second, third)
     assert [handle.fetch(timeout=5) for handle in handles] == VALUES * 2
 
@@ -291,7 +295,66 @@ def test_a_cut_with_a_way_round_shuts_nobody_off(start, connect, tmp_path):
     afflict(near.host, [f"ip saddr != {third.host} {CLOSED_PORT[0]}"])
     time.sleep(13)
     assert not any(map(last_verdict, nodes))
-    assert all(f"{third.id} forwards all for it" in node.log.read_text() for node in far)
+    for node in far:
+        demand_all(save(connect(near), connect(node)))
+
+
+def wall_in(cluster, count):
+    """The next hosts to be added can dial out, and each other. The rest can't dial them."""
+    network, _, last = cluster.nodes[-1].host.rpartition(".")
+    far = f"{network}.{int(last) + 1}-{network}.{int(last) + count}"
+    afflict(far, [f"ip saddr != HOST {CLOSED_PORT[0]}"])
+
+
+@isolated
+def test_backups_stay_in_a_rack_that_cannot_be_dialled(start, connect, tmp_path):
+    cluster = start(2, carry_limit=1, rack="old")
+    old, new = list(cluster.nodes), [cluster.add_node(rack="new") for _ in range(2)]
+    time.sleep(2)
+    handles = save(connect(old[0]), connect(new[0]))
+    afflict(f"{new[0].host}-{new[1].host}", [f"ip saddr != HOST {CLOSED_PORT[0]}"])
+    time.sleep(18)
+    for node in old:
+        node.kill()
+    demand_all(handles)
+
+
+@isolated
+def test_old_hosts_are_drained_onto_two_that_they_cannot_dial(start, connect, tmp_path):
+    cluster = start(2, carry_limit=1)
+    old, writer = list(cluster.nodes), connect(cluster.nodes[0])
+    wall_in(cluster, 2)
+    new = [cluster.add_node() for _ in range(2)]
+    handles = save(writer, reader := connect(new[0]))
+    time.sleep(15)
+    reader.put(VALUES[0], timeout=10).drop()
+    for node in old:
+        subprocess.run([MOORINGS, "drain", "--node", node.address], timeout=20, check=True)
+    for node in old:
+        node.kill()
+    demand_all(handles)
+
+
+@isolated
+def test_no_drain_ends_on_a_host_that_can_send_no_full_packets(start, connect, tmp_path):
+    cluster = start(1, copies=1, carry_limit=1)
+    (sound,) = cluster.nodes
+    with connect(sound).put(VALUES[0]):
+        await_warning(add_afflicted(cluster, WRONG_MTU[:1]))
+        with pytest.raises(subprocess.TimeoutExpired):
+            subprocess.run([MOORINGS, "drain", "--node", sound.address], timeout=4)
+
+
+@isolated
+def test_a_host_that_needs_detours_to_most_others_is_not_shut_off(start, connect, tmp_path):
+    first, *far, _ = start(7).nodes
+    worker, hosts = connect(first), "{ " + ", ".join(node.host for node in far) + " }"
+    time.sleep(2)
+    ends = [("saddr", "daddr"), ("daddr", "saddr")]
+    afflict(hosts, [f"ip {a} {first.host} ip {b} HOST drop" for a, b in ends])
+    time.sleep(12)
+    worker.put(VALUES[0], timeout=5).drop()
+    assert last_verdict(first) is None
 
 
 def test_a_pause_shuts_nobody_off(start):

@@ -54,7 +54,6 @@ mod steering;
 mod stops;
 mod survey;
 mod waker;
-mod wall;
 mod workers;
 
 use std::{net::SocketAddr, path::PathBuf};

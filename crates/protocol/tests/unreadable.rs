@@ -648,21 +648,6 @@ fn a_backup_that_is_shut_off_is_replaced_before_an_owner_that_is_drained() {
     assert!(!k.group().names(O));
 }
 
-#[test]
-fn a_backup_across_a_wall_is_replaced_only_if_this_side_has_enough_hosts() {
-    let mut k = Nodes::new(4, 2, 1);
-    let backup = k.group().keepers[1];
-    let mut across: BTreeSet<_> = k.all.keys().copied().filter(|node| *node != O).collect();
-    k.node(O).set_across(across.clone());
-    k.repair();
-    assert_eq!((&k.group().keepers[..], k.group().newcomer), (&[O, backup][..], None));
-    let near = *across.iter().rfind(|node| **node != backup).unwrap();
-    across.remove(&near);
-    k.node(O).set_across(across);
-    k.repair();
-    assert_eq!((&k.group().keepers[..], k.group().newcomer), (&[O, near][..], None));
-}
-
 /// Gives the backup, and the only other host.
 fn shut_off_the_third(k: &mut Nodes) -> [NodeId; 2] {
     let third = *k.all.keys().find(|node| !k.group().names(**node)).unwrap();

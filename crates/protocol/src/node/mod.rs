@@ -43,8 +43,6 @@ pub struct Node {
     last_worker: u32,
     /// Workers that have gone, and whose handles have yet to be released.
     departed: BTreeSet<u32>,
-    /// See [`Self::set_across`].
-    across: BTreeSet<NodeId>,
 }
 
 impl Node {
@@ -66,7 +64,6 @@ impl Node {
             keeper: Keeper::from_store(store),
             held_tickets: HeldTickets::default(),
             departed: BTreeSet::new(),
-            across: BTreeSet::new(),
             last_worker: (random >> 44) as u32,
         }
     }
@@ -125,15 +122,7 @@ impl Node {
     /// The changes to the present view that this node knows to be safe, and believes to be useful.
     pub fn wanted_changes(&self, health: &Health) -> Vec<Change> {
         // One that is shut off is as unfit to keep anything. But it can still own, and hand over.
-        let mut unfit = &health.unheard | self.cx.shut_off();
-        // So is one across a wall, if this side can do without it.
-        let is_near = |n: &&NodeId| !unfit.contains(n) && !self.across.contains(n);
-        let near =
-            self.view().members.keys().filter(is_near).filter(|n| self.view().is_staying(**n));
-        if !self.across.is_empty() && near.count() >= self.view().copies {
-            unfit.extend(&self.across);
-        }
-        let wary = &Health { unheard: unfit, ..health.clone() };
+        let wary = &Health { unheard: &health.unheard | self.cx.shut_off(), ..health.clone() };
         let repairs = self.keeper.wanted_changes(&self.cx, health, wary);
         [repairs, self.puts.wanted_changes(&self.cx, wary)].concat()
     }
@@ -300,16 +289,6 @@ impl Node {
 
     pub fn is_shut_off(&self, member: NodeId) -> bool {
         self.cx.shut_off().contains(&member)
-    }
-
-    /// The members that answer on their links, but with which the driver's dial-backs fail.
-    pub fn set_across(&mut self, members: BTreeSet<NodeId>) {
-        self.across = members;
-        self.cx.want_view();
-    }
-
-    pub fn across(&self) -> &BTreeSet<NodeId> {
-        &self.across
     }
 
     fn note_shut_off(&mut self, member: NodeId, is_shut_off: bool) {

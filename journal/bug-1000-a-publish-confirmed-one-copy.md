@@ -17,3 +17,5 @@ The documents promise that ticket calls in a full cluster go on once the keeper 
 **Test.** `test_a_field_with_one_copy_left_does_not_replace_a_checkpoint` in `tests/test_published.py` fails without the fix. So do `a_name_or_an_open_ticket_waits_for_the_repair_after_a_death` and the five after it, in `crates/protocol/tests/unreadable.rs`.
 `an_open_ticket_has_a_backup_though_every_other_host_is_full` is expected to fail.
 The script that first showed it passes, but for its case with no room. There `publish` now times out, yet the old checkpoint's body is on the very two hosts that die. With that body on the third, the old checkpoint is read.
+
+**Attacked.** A tester reran the first script: `publish` and the ticket each waited about 0.45 s and outlived the owner, and the case with no room still ends in `ValueLost`, as this page says. The new Python test fails on the old code; the Rust tests and the simulator's seeds were only read, and no existing test was changed. Eight runs, with a lone host, three copies, full hosts, rival publishers, `unpublish` and `cancel` during a waiting publish, gave no wrong answer. The fix brought one new wait (bug 1260): in a full cluster, a paused host that keeps nothing of the value stops open tickets until it is expelled (3 of 3), and with 14 full hosts the first ticket took 7 s and over a quarter of the rest about 0.4 s.

@@ -12,3 +12,5 @@
 
 **Test.** `test_a_drain_that_only_its_own_host_could_record_outlasts_the_registry` in `tests/test_unnoticed_rollbacks.py` fails without the fix.
 `a_view_has_spread_once_all_that_answer_have_it_though_they_lack_the_registry`, in `crates/protocol/tests/hosts/links.rs`, has the silent hosts.
+
+**Attacked.** A tester reran the first script, which passes, and saw the new Python test fail on the old code; no existing test was changed. In one run on five hosts, a drain beside a paused member, a repeated drain, and two drains at once beside a killed member all ended within 2.4 s, and the published value was read after the three drained hosts were killed. The Rust test and the documents were only read, and one-way cuts and a restore in the middle of a drain were not tried.

@@ -13,3 +13,5 @@ The first case was run again, with and without the second host, and nothing was 
 **Cost.** No more than theirs.
 
 **Test.** Both cases of `test_a_host_of_a_lost_view_confirms_no_put_for_another` in `tests/test_lost_joins.py` fail without those fixes.
+
+**Attacked.** A tester reran the first case once, and it passes. Both cases of the new test pass, and fail on the old code. The attacks on the fix itself are on the pages of bugs 980 and 951.

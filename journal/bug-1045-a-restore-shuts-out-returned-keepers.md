@@ -13,3 +13,5 @@ A keeper that has reached no member since it joined is still shut out, which is 
 **Cost.** No more than that fix's.
 
 **Test.** `test_a_restore_shuts_out_no_keeper_that_has_joined_again` in `tests/test_lost_joins.py` fails without it.
+
+**Attacked.** A tester reran the first case once, and it passes. The new test passes, and fails on the old code. The attacks on the fix itself are on the pages of bugs 980 and 951.

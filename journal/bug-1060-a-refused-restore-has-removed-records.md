@@ -12,3 +12,5 @@ An operator who then chose that other history had an emptied registry to restore
 **Cost.** None.
 
 **Test.** `test_a_restore_that_is_refused_removes_nothing` in `tests/test_repeated_restores.py` fails without the fix.
+
+**Attacked.** A tester saw the new test pass, and fail on the old code. The change was otherwise only read: the refusals that ask for the operator's word all come before the removal.

@@ -12,3 +12,5 @@ It wrote it again a moment later, but nothing would have if its node had died in
 **Cost.** One write in place of a read.
 
 **Test.** `test_a_restore_removes_nothing_that_another_has_put_over_a_rival` in `tests/test_repeated_restores.py` fails without the fix.
+
+**Attacked.** A tester saw the new test pass, and fail on the old code. The change was otherwise only read, and no fault was found.

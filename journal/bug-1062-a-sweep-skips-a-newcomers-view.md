@@ -12,3 +12,5 @@ A restore that finds the names unsettled now looks for lost views though the reg
 **Cost.** In that case the names stay unsettled until a restore is run on the newcomer, or names it in `--without`. A restore asks one more question while they are unsettled.
 
 **Test.** Both cases of `test_a_sweep_skips_no_view_of_a_newcomer` in `tests/test_repeated_restores.py` fail without the fix.
+
+**Attacked.** A tester saw both new cases pass, and fail on the old code. By reading, a link with a dead stranger keeps the names unsettled until a restore names it, as the cost says, and the log says to run one. No other case was run.

@@ -16,3 +16,5 @@ If its node dies just after it has vouched, the name is back and those hosts are
 **Cost.** Such a restore reads all the names twice, and writes twice those that it changes.
 
 **Test.** `test_a_restore_that_was_interrupted_undoes_no_unpublish` in `tests/test_unnoticed_rollbacks.py` fails without the fix.
+
+**Attacked.** A tester saw the new test pass, and fail on the old code. A restore was then held between the expulsion and its second pass, once each while its node was killed, a member was paused, the registry was emptied again, and nothing happened. After the next restore, all three names had their last editions, three that were unpublished stayed gone, and the host that was left out was a member. A command that fails in the second pass has already marked that host's lease as expelled, and its error says only to try again.

@@ -9,3 +9,5 @@
 **Why it is no bug.** A handle holds until it is dropped or collected, and these were neither. Any other object in such an exception lasts as long. [The guide](../docs/dask.md#limits) now says so.
 
 **Test.** That of bug 960 now collects, and demands an empty store with Dask still up.
+
+**Attacked.** A tester ran the test, which passed, and agrees from reading that this is no bug: the handles are live objects in the client, and one collection frees them. The guide's new line weakens no promise.

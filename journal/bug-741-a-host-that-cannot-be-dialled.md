@@ -31,3 +31,5 @@ Where none does, or no full packet passes, the two are cut apart, and pulls wait
 **Its test.** `test_a_value_outlives_its_owner_just_after_its_backups_port_is_closed` and `test_values_leave_their_last_keeper_though_it_cannot_be_dialled` fail without it.
 
 **Attacked.** A tester reran the closed port and the wrong `--advertise`, and both passed; the four new tests of faults fail on the code before the fix. Nobody was shut off, and no call failed, in 13 runs of 45 s with saturated or lossy links, one-way cuts, detours, flapping links and pauses (three of them with one or three copies), and a restore beside a shut-off host worked. But the fix lost values that survived before: a name server that took 1.5 s, or was away, shut all four hosts off and stopped every put and repair (bug 910, 4 of 4 runs), and no repair went to a shut-off host that could pull though it was the only one left (bug 913, 2 of 2). Two hosts behind one firewall vouched for each other (bug 912), and the sound host of two stayed shut off, which hung a drain (bug 911).
+
+**Attacked again.** A tester of the second fix reran the first script, which passed, and saw the three new cases pass, and fail on the code before. With a closed port, a host that was the only keeper was drained onto hosts that were added later. In 10 runs of 45 s with saturated, lossy and flapping links, one-way cuts, detours and pauses, nobody was shut off and no answer was wrong; one put of about 6,700 ran out of its 20 s on a saturated link of 20 Mbit/s. A kill or a pause in the midst of a reversal was only read.

@@ -16,3 +16,5 @@ A link that loses only some of its large packets may let dial-backs through. Sin
 For a lossy link, see bug 914, and `a_backup_that_gets_nothing_is_replaced_before_a_second_host_may_die` in `crates/protocol/tests/unreadable.rs`.
 
 **Attacked.** A tester reran the three forms (firewall, names, MTU) once each, and no value was lost; the new test fails on the code before the fix. Two hosts that could dial each other but nobody else were not passed over, and deaths 25 s apart lost 30 of 60 values, 2 of 2 times (bug 912). A host that lost 28% of its full packets was neither shut off nor replaced in 74 s (bug 914). See bug 741 for the harm that false alarms did.
+
+**Attacked again.** A tester of the fix of bug 914 reran this bug's first script: all 60 values survived two deaths. The test with a lossy host fails on the code before, for a death and for a drain, and passes now. The changed test of the protocol keeps its 8 s and its demand, but is told of the crawl and the trial's verdict, which the test on real processes covers.

@@ -27,3 +27,5 @@ A `publish` that waited for the old keepers could part the two, so that was trie
 **Test.** `test_a_lost_edition_in_a_group_of_a_lost_view_gives_way_to_no_older_one` in `tests/test_repeated_restores.py` fails without the fix. `test_a_publish_outlives_the_registry_and_all_who_heard_of_it` there is expected to fail.
 
 **Attacked.** A tester reran the first case, which passes, and saw the new test fail on the code from before the fix. The tester agrees that no restore can tell the two cases apart. But that shows only that no fix is possible while a `publish` may return without the keepers of the edition that it replaces, which is a choice. A node does hear from one whose join it has not read, and the fix then loses that live host's checkpoint (bug 954).
+
+**Attacked again.** After the attempt, a tester read the argument, and agrees: a host that was expelled and whose copies were replaced is in no view, so no `publish` can wait for it. The attempt itself was not rerun. It shows that waiting does not mend every case, and it would have mended that of a keeper which is still a member, at the cost that is stated. The first case now stops at its restore, which is refused until the dead newcomers are named (bug 980); the page's test names them.

@@ -29,3 +29,5 @@ A member's answer has one more field, in wire version 32. While it is being cons
 **Checks replaced.** One, as [the list of changes](test-changes.md#a-namesake-of-an-expelled-host-bug-864) says.
 
 **Attacked.** After the first part, a tester reran the first case, and it held; the new test fails with the fix taken out. Two members that lacked the registry for up to 25 s were left alone in six more runs: with namesakes that started early or late, witnesses that were paused or restarted in turn, and a member that was itself paused for 1 or 2 s. True replacements of two dead hosts joined in 3.2 s, also with a witness paused.
+
+**Attacked again.** After the second part, a tester reran the first case: the namesakes stayed out and all 60 values were read. With five witnesses and a third absent keeper paused, four replacements of dead absent keepers and four of dead members each joined in about 2.1 s, with `--expel-after` 3 and 3600, and the paused keeper's value was read afterwards. A namesake of a live absent keeper was not run on real nodes, and the new tests were only read. The tester agrees that a lone member's two cases can't be told apart by the joiner, as long as a restart must join without an operator's word.

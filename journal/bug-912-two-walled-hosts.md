@@ -17,3 +17,5 @@ Counting a member as walled off only if full packets pass in neither direction o
 **Cost.** None.
 
 **Test.** `test_old_hosts_are_drained_onto_two_that_they_cannot_dial` in `tests/test_shut_off_hosts.py` shows the part that is fixed.
+
+**Attacked.** A tester reran both forms of the first script, which passed, and saw the two new tests fail on the code before. Nobody was shut off in 10 runs of 45 s with saturated, lossy and flapping links, detours and pauses, and a host with detours to 9 of 12 or 21 of 24 hosts no longer shut itself off (bug 1001). But behind a one-way firewall, which values can now cross, the fix moved both copies into one rack, whose death lost a checkpoint that survived before (bug 1160, 3 of 3 runs). It also shut off the larger side for good, after a restart or as that grew (bug 1161, 3 of 3), and hung a drain onto two such hosts (bug 1162, 2 of 2).

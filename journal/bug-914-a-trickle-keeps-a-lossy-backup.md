@@ -26,3 +26,5 @@ A sound backup that still lacks values 30 s after a repair stalled may be replac
 ([changed](test-changes.md#a-lossy-host-in-the-protocols-tests-bugs-747-and-914)) and `a_long_repair_ends_though_each_newcomer_seems_slow_while_it_fills`, in `crates/protocol/tests/unreadable.rs`, and `it_makes_way_though_it_alone_is_in_another_rack`, in `keeper/repair.rs`.
 
 **Attacked.** A tester only read the first fix and its test, and found no way for it to drop a copy: it changes only when a replacement begins. The case that showed the bug was not rerun, since its page says that it still fails.
+
+**Attacked again.** A tester reran the first script, which passed, and saw both cases of the new test on real processes fail on the code before. Repairs took as long as before when every link, the source's, or every candidate's was slow (one run each), and beside a slow rack the second copy came in 5 s, not 30, and reached that rack at 34 s. When every candidate lost 10% of its large packets a repair still ended, but in 16 to 18 s, where it took 9 to 13 (3 runs each). The two changed tests of the protocol keep their demands and times, but are told of the crawl and the trial's verdict, so only the test on real processes shows that a lossy host is found.

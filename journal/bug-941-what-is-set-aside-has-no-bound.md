@@ -23,3 +23,5 @@ The 96 MiB, and about 1 kB of records for each waiting value, come on top of the
 **Test.** `test_what_is_set_aside_for_waiting_messages_is_bounded` in `tests/test_set_aside.py` fails without the fix, and now also reads every message. `test_the_rest_stays_with_its_sender` guards what was safe before, with a sender that lives and one that is killed, before or after its values must go.
 A test in `protocol/copies.rs` has the limit, and one in `mail.rs` the expelled sender. In six runs, two senders sent about 290 MiB of shared values to three workers on a full host of 64 MiB, and one was killed, paused or closed. Only the killed one's last messages were lost, and nothing was left.
 The simulator and the models never set a value aside.
+
+**Attacked.** A tester reran the first script, which ends at 1.52 times `--memory`, and saw the new test of the bound fail without the fix. With seven messages waiting, every `flush` and addressed `dumps` timed out, as on the old code, so nothing confirmed was lost; a closed sender lost nothing. The costs are real, in one run each: a killed sender's host lost four of seven unflushed messages, and a drain of it was still waiting after 6 s, where the old code did neither. Two hosts of 508 MiB that swap 368 MiB, with 128 MiB of it there already, now hang in two runs of two, where the old code ended (bug 1220).

@@ -19,3 +19,5 @@
 **Checks replaced.** Two, as [the list of changes](test-changes.md#restores-after-lost-joins-bugs-980-and-951) says.
 
 **Attacked.** After the first rule, a tester reran the case once, and all 20 messages came in order. The new test was only read.
+
+**Attacked again.** A tester reran the first case, which now stops at its plain restore: that is refused and names the dead node. The three new cases, of which one follows that advice, pass, and fail on the old code. The token's rules were only read, for a node that joins again and for two strangers with one id, and no fault was found. Only links check the token; bulk connections do not, which was not attacked.

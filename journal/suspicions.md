@@ -131,11 +131,10 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 
 - A forged entry of the annals would stop a node from copying older ones. No fault was injected while a restore files them.
 - Several late calls about one name, each landing during another pass of a restore, could outlast the four passes of [bug 518](bug-518-a-restore-passes-over-a-changed-name.md).
-- `restore` never asks absent keepers, so one that has joined again unseen could fork the history. An etcd that is split by `--force-new-cluster` was not tried.
+- A restore may make a member adopt a lost view from a newcomer while another writes one. An etcd that is split by `--force-new-cluster` was not tried.
 - A damaged name that a restore leaves out, because a host has just joined, may never be told to its worker.
 - A sweep may skip a confirmation if a discard's id is used again meanwhile. A restore that sees a ticket half saved may note only some of its groups.
 - A removal's revision is no part of a restore's horizon.
-- Seen: a full host whose worker has only the handle evicts the last good bytes of a value for their own repair, as in bug 842.
 - A stand-in's first load probably ignores `fetch(timeout=)`.
 - A machine that is cloned while it runs has its original's seat, so a namesake skips the watch of bug 743.
 - A ticket's `ttl` stands still while its node is paused. About 70,000 closed groups that each keep one value would pass etcd's limit on a request.
@@ -144,6 +143,13 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - A forged lease makes a restore take a claim for lost.
 - A user's quota on the spill disk is probably not noticed until a write fails.
 - `os.system` in another thread can leave our stand-in for the handler of SIGINT in place. Ctrl-C still worked, 40 times of 40.
+- A `restore --without` that fails in its second pass has expelled that host already, but says only to try again. Pulls don't check the token of bug 951.
+- A shut-off keeper that lives ranks like a dead one, and may be replaced first.
+- Seen once: repairing 600,000 values of 100 bytes took 10 to 12 s, at the edge of P22.
+- Seen twice: during random pauses and cuts, `expel --dead` said that a killed node still renewed its lease.
+- Seen once: `joblib.Memory` on a handle left its value stored, and so did a failed shuffle in memory, 3 s later. A DataFrame's `convert-string` probably turns a column of handles into text.
+- Two Dask clusters on two Moorings clusters in one process may share one worker. The fix of bug 1022 does not cover a Dask worker with a `data` mapping of its own.
+- Seen once: `test_an_absent_host_that_answers_cannot_be_called_dead` failed, and its output was not kept. It then passed 175 times on a crowded core.
 - Half-written aimed puts may hold turns further down a line, as in [bug 106](bug-106-waiting-threads-take-the-gil.md).
 
 The simulator never empties or restores the registry, undoes a drain or suspends a whole job, and its oracle would not catch the chain of cuts in [bug 345](bug-345-ended-stranding-shortens-the-next.md).

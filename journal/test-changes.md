@@ -905,3 +905,15 @@ So did the audit's `full-hosts` at a tenth of the full load, where the 9.5 s was
 
 `test_a_cut_with_a_way_round_shuts_nobody_off` demanded that every far host log a detour in an idle cluster. Only the search for walls made each of them dial, and [that is undone](bug-912-two-walled-hosts.md).
 It now demands that each far host fetch values from across the cut. Its timing, and its demand that nobody be shut off, are as they were.
+
+## Second readings of the changes for bugs 2, 747, 864, 914, 951, 960 to 963, 980 and 1090
+
+Each reader had not written the change, and read it without running it, unless this says otherwise.
+
+- The twelve restore tests, the impostor and the test of bug 864 are as strict as before. That of bug 951 is stricter, and its three cases were seen to fail on the old code.
+- The two tests of a lossy host keep their demands and times, but are now told of the crawl. Only the test on real processes shows that such a host is found, and that fails on the old code.
+- The judges only lost excuses. The audit's margin for a ticket call that waits was not measured.
+- Seed 100242 was a false alarm. The driver's silence was a little wider than it needed to be.
+- The test of bug 960 now also demands an empty store, and that of bug 961 excuses no error. That of bug 963 has its old case as the first of seven.
+
+Since the fix of bug 1040, a sweep ends a held commit after 4 to 8 s in the fixtures `day_1` and `unswept`. Their slowest test takes 3.3 s in all.

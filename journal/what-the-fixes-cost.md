@@ -7,21 +7,22 @@ Nothing was tuned afterwards. [Each bug's page](bug-list.md) has its own cost, a
 `moorings bench counts --duration 30 --seed 1`: 60 nodes, 1,000 workers and 200,000 handoffs a second, on one 32-core machine, which that load fills.
 The two commits ran in turn, three times each. Each cell has the three runs, in order.
 
-| | f7ed91f | 5d80e5a |
+| | f7ed91f | 5e386b91 |
 | --- | --- | --- |
-| 1 MB exchange, p99, ms | 55, 31, 26 | 160, 163, 149 |
-| the same through three relays | 75, 44, 40 | 244, 209, 196 |
-| plain sockets beside it, p99 | 10, 7, 6 | 47, 50, 45 |
-| any handoff, p99 | 24, 14, 12 | 60, 55, 53 |
-| the slowest of the load's puts of up to 1 MB, from when it was due, s | 1.0, 0.1, 0.04 | 22.5, 21.8, 19.4 |
-| the slowest free, as `why` saw it, s | 0.8, 0.9, 0.9 | 2.5, 2.9, 2.4 |
-| handoffs a second, thousands | 199.9, 200.0, 199.9 | 190.7, 190.8, 192.5 |
-| the busiest node's cores | 0.38, 0.42, 0.42 | 1.14, 1.11, 1.16 |
-| node memory for each handle, bytes | 93, 92, 92 | 99, 99, 103 |
+| 1 MB exchange, p99, ms | 49, 30, 27 | 178, 123, 131 |
+| the same through three relays | 73, 40, 37 | 250, 173, 163 |
+| plain sockets beside it, p99 | 11, 7, 6 | 55, 38, 43 |
+| any handoff, p99 | 22, 13, 12 | 63, 46, 46 |
+| the slowest of the load's puts of up to 1 MB, from when it was due, s | 0.5, 0.07, 0.1 | 24.2, 16.5, 19.1 |
+| the slowest free, as `why` saw it, s | 0.9, 0.9, 0.8 | 3.8, 2.4, 2.7 |
+| handoffs a second, thousands | 199.9, 200.0, 199.9 | 189.8, 193.7, 192.9 |
+| the busiest node's cores | 0.39, 0.42, 0.43 | 0.99, 1.16, 1.08 |
+| node memory for each handle, bytes | 93, 92, 92 | 97, 106, 99 |
 
-So the median p99 is five times what it was, and **every run fell 4 to 5% short of the rate**. The busiest owner no longer keeps up with its puts, and the busiest node takes a whole core.
+So the median p99 is over four times what it was, and **every run fell 3 to 5% short of the rate**. The busiest owner no longer keeps up with its puts, and the busiest node takes a whole core.
 Plain sockets slowed as much, which suggests that the machine is fuller. No run had an error, and all passed the memory gate. We have not found which fixes cost that.
 
+A series on 5d80e5a, before the bugs from 1000 on were found, was much the same: 160, 163 and 149 ms against 55, 31 and 26.
 Before the fix of [bug 690](bug-690-many-whys-swamp-a-node.md), the p99 was 10 to 16 s and every run missed the gate. On 7ce6f3e, before the bugs from 400 on were found, it was 135, 122 and 110 ms against 69, 62 and 47.
 
 A series on c9b0fa5, before the bugs from 200 on were found, had a p99 of 160, 100 and 152 ms against 108, 59 and 43. Its slowest exchanges through three relays took 3 to 13 s.
@@ -185,7 +186,9 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - Each node has itself dialled back every 4 s, and pulls no repair before the first verdict. Puts raise `NotSaved` on a host that can't dial or be dialled, and where it is the only backup. That takes one more message, in wire version 32 ([741](bug-741-a-host-that-cannot-be-dialled.md), [747](bug-747-a-host-that-cannot-pull.md)).
 - A host can be beyond its memory by one value while a repair replaces its spare copy of that ([1090](bug-1090-a-repair-evicts-the-last-bytes.md)).
 - A host whose disk is broken may stay over its memory by one value, whose old file a repair has replaced ([940](bug-940-withheld-files-keep-out-their-replacements.md)).
-- Where the only other host is shut off, ticket calls wait for a silent or absent keeper, as in a cluster of two ([1080](bug-1080-a-paused-backup-gave-way-to-a-shut-off-host.md)).
+- Where every candidate loses a tenth of its large packets, a repair took 16 to 18 s, where it was 9 to 13 s ([914](bug-914-a-trickle-keeps-a-lossy-backup.md)).
+- The package needs NumPy 1.26 and cloudpickle 3.1 ([1025](bug-1025-a-numpy-boolean-index.md), [1026](bug-1026-a-relayed-class-is-another.md)).
+- Where the only other host is shut off, ticket calls and `lookup` wait for a silent or absent keeper, as in a cluster of two ([1080](bug-1080-a-paused-backup-gave-way-to-a-shut-off-host.md)).
 - A repair that crawls leads to trials, of a few MB each. That takes one more message, in wire version 33. A repair prefers a sound host in the same rack to a slow one in another ([914](bug-914-a-trickle-keeps-a-lossy-backup.md)).
 - A backup that still lacks values 30 s after a repair stalled is replaced though it gets some, which copies its group once more ([914](bug-914-a-trickle-keeps-a-lossy-backup.md)).
 - A fetch whose unpickling raises a `ValueError` or the like copies the value's arrays, and unpickles it once more ([1032](bug-1032-an-object-that-writes-as-it-is-unpickled.md)).

@@ -423,3 +423,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1162](bug-1162-no-drain-onto-a-walled-side.md) | Old hosts could not be drained onto two that they can't dial | fixed |
 | [1163](bug-1163-a-drain-ends-on-a-host-that-serves-nothing.md) | A drain ended on a host that could serve nothing | fixed |
 | [1180](bug-1180-a-published-container-with-a-lost-value.md) | `publish` accepts a container in which a value is lost | no bug |
+| [1280](bug-1280-a-rival-hides-a-live-newcomer.md) | A restore over a rival view gives up a live newcomer that was not named | **open** |

@@ -13,7 +13,7 @@ from faults import paused
 from network import Hosts, isolated, members
 from support import command, eventually
 from test_late_news import PUBLISHING, UNPUBLISHING, day_1, disk, gate  # noqa: F401
-from test_old_registry import go_back, listed, restore, stalls
+from test_old_registry import go_back, kill_and_forget, listed, restore, stalls
 from test_restore_races import (
     Gate,
     committed_behind,
@@ -605,6 +605,42 @@ def test_nor_does_one_that_leaves_another_host_out(start, connect, disk, gate):
     restore(newcomer, without=[gone])
     declare_dead(gone, home)
     expect_state(connect(home), "day 1")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1280")
+def test_nor_does_one_over_a_rival_that_knows_the_same_id(start, connect, disk, gate):
+    cluster = start(1, registry=disk.url, copies=1)
+    home, first = gate.add_node(cluster), cluster.nodes[0]
+    cluster.registry, gate.also, gone = disk.url, [""], first.id
+    reader = connect(home)
+    reader.publish("state", "day 0")
+    time.sleep(1)
+    backup, extra = disk.read(), cluster.add_node()
+    passing = extra.id
+    eventually(lambda: passing in reader.stats()["hosts"])
+    extra.kill()
+    declare_dead(passing, home)
+    with contextlib.ExitStack() as asleep:
+        with gate.holding("leases/") as reached:
+            assert reached.wait(10)
+            newcomer = cluster.add_node()
+            same = newcomer.id
+            connect(newcomer).publish("state", "day 1", timeout=20)
+            time.sleep(0.1)
+            asleep.enter_context(paused(newcomer.pid))
+            with paused(home.pid):
+                kill_and_forget(first)
+                go_back(disk, backup)
+                for _ in range(2):
+                    first.restart()
+                    last = first.id
+                    kill_and_forget(first)
+        assert last == same
+        eventually(lambda: stalls(home), 30)
+        answer = command("restore", "--without", gone, node=home, check=False)
+    if answer.returncode == 0:
+        pytest.fail("a live host's view is given up, with its checkpoint")
+    assert same in answer.stderr
 
 
 @pytest.mark.parametrize("without", [[], ["n4"]])

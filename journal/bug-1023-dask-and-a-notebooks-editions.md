@@ -17,5 +17,6 @@ Nor can a copy be told from the original if it is an enumeration that was define
 
 **Test.** `test_a_stored_object_does_not_take_the_edition_that_cloudpickle_has_brought` and `test_nor_one_that_cloudpickle_has_written_over_its_own` in `tests/test_notebooks.py`.
 `test_cloudpickle_does_not_change_an_object_that_was_fetched_before` is expected to fail.
+So is `test_a_functions_enumeration_keeps_its_edition_beside_cloudpickles` in `tests/test_editions.py`.
 
 **Attacked.** A tester reran the find, which passes, and both new tests fail without the fix. The fix caused bug 1241: a class made with `type`, or one of a script under cProfile, was not taken for the process's own, so an instance that came home with a changed counter or cache was of another class. The part given up was only read, and its test fails as expected. Its argument is sound so long as Dask loads classes with plain cloudpickle; making Dask's own loads choose a class by edition has not been tried.

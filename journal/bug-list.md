@@ -391,7 +391,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1023](bug-1023-dask-and-a-notebooks-editions.md) | On a Dask worker, a notebook's stored object computed with another edition's attributes | **part given up** |
 | [1024](bug-1024-fortran-id-in-threads.md) | In OpenMP threads, Fortran's `moorings_id` gave an id of the wrong length | fixed |
 | [1025](bug-1025-a-numpy-boolean-index.md) | With NumPy before 2.3, a NumPy truth value indexed a handle as 0 or 1 | fixed |
-| [1026](bug-1026-a-relayed-class-is-another.md) | Equal instances of a notebook's class were unequal, if one came through a third process | fixed |
+| [1026](bug-1026-a-relayed-class-is-another.md) | Equal instances of a notebook's class were unequal, if one came through a third process | **part open** |
 | [1027](bug-1027-vectorize-takes-the-handle.md) | `np.vectorize` called its function on a handle, and not on the elements | fixed |
 | [1028](bug-1028-a-failed-submit-keeps-its-arguments.md) | A Dask `submit` on a closed client left an open ticket | fixed |
 | [1029](bug-1029-a-dropped-twin-frees-a-result.md) | A dropped handle in a Dask result hid a live one, which was freed at its spill | fixed |
@@ -423,4 +423,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1162](bug-1162-no-drain-onto-a-walled-side.md) | Old hosts could not be drained onto two that they can't dial | fixed |
 | [1163](bug-1163-a-drain-ends-on-a-host-that-serves-nothing.md) | A drain ended on a host that could serve nothing | fixed |
 | [1180](bug-1180-a-published-container-with-a-lost-value.md) | `publish` accepts a container in which a value is lost | no bug |
+| [1240](bug-1240-a-set-that-its-members-know.md) | `put` took minutes if a class had a set that its members refer to | fixed |
+| [1241](bug-1241-an-instance-comes-home-a-stranger.md) | An instance that came home was of another class | **part open** |
+| [1242](bug-1242-a-second-try-finds-dropped-handles.md) | A fetch that was tried twice returned a dropped handle | fixed |
 | [1280](bug-1280-a-rival-hides-a-live-newcomer.md) | A restore over a rival view gives up a live newcomer that was not named | **open** |

@@ -53,6 +53,7 @@ _editions: weakref.WeakValueDictionary[tuple[Any, ...], type] = weakref.WeakValu
 # For each class that was sent or received, a `filling` and the editions that it has been since.
 _known: weakref.WeakKeyDictionary[type, tuple[str, set[Any]]] = weakref.WeakKeyDictionary()
 _unfilled: weakref.WeakSet[type] = weakref.WeakSet()
+_originals: weakref.WeakSet[type] = weakref.WeakSet()
 _making = threading.RLock()
 
 
@@ -110,6 +111,7 @@ class Pickler(cloudpickle.Pickler):
     def reduce_definition(self, value: Any) -> Any:
         if (reduced := reduce_cache(value)) is not None:
             return (type(value) is CACHED and function_by_name(value)) or reduced
+        note_if_original(value)
         reduced = super().reducer_override(value)
         if reduced is NotImplemented or len(reduced) < 6:
             return reduced
@@ -149,6 +151,7 @@ class Digest(cloudpickle.Pickler):
         self.strings: list[Any] = []
         self.definitions: list[Any] = []
         self.current: Any = None
+        self.sets: dict[int, tuple[Any, list[Any]]] = {}
         super().__init__(types.SimpleNamespace(write=self.hash.update), 5)
 
     def of(self, definition: object) -> tuple[bytes, list[Handle]]:
@@ -158,6 +161,7 @@ class Digest(cloudpickle.Pickler):
             self.current = each
             self.dump(each)
             self.clear_memo()
+            self.sets.clear()
             self.globals_ref.clear()
         return self.hash.digest(), self.handles
 
@@ -174,7 +178,10 @@ class Digest(cloudpickle.Pickler):
         if type(value) in (set, frozenset) and set(map(type, value)) <= {str, bytes, int}:
             return outline(value)
         if type(value) in (set, frozenset):
-            return [type(value), *sorted(value, key=sort_key)]
+            # The same list each time, so that pickle writes it once.
+            if id(value) not in self.sets:
+                self.sets[id(value)] = value, [type(value), *sorted(value, key=sort_key)]
+            return self.sets[id(value)][1]
         if type(value) is Handle:
             self.handles.append(value)
             return value.id.encode()
@@ -183,6 +190,7 @@ class Digest(cloudpickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         if (reduced := _pickling.reduce_array(value)) is not NotImplemented:
             return reduced
+        note_if_original(value)
         reduced = reduce_cache(value) or super().reducer_override(value)
         if reduced is NotImplemented or len(reduced) < 6:
             return reduced
@@ -222,9 +230,20 @@ def sort_key(element: Any) -> str:
     with Suppress(Exception):
         has_address = type(element).__repr__ is object.__repr__
         return type(element).__name__ + repr(
-            object.__getstate__(element) if has_address else element
+            shallow(object.__getstate__(element)) if has_address else element
         )
     return ""
+
+
+def shallow(state: Any) -> Any:
+    """Less its large containers, which may have the very set that is being sorted."""
+    if type(state) is tuple:  # With slots.
+        return list(map(shallow, state))
+    return state and {
+        name: part
+        for name, part in state.items()
+        if not isinstance(part, set | frozenset | list | tuple | dict) or len(part) <= 16
+    }
 
 
 def reduce_cache(value: Any) -> Any:
@@ -489,11 +508,18 @@ def has_dropped_handles(cls: type) -> bool:
     return any(getattr(handle(), "dropped", False) for handle in _made_here.get(cls, ()))
 
 
+def note_if_original(value: Any) -> None:
+    """Every copy of a class has a tracking id. An original gets one when it is first pickled."""
+    if issubclass(type(value), type) and type(value).__hash__ is not None:
+        if value not in _DYNAMIC_CLASS_TRACKER_BY_CLASS:
+            _originals.add(value)
+
+
 def is_defined_here(cls: type) -> bool:
     """As far as can be told. A copy has a bare name, and methods with globals of their own."""
     if cls in _made_here:
         return False
-    if "<locals>" in cls.__qualname__:
+    if cls in _originals or "<locals>" in cls.__qualname__:
         return True
     module = getattr(sys.modules.get(cls.__module__), "__dict__", None)
     return in_main(cls.__qualname__) is cls or any(

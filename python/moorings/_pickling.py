@@ -372,7 +372,9 @@ def load_inner_handle(value_id: str, index: int, ticket: bytes, address: str, ma
     return Unpickling()(ticket, address)
 
 
-def load(data: bytes | memoryview, handles: list[Handle], buffers: Iterable[Any] = ()) -> Any:
+def load(
+    data: bytes | memoryview, handles: list[Handle], buffers: Iterable[Any] = (), drops: bool = True
+) -> Any:
     if not handles:
         return pickle.loads(data, buffers=buffers)
     if data[-1:] == HAS_INNER:
@@ -386,6 +388,6 @@ def load(data: bytes | memoryview, handles: list[Handle], buffers: Iterable[Any]
         return context.run(unpickler.load)
     except BaseException:
         # Or they would last as long as the traceback.
-        for handle in handles:
+        for handle in handles if drops else ():
             handle.drop()
         raise

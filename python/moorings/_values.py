@@ -199,17 +199,20 @@ def unpack_pickle(view: memoryview, inner: list[Handle]) -> Any:
     if not buffers:
         return _pickling.load(data, inner)
     # An object may need to write to its arrays as it is unpickled. Then all are copied, and it gets
-    # a second try. A try that fails drops its handles.
+    # a second try. The program may have kept the first's handles, so they stay unless both fail.
     spares, earlier, outer = list(map(Handle.__copy__, inner)), handlers(), sys.exception()
     try:
         try:
-            return _pickling.load(data, inner, buffers)
+            return _pickling.load(data, inner, buffers, drops=False)
         except Exception as error:
             if not may_be_from_a_write(error, outer, earlier):
                 raise
         copies = list(map(bytearray, buffers))
-        inner, spares = spares, []
-        return _pickling.load(data, inner, copies)
+        second, spares = spares, []
+        return _pickling.load(data, second, copies)
+    except BaseException:
+        spares += inner
+        raise
     finally:
         for handle in spares:
             handle.drop()

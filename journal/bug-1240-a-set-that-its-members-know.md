@@ -1,0 +1,13 @@
+# Bug 1240: `put` took minutes if a class had a set that its members refer to
+
+**How it showed.** A notebook's class had a set of 1,000 instances, each of which referred to it.
+
+**Found by.** A tester of the fix of 1026.
+
+**Cause.** The digest sorted the set anew at each mention, by a `repr` that had the whole set in it.
+
+**Fix.** A set is sorted and written once for each class. The sort leaves out attributes that are containers of over 16 elements.
+
+**Cost.** Members that differ only in such containers may sort differently in a copy, which then counts as another edition.
+
+**Test.** `test_a_set_that_its_members_refer_to_is_pickled_in_time` in `tests/test_editions.py`.

@@ -1,0 +1,13 @@
+# Bug 1242: a fetch that was tried twice returned a dropped handle
+
+**How it showed.** An object with a handle interned itself as it was unpickled, and a later one wrote to an array. The handle raised `HandleDropped`.
+
+**Found by.** A tester of the fix of 1032.
+
+**Cause.** The first try dropped its handles, and the program's cache gave its object to the second.
+
+**Fix.** The first try's handles are dropped only if the whole fetch fails.
+
+**Cost.** Otherwise they last until nothing refers to them, which may take a garbage collection.
+
+**Test.** `test_a_handle_that_the_first_try_has_interned_holds_its_value` in `tests/test_second_tries.py`.

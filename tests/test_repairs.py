@@ -284,3 +284,26 @@ def test_status_counts_whole_pages_and_no_disk_for_small_values(
         assert_is_replaceable(cluster, reader)
     else:
         assert set(reader.stats()["irreplaceable"]) == {node.id for node in cluster.nodes[:2]}
+
+
+class FalseWarningError(AssertionError):
+    """Tells the expected failure from that of any other step."""
+
+
+counted_twice = pytest.mark.xfail(strict=True, raises=FalseWarningError, reason="bug 1300")
+
+
+@pytest.mark.parametrize("size", [20_000, pytest.param(16_000, marks=counted_twice)])
+def test_status_needs_no_second_room_for_what_a_host_carries(start, connect, size):
+    """The larger values are just over the carry limit."""
+    cluster, worker, held = two_keepers_and_a_third(start, connect, 600, size, memory=16 * MB)
+    reader = connect(cluster.nodes[2])
+    worker.publish("state", held)
+    theirs = reader.lookup("state")
+    for handle in theirs:
+        handle.fetch()
+    warned = reader.stats()["irreplaceable"]
+    lose(cluster.nodes[0], cluster.nodes[2])
+    await_repair(reader)
+    if warned:
+        raise FalseWarningError(f"the repair found room, though status warned of {warned}")

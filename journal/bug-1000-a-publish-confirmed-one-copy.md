@@ -9,7 +9,7 @@
 **Fix.** An owner answers the save of a published or open ticket only when `--copies` keepers can read each of its values, or that is lost. With fewer hosts than that it needs them all, and at least two.
 The ticket is stored meanwhile, and is withdrawn if its call gives up. Loads, lookups and cancels wait no more than they did.
 
-**Cost.** After a death, or when a copy is known to be damaged, `publish` and the making of an open ticket wait for the repair of their values, as they do beside a silent keeper. With no room for that, `publish` times out, and the old object stays.
+**Cost.** After a death, or when a copy is known to be damaged, `publish` and the making of an open ticket wait for the repair of their values, as they do beside a silent keeper. With no room for that, `publish` raises `Unavailable` after 45 s, and the old object stays.
 
 **Given up.** An open ticket is still confirmed with the keepers that are left, once every other host has been found too full for the repair. We made it wait there too, and the simulator failed 4 of 400 seeds with `--aimed --tight`, such as 100026: the call never ended.
 The documents promise that ticket calls in a full cluster go on once the keeper is known to be dead, and handing values on may be the only way to make room. Unlike a publish, the ticket ends nothing, and it is lost only together with its value.

@@ -384,6 +384,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [963](bug-963-one-decorator-twice.md) | A `find_class` with the same decorator as its base's spends inner tickets early | fixed |
 | [980](bug-980-without-gives-up-a-live-newcomer.md) | `restore --without` a dead member also gives up a live newcomer | fixed |
 | [1000](bug-1000-a-publish-confirmed-one-copy.md) | `publish` and `dumps` confirmed what had one copy | **part given up** |
+| [1260](bug-1260-a-silent-host-holds-up-an-open-ticket.md) | In a full cluster, a silent host that keeps nothing holds up an open ticket | a cost of 1000's fix |
 | [1001](bug-1001-detours-shut-a-sound-host-off.md) | A host that needed detours to a few others shut itself off | fixed |
 | [1020](bug-1020-a-token-replaces-a-class-handle.md) | Dask's token replaced the handles of a script's class by tuples | fixed |
 | [1021](bug-1021-a-dataframe-keeps-the-users-handles.md) | A Dask DataFrame's tasks had the user's own handles, so `drop` freed their arguments | fixed |

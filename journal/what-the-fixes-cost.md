@@ -122,6 +122,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 | An asyncio send by id waits for an earlier one by name, and the other way round | They are to the same worker, or the node can't tell. | [235](bug-235-aio-sends-overtake.md) |
 | `recv` raises `Unavailable` or `Timeout`, and the message stays first in line | The body's own code has raised that. | [285](bug-285-recv-discards-a-body-that-waited.md) |
 | `publish` and the making of an open ticket wait for a repair, and `publish` even for room for one | A value has a copy too few, after a death or known damage. | [1000](bug-1000-a-publish-confirmed-one-copy.md) |
+| The making of an open ticket waits until every other host has been tried, and for a silent one until it answers or is expelled | A value's backup is dead, and the hosts that were tried are full. | [1260](bug-1260-a-silent-host-holds-up-an-open-ticket.md) |
 | `drain` waits, and sends a new message, `CatchUp` | A member that answers has yet to get the view that ends the drain, or no staying member answers. | [1041](bug-1041-a-drain-that-nobody-knew-of.md) |
 | A Dask shuffle that keeps its shards in memory waits for a ticket for each batch, as on disk | The batch has handles. | [962](bug-962-shards-in-memory-are-void.md) |
 | A peer-to-peer shuffle of handles waits, where it failed | A Dask worker's node is away, or no backup can be made. | [961](bug-961-a-passing-fault-fails-a-shuffle.md) |

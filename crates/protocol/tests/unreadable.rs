@@ -840,6 +840,27 @@ fn an_open_ticket_waits_for_no_more_copies_than_there_are_hosts() {
     assert_eq!(k.results, [Ok(Outcome::Nothing)]);
 }
 
+/// The cost of that, which is bug 1260.
+#[test]
+fn an_open_ticket_waits_for_a_silent_host_that_may_have_room() {
+    for comes_back in [true, false] {
+        let mut k = with_a_dead_backup(4, 2);
+        let (full, v) = (k.group().newcomer.unwrap(), k.handles[0].value);
+        let silent = *k.all.keys().find(|node| ![O, full].contains(node)).unwrap();
+        k.node(full).no_room(v);
+        begin_to_save(&mut k, false);
+        k.repair_in(&Health { unheard: [silent].into(), ..Health::default() });
+        assert_eq!(k.results, []);
+        if comes_back {
+            assert_is_saved_only_with(&mut k, 2);
+        } else {
+            k.change(Change::Expel(silent));
+            k.repair();
+            assert_eq!(k.results, [Ok(Outcome::Nothing)]);
+        }
+    }
+}
+
 /// What is left of bug 1000.
 #[test]
 #[should_panic(expected = "it is confirmed with a copy too few")]

@@ -145,17 +145,20 @@ impl Replica {
 
     /// A ticket is saved like a put, and a publish ends the name's last object. So either is answered
     /// only when enough keepers can read each of its values, or that is known to be lost.
-    fn answer_once_safe(&mut self, cx: &mut Context, save: Save) {
+    fn answer_once_safe(&mut self, cx: &mut Context, mut save: Save) {
         let needed = self.copies_needed(cx, &save);
         let Role::Owner(owner) = &mut self.role else { return };
-        let is_short = |value: &&ValueId| match self.values.get(value).map(|stored| stored.bytes) {
-            Some(Bytes::Here) => 1 + owner.backups_of(**value) < needed,
+        let is_short = |value: &ValueId| match self.values.get(value).map(|stored| stored.bytes) {
+            Some(Bytes::Here) => 1 + owner.backups_of(*value) < needed,
             bytes => bytes == Some(Bytes::Unreadable),
         };
+        // It goes all the way round, since a value that had its copies may have lost one.
+        let mut round = (save.cursor..save.values.len()).chain(0..save.cursor);
         if !owner.has_keepers(cx, needed) {
             owner.saves.file(Wait::Keepers, save);
-        } else if let Some(&value) = save.values.iter().find(is_short) {
-            owner.saves.file(Wait::Copy(value), save);
+        } else if let Some(at) = round.find(|at| is_short(&save.values[*at])) {
+            save.cursor = at;
+            owner.saves.file(Wait::Copy(save.values[at]), save);
         } else {
             self.answer(cx, &save);
         }
@@ -465,7 +468,8 @@ impl Keeper {
                 if !is_published {
                     owner.unconfirmed.insert(ticket, (asker, values.clone()));
                 }
-                let save = Save { ticket, is_published, asker, token, values: values.clone() };
+                let values = values.clone();
+                let save = Save { ticket, is_published, asker, token, values, cursor: 0 };
                 self.replica(group).answer_once_safe(cx, save);
             }
             TicketOp::Reopen(id, _) => owner.answer_reopening(cx, asker, token, id),

@@ -17,6 +17,8 @@ pub(super) struct Save {
     pub asker: NodeId,
     pub token: u64,
     pub values: Vec<ValueId>,
+    /// The place of the value that it last waited for, where the next look begins.
+    pub cursor: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -125,6 +125,27 @@ All true: bugs [1060](bug-1060-a-refused-restore-has-removed-records.md), [1061]
 
 True: [bug 1063](bug-1063-an-interrupted-restore-vouches.md).
 
+## In seed 100842 a newcomer whose copy has just gone bad replaces a good keeper
+
+It does, and that is no bug: statement 4 of `oracle/damage.rs` is too strict. `moorings-sim replay 100842 --damage --ambush --actions 1500` ends with "went from 2 good copies to 1", as it did on `76aa8d6`.
+
+| seconds | what happens |
+| --- | --- |
+| 58.919 | n11 is named to replace n8, of which the owner, n9, has heard nothing since 56.227. |
+| 58.928 | n11 has pulled a good copy, and says `Synced`. That is true, and is held up on the link. |
+| 59.581 | The copies on n8 and n11 go bad. Both are read at once, and both hosts say `Lacks`, which is held up too. n8 has mended its own by 59.588. |
+| 59.836 | The owner has just had the `Synced`, and neither `Lacks`. n11, which is still mending, replaces n8. |
+
+The owner has heard the same as if nothing had been damaged, and then it must replace n8. Asking again would not help, since a copy can go bad behind the last answer too.
+The oracle excuses damage that nobody has read, but not damage whose news is on its way. So it would pass this step if n11 had not read its copy, which is worse, or if the copy had gone bad just after the step.
+
+No value is lost and no answer is wrong. The owner's copy stays good, and the one that is missing was taken by the disk, as any keeper's may be until it is mended ([limits](../docs/limits.md)).
+[The promise](../docs/promises.md) that a keeper loses its place "only to a replacement that has everything" holds as of the replacement's `Synced`. It does not at the instant of the step, and no protocol could make it.
+In a throwaway build where this one check only printed, it printed once. n11 had a good copy again at 59.946, 110 ms after the step, a later fetch gave the right bytes, and the seed passed every other check.
+
+The oracle is unchanged, so this seed still fails, also in the `--damage` run of [CONTRIBUTING.md](../CONTRIBUTING.md), and is not in `failed_seeds.txt`.
+An exact check would count a newcomer's copy that went bad after it had sent its `Synced`, unless the owner had its `Lacks` when it asked for the step.
+
 ## Not settled
 
 Testers had no time for these. Each comes from reading, unless it says otherwise.

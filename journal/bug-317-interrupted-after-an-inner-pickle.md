@@ -47,3 +47,5 @@ Three cases that guard against late frees failed as well, and the two with their
 **Check replaced.** The test of an unpickler's own table waited for the store to be empty before its retry, so no fix could have passed it. [It now fetches the value](test-changes.md#a-retry-that-waited-for-its-value-to-go).
 
 **Attacked again.** A tester agrees that the old test of an unpickler's own table could not have passed, and that the new one is stricter. The arguments about the first import, a table that never asks its base, and the late free were read, and are sound. But a `find_class` with a decorator or a helper has a fix left: tag the caller of the frame whose code is that of `type(self).find_class`. A trial build with that passed the script of bug 583 and that case of the test, and of 38 tests of inner pickles and unpicklers only the three other expected failures failed.
+
+**Still open: another name.** With `find_class = some_function`, no running frame is named `find_class`, so an interrupted load spends its inner tickets. `test_a_find_class_under_another_name_has_not_spent_inner_tickets` is expected to fail.

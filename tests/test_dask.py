@@ -1698,3 +1698,15 @@ def test_a_worker_with_a_contact_address_lets_go_of_its_answer_to_run(cluster, a
             with handle:
                 assert is_right(handle, 1)
         await_empty(a)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1200")
+@pytest.mark.filterwarnings("error:Sending large graph")
+def test_a_submit_that_raises_a_warning_leaves_nothing(start, connect):
+    user = connect(start(2).nodes[0])
+    with Client(processes=False, n_workers=1, dashboard_address=":0") as client:
+        moorings.dask.attach(client)
+        with user.put(bytes(800_000)) as handle, pytest.raises(UserWarning, match="large graph"):
+            client.submit(max, handle, bytes(16_000_000))
+    time.sleep(SETTLE_SECONDS + 2)
+    assert user.stats()["values"] == 0

@@ -1029,3 +1029,15 @@ def test_the_puts_of_a_loop_that_is_held_up_do_not_hold_up_another_workers(start
 
     if error := asyncio.run(put()):
         raise error
+
+
+class UnderAnotherName(pickle.Unpickler):
+    def look_up(self, module, name):
+        return super().find_class(module, name)
+
+    find_class = look_up
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 317")
+def test_a_find_class_under_another_name_has_not_spent_inner_tickets(a):
+    test_an_unpickler_with_a_wrapped_find_class_has_not_spent_inner_tickets(a, UnderAnotherName)

@@ -14,4 +14,5 @@ The package now needs cloudpickle 3.1, since 3.0 pickles a copy differently from
 **Test.** `test_nor_does_it_matter_what_a_copy_shares_or_how_its_sets_lie` in `tests/test_notebooks.py`.
 
 **Still open.** A set whose `repr`s show addresses. `test_a_relayed_class_is_the_same_though_its_set_shows_addresses` in `tests/test_editions.py` is expected to fail.
+
 **Attacked.** A tester reran the find, which passes, and all six cases of the new test fail without the fix. The fix caused bug 1240: with a set of 300 instances that each refer to the set, a `put` took 8 s where it had taken 0.01 s, and with 1,000 it had not ended after 75 s. Only Python 3.11 was run.

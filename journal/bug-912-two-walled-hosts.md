@@ -8,11 +8,11 @@
 
 **Fix.** In part. With [the second fix of bug 741](bug-741-a-host-that-cannot-be-dialled.md), values cross a wall both ways if connections open one way, so those copies are good.
 
-**Given up.** Such hosts are not shut off, and no log warns of them. Behind a wall that stops full packets both ways, copies that are there already still count, and repairs can go there. With four such hosts beside three, a repair had not ended after 20 s in 4 runs of 4, in spite of the rule of [bug 914](bug-914-a-trickle-keeps-a-lossy-backup.md). A second death then **loses values**.
+**Given up.** Such hosts are not shut off, and no log warns of them. Behind a wall that stops full packets both ways, copies that are there already still count, and repairs can go there. With four such hosts beside three, a repair sometimes ended in 11 to 16 s. With ten it had not ended after 50 s in 6 runs of 6, in spite of the rule of [bug 914](bug-914-a-trickle-keeps-a-lossy-backup.md). A second death then **loses values**.
 We tried having each node ask every member in turn for a dial-back. Owners kept their groups on their own side, and a smaller, newer side was shut off.
 That discarded good copies and lost a checkpoint with one rack (bug [1160](bug-1160-a-wall-puts-both-copies-in-one-rack.md)), shut off a larger side for good ([1161](bug-1161-a-larger-side-is-shut-off.md)), and stopped drains ([1162](bug-1162-no-drain-onto-a-walled-side.md)). Either half of the rule can empty a rack, so both were undone.
 That rule did mend the stalled repair. We judged its harm the worse, since it needs only a common firewall, and takes away good copies where the old bug fails to make new ones.
-Counting a member as walled off only if full packets pass in neither direction of dialling is untried. `test_two_hosts_behind_one_firewall_do_not_vouch_for_each_other` and `test_no_repair_goes_to_a_larger_side_that_gets_no_full_packets` are expected to fail.
+Counting a member as walled off only if full packets pass in neither direction of dialling is untried, and so is preferring hosts that this repair has not tried. `test_two_hosts_behind_one_firewall_do_not_vouch_for_each_other` and `test_no_repair_goes_to_a_larger_side_that_gets_no_full_packets` are expected to fail.
 
 **Cost.** None.
 

@@ -917,3 +917,10 @@ Each reader had not written the change, and read it without running it, unless t
 - The test of bug 960 now also demands an empty store, and that of bug 961 excuses no error. That of bug 963 has its old case as the first of seven.
 
 Since the fix of bug 1040, a sweep ends a held commit after 4 to 8 s in the fixtures `day_1` and `unswept`. Their slowest test takes 3.3 s in all.
+
+## A larger side that gets no full packets (bug 912)
+
+`test_no_repair_goes_to_a_larger_side_that_gets_no_full_packets` became an expected failure when the search for walls was undone, but passed in 3 runs of 8: the rule of bug 914 can get round four such hosts in time.
+A tester forced the case. The values are put before the third host joins, and there are ten far hosts. Its limits and demands are the same, and it then failed 24 times of 24. A second reader found it harder to pass than before.
+
+Another reader accepted the change to `test_a_cut_with_a_way_round_shuts_nobody_off`, but noted that it no longer proves that a detour was used.

@@ -188,6 +188,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - A host can be beyond its memory by one value while a repair replaces its spare copy of that ([1090](bug-1090-a-repair-evicts-the-last-bytes.md)).
 - A host whose disk is broken may stay over its memory by one value, whose old file a repair has replaced ([940](bug-940-withheld-files-keep-out-their-replacements.md)).
 - Where every candidate loses a tenth of its large packets, a repair took 16 to 18 s, where it was 9 to 13 s ([914](bug-914-a-trickle-keeps-a-lossy-backup.md)).
+- The handles of a fetch's failed first try last until nothing refers to them ([1242](bug-1242-a-second-try-finds-dropped-handles.md)).
 - The package needs NumPy 1.26 and cloudpickle 3.1 ([1025](bug-1025-a-numpy-boolean-index.md), [1026](bug-1026-a-relayed-class-is-another.md)).
 - Where the only other host is shut off, ticket calls and `lookup` wait for a silent or absent keeper, as in a cluster of two ([1080](bug-1080-a-paused-backup-gave-way-to-a-shut-off-host.md)).
 - A repair that crawls leads to trials, of a few MB each. That takes one more message, in wire version 33. A repair prefers a sound host in the same rack to a slow one in another ([914](bug-914-a-trickle-keeps-a-lossy-backup.md)).

@@ -10,14 +10,12 @@ import pytest
 
 import moorings
 from support import await_empty
-from test_unnoticed_rollbacks import demand
+from test_unnoticed_rollbacks import WrongAnswer, demand
 from test_waiting_for_room import await_arrival
 
 pytestmark = pytest.mark.slow
 
 MIB = 1 << 20
-STORE = 128 * MIB
-VALUES_IN_A_STORE = STORE // (16 << 10)
 
 
 def carried(worker, count):
@@ -36,32 +34,42 @@ def heap(node):
     return int(re.search(r"RssAnon:\s*(\d+)", status)[1]) << 10
 
 
-def test_what_is_set_aside_for_waiting_messages_is_bounded():
+def send_batches_behind_a_waiting_message(store):
+    storeful = store // (16 << 10)
     with moorings.LocalCluster(1, memory=1024 * MIB, copies=1, expel_after=120) as cluster:
-        node = cluster.add_node(memory=STORE)
+        node = cluster.add_node(memory=store)
         with (
             moorings.connect(cluster.nodes[0].address) as sender,
             moorings.connect(node.address) as waiting,
             moorings.connect(node.address) as reader,
         ):
-            half = waiting.put(bytes(STORE // 2))
+            half = waiting.put(bytes(store // 2))
             idle = heap(node)
-            sender.send(waiting, carried(sender, VALUES_IN_A_STORE * 9 // 10))
+            sender.send(waiting, carried(sender, storeful * 9 // 10))
             time.sleep(1)
             for _ in range(14):
-                batch = carried(sender, VALUES_IN_A_STORE // 3)
+                batch = carried(sender, storeful // 3)
                 sender.send(reader, batch)
                 received = reader.recv(timeout=20).body
                 sender.send(waiting, batch, timeout=10)
                 time.sleep(0.3)
                 del batch, received
                 time.sleep(0.3)
-                times = (heap(node) - idle + STORE // 2) / STORE
+                times = (heap(node) - idle + store // 2) / store
                 demand(times <= 2.25, f"the node takes {times:.2f} times its store")
             del half
-            check(waiting.recv(timeout=20).body, VALUES_IN_A_STORE * 9 // 10)
+            check(waiting.recv(timeout=20).body, storeful * 9 // 10)
             for _ in range(14):
-                check(waiting.recv(timeout=20).body, VALUES_IN_A_STORE // 3)
+                check(waiting.recv(timeout=20).body, storeful // 3)
+
+
+def test_what_is_set_aside_for_waiting_messages_is_bounded():
+    send_batches_behind_a_waiting_message(128 * MIB)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 1350")
+def test_so_it_is_beside_a_tiny_store():
+    send_batches_behind_a_waiting_message(32 * MIB)
 
 
 @pytest.mark.parametrize("killed", [None, "before", "after"])

@@ -269,15 +269,21 @@ def test_the_two_oldest_hosts_of_four_do_not_wall_in_the_others(start, connect, 
 @pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 912")
 @isolated
 def test_no_repair_goes_to_a_larger_side_that_gets_no_full_packets(start, connect, tmp_path):
-    cluster = start(3, carry_limit=1)
-    first, second, third = cluster.nodes
+    """The third host has no value by luck, and too many others are tried before it."""
+    cluster = start(2, carry_limit=1)
+    first, second = cluster.nodes
+    writers = [connect(first), connect(second)]
+    kept = [[writer.put(value) for value in VALUES] for writer in writers]
+    third = cluster.add_node()
     network, _, last = third.host.rpartition(".")
-    far = f"{network}.{int(last) + 1}-{network}.{int(last) + 4}"
+    far = f"{network}.{int(last) + 1}-{network}.{int(last) + 10}"
     ends = [("saddr", "daddr"), ("daddr", "saddr")]
     afflict(far, [f"ip {a} HOST ip {b} != HOST meta length > 4000 drop" for a, b in ends])
     reader = connect(third)
-    handles = save(connect(first), reader) + save(connect(second), reader)
-    for _ in range(4):
+    for writer, own in zip(writers, kept, strict=True):
+        writer.send(reader.id, own)
+    handles = [handle for _ in writers for handle in reader.recv(timeout=10).body]
+    for _ in range(10):
         cluster.add_node()
     time.sleep(15)
     bury(first, third)

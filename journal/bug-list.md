@@ -185,7 +185,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [311](bug-311-two-drains-of-one-host.md) | Of two drains of one host, one could wait for ever | fixed |
 | [312](bug-312-restore-returns-before-the-annals.md) | A restore returned before the annals were back | fixed |
 | [315](bug-315-python-runs-out-of-tracing.md) | On Python 3.13, a process could load only eight million plain pickles | fixed |
-| [317](bug-317-interrupted-after-an-inner-pickle.md) | An interrupted `pickle.loads` spent the tickets of the pickles inside it | **part given up** |
+| [317](bug-317-interrupted-after-an-inner-pickle.md) | An interrupted `pickle.loads` spent the tickets of the pickles inside it | **part given up, part open** |
 | [319](bug-319-a-profiler-in-c.md) | Under `line_profiler` 4, `pickle.loads` of a handle raised `TypeError` | fixed |
 | [321](bug-321-functools-caches-do-not-travel.md) | A notebook's cached function did not travel with its definition | fixed |
 | [323](bug-323-dask-worker-dies-in-run.md) | A Dask worker that dies as it answers `run` left a ticket | fixed |
@@ -425,6 +425,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1163](bug-1163-a-drain-ends-on-a-host-that-serves-nothing.md) | A drain ended on a host that could serve nothing | fixed |
 | [1180](bug-1180-a-published-container-with-a-lost-value.md) | `publish` accepts a container in which a value is lost | no bug |
 | [1200](bug-1200-a-warning-keeps-a-graphs-arguments.md) | A Dask `submit` that raises a warning keeps its arguments | **open** |
+| [1220](bug-1220-a-swap-that-ended-now-hangs.md) | A swap between two full hosts that used to end now hangs | **open** |
 | [1240](bug-1240-a-set-that-its-members-know.md) | `put` took minutes if a class had a set that its members refer to | fixed |
 | [1241](bug-1241-an-instance-comes-home-a-stranger.md) | An instance that came home was of another class | **part open** |
 | [1242](bug-1242-a-second-try-finds-dropped-handles.md) | A fetch that was tried twice returned a dropped handle | fixed |

@@ -924,3 +924,8 @@ Since the fix of bug 1040, a sweep ends a held commit after 4 to 8 s in the fixt
 A tester forced the case. The values are put before the third host joins, and there are ten far hosts. Its limits and demands are the same, and it then failed 24 times of 24. A second reader found it harder to pass than before.
 
 Another reader accepted the change to `test_a_cut_with_a_way_round_shuts_nobody_off`, but noted that it no longer proves that a detour was used.
+
+## A check that could not start
+
+`test_every_promise_holds[crowd]` failed once with `EFAULT` from `execve`, before its check had begun. The checks are started from threads while pytest sets a variable for each test, and a child of `vfork` reads its parent's very environment.
+They are now given a copy. Nothing else in the test has changed.

@@ -103,6 +103,8 @@ def verdict_of(request, tmp_path_factory):
     folder = tmp_path_factory.mktemp("check")
     runs["disks"] += ["--spill-directory", folder / "spill"]
     processes = []
+    # Pytest changes the environment between tests, and a child that inherits it then can't start.
+    environment = dict(os.environ)
 
     def run(name):
         seed = RUNS.index(name) + 1
@@ -110,7 +112,7 @@ def verdict_of(request, tmp_path_factory):
         command = [*CHECK, *LOAD, "--json", *map(str, options)]
         if name == "broadcasts" and not loss.is_allowed():
             command[:0] = loss.IN_OWN_NETWORK
-        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment) as process:
             processes.append(process)
             return process.communicate()[0]
 

@@ -11,7 +11,7 @@ import pytest
 import moorings
 from support import await_empty
 from test_unnoticed_rollbacks import WrongAnswer, demand
-from test_waiting_for_room import await_arrival
+from test_waiting_for_room import await_arrival, swap_carried_values
 
 pytestmark = pytest.mark.slow
 
@@ -106,3 +106,26 @@ def test_the_rest_stays_with_its_sender(start, connect, killed):
         while killed:
             check(waiting.recv(sender=sender.id, timeout=20).body, counts[-1])
     await_empty(waiting)
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 1220")
+def test_two_full_hosts_swap_values_that_the_other_partly_has(start, connect):
+    """Each message has 368 MiB of values, and a reader on the other host has 128 MiB of them."""
+    nodes = start(2, memory=508 * MIB, copies=1, expel_after=120).nodes
+    workers, readers = ([connect(node) for node in nodes] for _ in range(2))
+    shared = [carried(worker, 8192) for worker in workers]
+    outgoing = [
+        carried(worker, 15360) + known for worker, known in zip(workers, shared, strict=True)
+    ]
+    for worker, reader in zip(workers, readers[::-1], strict=True):
+        worker.send(reader, shared.pop(0))
+    read = [reader.recv(timeout=20) for reader in readers]
+    swap_carried_values(workers, outgoing)
+    time.sleep(1)
+    read.clear()
+    for worker in workers:
+        try:
+            assert len(worker.recv(timeout=8).body) == 8192 + 15360
+        except moorings.Timeout as error:
+            raise WrongAnswer("a message never came") from error

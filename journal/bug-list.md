@@ -356,7 +356,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [862](bug-862-a-name-goes-back-to-a-worker-that-lost-it.md) | A worker that was told it was replaced got the name's messages for seconds | fixed |
 | [863](bug-863-a-pause-that-begins-with-a-long-outage.md) | A host survived a pause of 45 s that began with a long outage | **open** |
 | [864](bug-864-a-namesake-strikes-a-host-that-answers.md) | A namesake struck a member that answered its peers, but lacked the registry | **part given up** |
-| [870](bug-870-a-lost-nodes-id-is-given-out-again.md) | A node that is given the id of one from a lost view is not heard | fixed, but for 951 |
+| [870](bug-870-a-lost-nodes-id-is-given-out-again.md) | A node that is given the id of one from a lost view is not heard | fixed |
 | [890](bug-890-a-late-handles-ticket-outlives-its-worker.md) | Data that is scattered to a host whose node is away leaves a ticket if that Dask worker ends | **open** |
 | [891](bug-891-a-late-read-holds-nothing.md) | A read of a Dask variable, dataset or metadata returned a stand-in that held nothing | fixed |
 | [892](bug-892-asking-again-leaves-tickets.md) | Each time that Dask asked again for several results, it left open tickets | fixed |
@@ -364,8 +364,8 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [894](bug-894-dask-in-threads-keeps-a-stand-in.md) | With Dask in threads, a passing fault replaced a result by a lasting stand-in | fixed |
 | [895](bug-895-a-late-handle-sums-to-nought.md) | A stand-in for a handle could be iterated over | fixed |
 | [910](bug-910-slow-names-shut-every-host-off.md) | A slow or absent name service shut every host off | fixed |
-| [911](bug-911-the-sound-host-of-two.md) | The sound host of two shuts itself off | **partly open** |
-| [912](bug-912-two-walled-hosts.md) | Two hosts behind one firewall vouch for each other | **partly open** |
+| [911](bug-911-the-sound-host-of-two.md) | The sound host of two shuts itself off | **part given up** |
+| [912](bug-912-two-walled-hosts.md) | Two hosts behind one firewall vouch for each other | **part given up** |
 | [913](bug-913-no-repair-onto-the-only-host.md) | No repair went to a host that was shut off, though it was the only one left | fixed |
 | [914](bug-914-a-trickle-keeps-a-lossy-backup.md) | A lossy backup that got a value now and then was not replaced | fixed |
 | [920](bug-920-a-suspension-after-an-outage-expels.md) | A suspended job lost hosts if one host had just lacked the registry | fixed |

@@ -76,3 +76,19 @@ out = stored, cloudpickle.dumps(scheme)"""
     stored, task = elsewhere(code)
     brought = pickle.loads(task)
     assert (pickle.loads(stored).dt, brought.dt) == (600, 60)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1370")
+def test_a_relayed_class_is_the_same_though_its_sets_members_differ_only_in_long_tuples():
+    # The hash stands for an address: the set surely lies the other way round in the relay.
+    code = """class Stencil:
+    def __init__(self, first):
+        self.weights = (first,) * 27
+    def __hash__(self):
+        return self.weights[0] ^ hasattr(sys, "is_relay")
+class Scheme:
+    STENCILS = {Stencil(0), Stencil(1)}
+out = dump(Scheme())"""
+    straight = elsewhere(code)
+    relayed = elsewhere("sys.is_relay = True; out = dump(pickle.loads(data))", straight)
+    assert type(pickle.loads(straight)) is type(pickle.loads(relayed))

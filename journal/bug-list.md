@@ -433,3 +433,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1300](bug-1300-carried-values-raise-a-false-warning.md) | `status` warns of no room on a host that already carries the group's values | **open** |
 | [1350](bug-1350-a-tiny-store-passes-its-bound.md) | What is set aside can take a tiny store past its bound | **open** |
 | [1370](bug-1370-members-that-differ-in-long-tuples.md) | A relayed class is another if its set's members differ only in long tuples | **open** |
+| [1371](bug-1371-one-set-literal-in-two-methods.md) | A relayed class is another if two of its methods have the same set literal | **open** |

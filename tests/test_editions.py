@@ -92,3 +92,16 @@ out = dump(Scheme())"""
     straight = elsewhere(code)
     relayed = elsewhere("sys.is_relay = True; out = dump(pickle.loads(data))", straight)
     assert type(pickle.loads(straight)) is type(pickle.loads(relayed))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1371")
+def test_a_relayed_class_is_the_same_though_two_methods_have_one_set_literal():
+    code = """class Scheme:
+    def is_plain(self, how):
+        return how in {"upwind", None}
+    def passes(self, how):
+        return 1 if how in {"upwind", None} else 2
+out = dump(Scheme())"""
+    straight = elsewhere(code)
+    relayed = elsewhere("upwind = 1; out = dump(pickle.loads(data))", straight)
+    assert type(pickle.loads(straight)) is type(pickle.loads(relayed))

@@ -1,0 +1,12 @@
+# Bug 1371: a relayed class is another if two of its methods have the same set literal
+
+**How it showed.** Two methods of a script's dataclass tested `how in {"nanmean", None}`. Of two equal instances, one came straight and one by a third process, which had imported NumPy. They were of two classes, and unequal.
+
+**Found by.** A tester of the fix of [1240](bug-1240-a-set-that-its-members-know.md).
+
+**Cause.** Since that fix, the digest writes a set once, so it shows whether two mentions are one object. The compiler gives both methods one `frozenset`. A process that has already interned one of its strings makes a new one for each method as it loads them. Sets of only strings, bytes and integers are digested another way, and are not affected.
+This brings back a part of [1026](bug-1026-a-relayed-class-is-another.md): the case failed before 1026's fix, and passed between the two. Only Python 3.11 was run.
+
+**Still open.** No fix has been tried. The digest could write a set of plain constants in full at each mention. Meanwhile write a tuple, or put the class in a module.
+
+**Test.** `test_a_relayed_class_is_the_same_though_two_methods_have_one_set_literal` in `tests/test_editions.py` is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** Members that differ only in such containers may sort differently in a copy, which then counts as another edition.
 
 **Test.** `test_a_set_that_its_members_refer_to_is_pickled_in_time` in `tests/test_editions.py`.
+
+**Attacked.** A tester reran the find, which passes (1,000 members in 0.05 s), and the new test fails without the fix. The fix brought back two parts of bug 1026, each in 3 runs of 3: members that differ only in long tuples (bug 1370), and one set literal in two methods (bug 1371). Both cases also failed before 1026 was fixed. Only Python 3.11 was run.

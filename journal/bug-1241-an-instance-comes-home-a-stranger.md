@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `test_a_class_without_methods_is_known_when_it_comes_home_changed` in `tests/test_editions.py`. `test_so_is_one_that_cloudpickle_has_dumped_first` is expected to fail.
+
+**Attacked.** A tester reran the find, which passes, also under cProfile, and the new test fails without the fix. The tests of notebooks and Dask pass, and the expected failure failed in 10 runs of 10. Forks, odd metaclasses and copies made by other picklers were only considered by reading, and no fault was seen.

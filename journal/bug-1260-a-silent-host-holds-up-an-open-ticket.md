@@ -11,3 +11,5 @@
 **Cost.** The call waits until the host answers or is expelled. Full hosts are tried one at a time, and again later: with 14 of them, on a loaded machine, the first `dumps` took 6.8 s, and 97 of the next 341 took 0.3 to 0.6 s. It was not measured with 60, where the first may take 30 s.
 
 **Test.** `an_open_ticket_waits_for_a_silent_host_that_may_have_room`, in `crates/protocol/tests/unreadable.rs`, shows the wait and both its ends.
+
+**Attacked.** A tester read the change that resumes a waiting save at its last value. The look still covers every value before it answers, so it confirms nothing sooner than before. The 43 protocol tests in its file pass, but it was not run on a real cluster. The wait for a silent host is kept, and the argument for that is sound: such a host may have room.

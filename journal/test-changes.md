@@ -929,3 +929,8 @@ Another reader accepted the change to `test_a_cut_with_a_way_round_shuts_nobody_
 
 `test_every_promise_holds[crowd]` failed once with `EFAULT` from `execve`, before its check had begun. The checks are started from threads while pytest sets a variable for each test, and a child of `vfork` reads its parent's very environment.
 They are now given a copy. Nothing else in the test has changed.
+
+## A bridge whose address changed
+
+A bridge with no address of its own takes the lowest of its ports', which are random. So adding a host could change it, and cut the earlier hosts from whatever listens on the bridge, such as etcd, until they asked for it again.
+The bridges of `tests/network.py` and `tests/test_detours.py` now have fixed addresses, as the audit's has. No limit, timing, load or seed has changed.

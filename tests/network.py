@@ -21,6 +21,8 @@ from toolchain import need
 
 # The test's own address, on the switch that joins the hosts.
 SWITCH = "10.9.0.254"
+# Else a bridge takes the lowest of its ports', and a new host can change it under the others.
+SWITCH_MAC = "02:00:00:00:00:fe"
 PORT = 7400
 HOSTS = 3
 NOBODY = "02:00:00:00:00:01"
@@ -36,7 +38,7 @@ def isolated(test):
             shell(f"""
                 mount -t tmpfs none /run
                 ip link set lo up
-                ip link add switch type bridge
+                ip link add switch address {SWITCH_MAC} type bridge
                 ip address add {SWITCH}/24 dev switch
                 ip link set switch up
             """)

@@ -206,7 +206,7 @@ def test_messages_go_round_a_path_that_loses_only_large_packets(tmp_path):
     for host, peer in BOTH_WAYS:
         shell(f"""
             ip link add n{host} type veth peer name eth1 netns h{host}
-            ip link add narrow type bridge || true
+            ip link add narrow address 02:00:00:00:00:fd type bridge || true
             ip link set narrow up
             ip link set n{host} master narrow mtu 1000 up
             ip -n h{host} link set eth1 gso_max_segs 1 up

@@ -8,7 +8,7 @@
 
 **Fix.** A set is sorted and written once for each class. The sort leaves out attributes that are containers of over 16 elements.
 
-**Cost.** Members that differ only in such containers may sort differently in a copy, which then counts as another edition.
+**Cost.** Members that differed only in such containers could sort differently in a copy, until [1370](bug-1370-members-that-differ-in-long-tuples.md) was fixed.
 
 **Test.** `test_a_set_that_its_members_refer_to_is_pickled_in_time` in `tests/test_editions.py`.
 

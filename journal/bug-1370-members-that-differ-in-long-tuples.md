@@ -6,6 +6,14 @@
 
 **Cause.** Since that fix, the key that sorts a set for the digest leaves out containers of over 16 elements. So these members tie, and stay in the order of their addresses. This brings back a part of [1026](bug-1026-a-relayed-class-is-another.md): the case failed before 1026's fix, and passed between the two.
 
-**Still open.** No fix has been tried. The key could keep containers that hold only numbers and strings. Meanwhile give the members a `repr` that tells them apart, or put the class in a module.
+**Fix.** A copy no longer works out the order of its sets for itself. The sender's order goes at the end of the pickle, and the copy keeps to it while the set has those members (`_sets.py`).
+So it does not matter what the members are like. Weak sets, subclasses of `set` and an abstract class's registry are treated in the same way.
+The digest is still of all that the class has now, so a poor order can't make two editions one. That is why a copy does not simply pass on the digest that it came with: its bases may have changed before it came, and loading runs the program's code.
 
-**Test.** `test_a_relayed_class_is_the_same_though_its_sets_members_differ_only_in_long_tuples` in `tests/test_editions.py` is expected to fail.
+A copy that plain cloudpickle made is told no order, and still sorts. There a tie is now broken by the constants in the large containers, each of which is hashed once.
+
+**Cost.** About 5 bytes for each member that is no constant, and a new form of the pickle of a class. A class with a set of 10,000 plain objects took 0.27 s to pickle, where it took 0.15 s. Sets of constants take less than they did.
+A copy remembers the ids of such members, with a weak reference where they allow one. If the program replaces all those that allow none, and the new ones get the very same ids, they go in the old order. That can make a needless edition.
+
+**Test.** `test_a_relayed_class_is_the_same_though_its_sets_members_differ_only_in_long_tuples` in `tests/test_editions.py`. Those from `test_a_class_is_the_same_after_two_relays_whatever_is_in_its_sets` on try its relatives,
+and check that a class which the relay has changed is still another. Only Python 3.11 was run.

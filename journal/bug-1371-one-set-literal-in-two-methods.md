@@ -7,6 +7,9 @@
 **Cause.** Since that fix, the digest writes a set once, so it shows whether two mentions are one object. The compiler gives both methods one `frozenset`. A process that has already interned one of its strings makes a new one for each method as it loads them. Sets of only strings, bytes and integers are digested another way, and are not affected.
 This brings back a part of [1026](bug-1026-a-relayed-class-is-another.md): the case failed before 1026's fix, and passed between the two. Only Python 3.11 was run.
 
-**Still open.** No fix has been tried. The digest could write a set of plain constants in full at each mention. Meanwhile write a tuple, or put the class in a module.
+**Fix.** The digest takes a constant by its value at each mention: a tuple or frozen set of numbers, strings, `None` and other such constants. So it does a plain dtype, which NumPy shares only until it is unpickled.
+A set that can change is written once, whatever is in it. Before, two classes counted as one edition if they differed only in whether two sets of strings were one object.
 
-**Test.** `test_a_relayed_class_is_the_same_though_two_methods_have_one_set_literal` in `tests/test_editions.py` is expected to fail.
+**Cost.** A hash of each element of a constant.
+
+**Test.** `test_a_relayed_class_is_the_same_though_two_methods_have_one_set_literal` in `tests/test_editions.py`, and the case of a shared dtype in `test_a_class_is_the_same_after_two_relays_whatever_is_in_its_sets`.

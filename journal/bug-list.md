@@ -392,7 +392,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1023](bug-1023-dask-and-a-notebooks-editions.md) | On a Dask worker, a notebook's stored object computed with another edition's attributes | **part given up** |
 | [1024](bug-1024-fortran-id-in-threads.md) | In OpenMP threads, Fortran's `moorings_id` gave an id of the wrong length | fixed |
 | [1025](bug-1025-a-numpy-boolean-index.md) | With NumPy before 2.3, a NumPy truth value indexed a handle as 0 or 1 | fixed |
-| [1026](bug-1026-a-relayed-class-is-another.md) | Equal instances of a notebook's class were unequal, if one came through a third process | **part open** |
+| [1026](bug-1026-a-relayed-class-is-another.md) | Equal instances of a notebook's class were unequal, if one came through a third process | **part given up** |
 | [1027](bug-1027-vectorize-takes-the-handle.md) | `np.vectorize` called its function on a handle, and not on the elements | fixed |
 | [1028](bug-1028-a-failed-submit-keeps-its-arguments.md) | A Dask `submit` on a closed client left an open ticket | fixed |
 | [1029](bug-1029-a-dropped-twin-frees-a-result.md) | A dropped handle in a Dask result hid a live one, which was freed at its spill | fixed |
@@ -432,5 +432,5 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1280](bug-1280-a-rival-hides-a-live-newcomer.md) | A restore over a rival view gives up a live newcomer that was not named | **open** |
 | [1300](bug-1300-carried-values-raise-a-false-warning.md) | `status` warns of no room on a host that already carries the group's values | **open** |
 | [1350](bug-1350-a-tiny-store-passes-its-bound.md) | What is set aside can take a tiny store past its bound | **open** |
-| [1370](bug-1370-members-that-differ-in-long-tuples.md) | A relayed class is another if its set's members differ only in long tuples | **open** |
-| [1371](bug-1371-one-set-literal-in-two-methods.md) | A relayed class is another if two of its methods have the same set literal | **open** |
+| [1370](bug-1370-members-that-differ-in-long-tuples.md) | A relayed class is another if its set's members differ only in long tuples | fixed |
+| [1371](bug-1371-one-set-literal-in-two-methods.md) | A relayed class is another if two of its methods have the same set literal | fixed |

@@ -196,6 +196,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - A fetch whose unpickling raises a `ValueError` or the like copies the value's arrays, and unpickles it once more ([1032](bug-1032-an-object-that-writes-as-it-is-unpickled.md)).
 - `put` and `create` raise for a dtype of NumPy's DType API that can't be pickled ([1031](bug-1031-a-dtype-with-no-code.md)).
 - On a Dask worker, a fetch takes a digest of a notebook's class that a task has brought too ([1023](bug-1023-dask-and-a-notebooks-editions.md)).
+- The pickle of a notebook's class has a new form, with the order of its sets: about 5 bytes for each member that is no constant. Such a set takes up to twice as long to pickle ([1370](bug-1370-members-that-differ-in-long-tuples.md)).
 - Each node has one more process ([94](bug-094-a-killed-nodes-memory.md)) and several more threads, and needs `/proc` ([32](bug-032-closed-descriptors.md)).
 - Each worker maps 128 MiB more of addresses, where it takes its pins. A pin names its place there, in version 18 of what a worker and its node say ([94](bug-094-a-killed-nodes-memory.md)).
 - A host's status says more of its room, in wire version 33, and takes another pass over its copies ([1042](bug-1042-status-counts-room-that-is-taken.md)).

@@ -1,8 +1,10 @@
 """What becomes of a class that travels with its definition."""
 
+import gc
 import pickle
 import subprocess
 import sys
+import weakref
 
 import cloudpickle
 import pytest
@@ -48,7 +50,6 @@ out = dump(station)"""
     assert len(pickle.loads(elsewhere(code)).network) == 2000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1026")
 def test_a_relayed_class_is_the_same_though_its_set_shows_addresses():
     code = """class Station:
     def __repr__(self):
@@ -78,7 +79,6 @@ out = stored, cloudpickle.dumps(scheme)"""
     assert (pickle.loads(stored).dt, brought.dt) == (600, 60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1370")
 def test_a_relayed_class_is_the_same_though_its_sets_members_differ_only_in_long_tuples():
     # The hash stands for an address: the set surely lies the other way round in the relay.
     code = """class Stencil:
@@ -94,7 +94,6 @@ out = dump(Scheme())"""
     assert type(pickle.loads(straight)) is type(pickle.loads(relayed))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1371")
 def test_a_relayed_class_is_the_same_though_two_methods_have_one_set_literal():
     code = """class Scheme:
     def is_plain(self, how):
@@ -105,3 +104,91 @@ out = dump(Scheme())"""
     straight = elsewhere(code)
     relayed = elsewhere("upwind = 1; out = dump(pickle.loads(data))", straight)
     assert type(pickle.loads(straight)) is type(pickle.loads(relayed))
+
+
+POINT = """import abc, weakref, numpy as np
+class Point:
+    def __init__(self, inner=None):
+        self.inner = inner
+points = [Point(Point(number)) for number in range(40)]
+"""
+RING = """points = [Point() for _ in range(40)]
+for number, point in enumerate(points):
+    point.inner = {points[number - 1], points[number - 39]}
+"""
+KINDS = "kinds = [type('Kind', (), {'number': number}) for number in range(40)]\n"
+ALIKE = {
+    "deep differences": "Key.ALL = set(points)",
+    "a ring": RING + "Key.ALL = frozenset(points)",
+    "constants among them": "Key.ALL = {None, 0.5, ('a', 1), *((point, 1) for point in points)}",
+    "lambdas": "Key.ALL = {lambda number=number: number for number in range(40)}",
+    "namesakes": KINDS + "Key.ALL = set(kinds)",
+    "a base's set": "Key.ALL = set(points)\nclass Key(Key): pass",
+    "a weak set": "Key.ALL, Key.points = weakref.WeakSet(points), points",
+    "a subclass of set": "Key.ALL = type('Points', (set,), {})(points)",
+    "registered": KINDS + "class Key(abc.ABC): pass\nKey.kinds = list(map(Key.register, kinds))",
+    "a shared dtype": "Key.depths, Key.dt = np.zeros(3), np.float64(60)",
+}
+
+
+@pytest.mark.parametrize("name", ALIKE)
+def test_a_class_is_the_same_after_two_relays_whatever_is_in_its_sets(name):
+    relayed = straight = elsewhere(f"{POINT}class Key: pass\n{ALIKE[name]}\nout = dump(Key)")
+    # The second load makes objects that the class does not take.
+    relay = "key = pickle.loads(data); pickle.loads(data); out = dump(key)"
+    for _ in range(2):
+        relayed = elsewhere(relay, relayed)
+    assert pickle.loads(straight) is pickle.loads(relayed)
+
+
+def test_and_so_it_is_if_what_was_sent_is_the_set_itself():
+    straight = elsewhere(f"{POINT}Point.ALL = set(points)\nout = dump(Point.ALL)")
+    relayed = elsewhere("out = dump(pickle.loads(data))", straight)
+    assert len(set(map(type, pickle.loads(straight) | pickle.loads(relayed)))) == 1
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "next(iter(key.ALL)).inner.inner = -1",
+        "key.ALL.pop()",
+        "key.__base__.dt = 600",
+        "key.DRY = set(key.WET)",
+        "key.LEVELS = frozenset({(True, 'a')})",
+    ],
+)
+def test_a_class_that_the_relay_has_changed_is_another(change):
+    code = """class Base:
+    dt = 60
+class Key(Base):
+    ALL, LEVELS = set(points), frozenset({(1, "a")})
+    WET = DRY = {"north"}
+out = dump(Key)"""
+    straight = elsewhere(POINT + code)
+    same, changed = elsewhere(
+        f"key = pickle.loads(data); same = dump(key); {change}; out = same, dump(key)", straight
+    )
+    assert pickle.loads(straight) is pickle.loads(same) is not pickle.loads(changed)
+
+
+def test_the_order_of_its_sets_does_not_keep_a_copy_alive():
+    data = elsewhere(f"{POINT}Point.ALL = set(points)\nout = dump(Point)")
+    copy = weakref.ref(pickle.loads(data))
+    gc.collect()
+    assert copy() is None
+
+
+def is_the_copy_that_cloudpickle_brought(code):
+    stored, task = elsewhere(f"{POINT}{code}\nout = dump(Key), cloudpickle.dumps(Key)")
+    return pickle.loads(task) is pickle.loads(stored)
+
+
+@pytest.mark.parametrize("weights", ["(n,) * 27", "[n] * 27", "dict.fromkeys(range(27), n)"])
+def test_cloudpickles_copy_serves_though_its_sets_members_differ_only_in_long_parts(weights):
+    code = f"class Key: ALL = {{Point({weights}) for n in range(40)}}"
+    assert is_the_copy_that_cloudpickle_brought(code)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1026")
+def test_cloudpickles_copy_serves_though_nothing_gives_its_set_an_order():
+    assert is_the_copy_that_cloudpickle_brought(f"{RING}class Key: ALL = set(points)")

@@ -14,11 +14,13 @@ Four rules are added to cloudpickle's.
   copied function has it as a global, it is copied too, like the other globals.
 """
 
+import abc
 import contextlib
 import copyreg
 import enum
 import functools
 import hashlib
+import io
 import numbers
 import os
 import pickle
@@ -39,6 +41,7 @@ from cloudpickle.cloudpickle import (
 
 from . import _notebook, _pickling
 from ._native import Collector, Handle
+from ._sets import Orders, Sets, Unordered, reduce_as_set
 from ._signals import Suppress, handlers, is_from_handler
 
 Name: TypeAlias = tuple[str, str, list[Any]] | None
@@ -52,6 +55,8 @@ _made_here: weakref.WeakKeyDictionary[type, list[weakref.ref[Handle]]] = weakref
 _editions: weakref.WeakValueDictionary[tuple[Any, ...], type] = weakref.WeakValueDictionary()
 # For each class that was sent or received, a `filling` and the editions that it has been since.
 _known: weakref.WeakKeyDictionary[type, tuple[str, set[Any]]] = weakref.WeakKeyDictionary()
+# For each class that was made here, its first `filling` and the orders that came with that.
+_orders: weakref.WeakKeyDictionary[type, tuple[str, Orders]] = weakref.WeakKeyDictionary()
 _unfilled: weakref.WeakSet[type] = weakref.WeakSet()
 _originals: weakref.WeakSet[type] = weakref.WeakSet()
 _making = threading.RLock()
@@ -83,7 +88,24 @@ class Pickler(cloudpickle.Pickler):
         self.reduce_array = _pickling.reduce_array if is_value else _pickling.reduce_faithfully
         self.is_script = not _notebook.is_interactive()
         self.copies: dict[Any, Copied] = {}
+        self.file = file
+        self.orders: list[tuple[list[type], list[list[Any]]]] = []
+        """For each class, a list that `fill_if_new` will put it in, and its sets' orders."""
         super().__init__(file, 5, buffer_callback)
+
+    def dump(self, value: Any) -> None:
+        """The orders come last, and only mention what has been written. So they change no load."""
+        super().dump(value)
+        if not self.orders:
+            return
+        written = self.memo.copy()
+        orders = [
+            (filled, [order for order in chosen if all(id(each) in written for each in order)])
+            for filled, chosen in self.orders
+        ]
+        self.file.seek(-len(pickle.STOP), io.SEEK_CUR)
+        self.file.write(pickle.POP)
+        super().dump(_pickling.Reduced((with_orders, (value, orders))))
 
     def reducer_override(self, value: Any) -> Any:
         if (reduced := self.reduce_array(value)) is not NotImplemented:
@@ -126,7 +148,7 @@ class Pickler(cloudpickle.Pickler):
         name = claimed if own_class(claimed) is value else None
         earlier, editions = handlers(), editions_of(value)
         try:
-            digest, handles = Digest().of(value)
+            digest, handles = (taken := Digest()).of(value)
         except (pickle.PicklingError, TypeError) as error:
             if name is None or is_from_handler(error, earlier):
                 raise
@@ -135,7 +157,10 @@ class Pickler(cloudpickle.Pickler):
             _editions.setdefault(edition(digest, handles), value)
         editions.add(edition(digest, handles))
         making = name, digest, handles, make, arguments
-        return own_or_new, making, (fill, state), None, None, fill_if_new
+        filled: list[type] = []
+        if orders := taken.sets[0].orders():
+            self.orders.append((filled, orders))
+        return own_or_new, making, (fill, state, filled), None, None, fill_if_new
 
 
 class Digest(cloudpickle.Pickler):
@@ -151,7 +176,9 @@ class Digest(cloudpickle.Pickler):
         self.strings: list[Any] = []
         self.definitions: list[Any] = []
         self.current: Any = None
-        self.sets: dict[int, tuple[Any, list[Any]]] = {}
+        self.dtype = getattr(sys.modules.get("numpy"), "dtype", ())
+        self.sets: list[Sets] = []
+        """Those of each definition."""
         super().__init__(types.SimpleNamespace(write=self.hash.update), 5)
 
     def of(self, definition: object) -> tuple[bytes, list[Handle]]:
@@ -159,9 +186,9 @@ class Digest(cloudpickle.Pickler):
         self.definitions.append(definition)
         for each in self.definitions:
             self.current = each
+            self.sets.append(Sets(orders_of(each), self.strings))
             self.dump(each)
             self.clear_memo()
-            self.sets.clear()
             self.globals_ref.clear()
         return self.hash.digest(), self.handles
 
@@ -175,23 +202,22 @@ class Digest(cloudpickle.Pickler):
             return b"b" + hashlib.sha256(value).digest()
         if type(value) is pickle.PickleBuffer:
             return b"p" + hashlib.sha256(value.raw()).digest()
-        if type(value) in (set, frozenset) and set(map(type, value)) <= {str, bytes, int}:
-            return outline(value)
-        if type(value) in (set, frozenset):
-            # The same list each time, so that pickle writes it once.
-            if id(value) not in self.sets:
-                self.sets[id(value)] = value, [type(value), *sorted(value, key=sort_key)]
-            return self.sets[id(value)][1]
+        if type(value) in (set, frozenset, Unordered, tuple):
+            return self.sets[-1].stand_in(value)
         if type(value) is Handle:
             self.handles.append(value)
             return value.id.encode()
+        if issubclass(type(value), self.dtype) and value.kind in "biufcmMSU":
+            # NumPy shares the usual ones, but not once they have been unpickled.
+            if value.names is None and value.metadata is None:
+                return b"d" + value.str.encode()
         return None
 
     def reducer_override(self, value: Any) -> Any:
         if (reduced := _pickling.reduce_array(value)) is not NotImplemented:
             return reduced
         note_if_original(value)
-        reduced = reduce_cache(value) or super().reducer_override(value)
+        reduced = reduce_cache(value) or reduce_as_set(value) or super().reducer_override(value)
         if reduced is NotImplemented or len(reduced) < 6:
             return reduced
         if isinstance(value, type) and value is not self.current:
@@ -204,6 +230,8 @@ class Digest(cloudpickle.Pickler):
         attributes.pop(
             "__module__", None
         )  # A class has it here unless it is its base's very string.
+        if isinstance(value, abc.ABCMeta):  # These are the registered classes.
+            attributes["_abc_impl"] = Unordered(attributes["_abc_impl"])
         if not attributes.get("__annotations__"):
             attributes.pop("__annotations__", None)
         slots.pop("_cloudpickle_submodules", None)
@@ -217,33 +245,6 @@ def contents_of(cell: types.CellType) -> list[Any]:
     with Suppress(ValueError):  # It is empty.
         return [cell.cell_contents]
     return []
-
-
-def sort_key(element: Any) -> str:
-    """Gives a set the same order in each process. A poor key can't make two digests equal."""
-    if isinstance(element, tuple):
-        return f"({','.join(map(sort_key, element))})"
-    if isinstance(element, frozenset):
-        return f"{{{','.join(sorted(map(sort_key, element)))}}}"
-    if isinstance(element, type | types.FunctionType):
-        return element.__name__
-    with Suppress(Exception):
-        has_address = type(element).__repr__ is object.__repr__
-        return type(element).__name__ + repr(
-            shallow(object.__getstate__(element)) if has_address else element
-        )
-    return ""
-
-
-def shallow(state: Any) -> Any:
-    """Less its large containers, which may have the very set that is being sorted."""
-    if type(state) is tuple:  # With slots.
-        return list(map(shallow, state))
-    return state and {
-        name: part
-        for name, part in state.items()
-        if not isinstance(part, set | frozenset | list | tuple | dict) or len(part) <= 16
-    }
 
 
 def reduce_cache(value: Any) -> Any:
@@ -541,6 +542,14 @@ def editions_of(cls: type) -> set[tuple[Any, ...]]:
     return known[1]
 
 
+def orders_of(definition: Any) -> Orders:
+    """Those that it came with, unless cloudpickle has filled it in again."""
+    if isinstance(definition, type) and (found := _orders.get(definition)):
+        if found[0] is filling(definition):
+            return found[1]
+    return Orders()
+
+
 def is_edition(cls: type, wanted: tuple[Any, ...]) -> bool:
     if not (editions := editions_of(cls)):
         with Suppress(Exception):  # The program may have put anything in it.
@@ -588,9 +597,17 @@ def own_or_new(
     return cls
 
 
-def fill_if_new(cls: type, definition: tuple[Callable[[type, Any], object], Any]) -> None:
-    fill, state = definition
+def fill_if_new(cls: type, definition: tuple[Callable[..., object], Any, list[type]]) -> None:
+    fill, state, filled = definition
     with _making:
         if cls in _unfilled:
             fill(cls, state)
+            filled.append(cls)
             _unfilled.discard(cls)
+
+
+def with_orders(value: Any, orders: list[tuple[list[type], list[list[Any]]]]) -> Any:
+    for filled, chosen in orders:
+        for cls in filled:
+            _orders[cls] = filling(cls), Orders(chosen)
+    return value

@@ -6,12 +6,12 @@
 
 **Cause.** An original was told from a copy only by its name and its methods' globals.
 
-**Fix.** A class that has no tracking id when we first pickle it is noted as an original. Every copy has one.
+**Fix.** At first, a class that had no tracking id when we pickled it was noted as an original. That missed one that plain cloudpickle had dumped first.
+Now an original is a class that cloudpickle first met in a dump, and a copy is one that it made in a load. The two enter a class in cloudpickle's two tables in opposite orders, and the order of its weak references shows which it was,
+even if that was before Moorings was imported (`was_first_dumped`). This replaces the guesses from `<locals>` and from the methods' globals.
 
-**Still open.** Such a class that plain cloudpickle has dumped first.
+**Cost.** It relies on that order in cloudpickle, and on the order in which CPython lists weak references. Neither is documented. These tests, and that of the enumeration of [1023](bug-1023-dask-and-a-notebooks-editions.md), fail if either changes. Only Python 3.11 was run.
 
-**Cost.** None.
+**Test.** `test_a_class_without_methods_is_known_when_it_comes_home_changed` in `tests/test_editions.py`, and the two after it.
 
-**Test.** `test_a_class_without_methods_is_known_when_it_comes_home_changed` in `tests/test_editions.py`. `test_so_is_one_that_cloudpickle_has_dumped_first` is expected to fail.
-
-**Attacked.** A tester reran the find, which passes, also under cProfile, and the new test fails without the fix. The tests of notebooks and Dask pass, and the expected failure failed in 10 runs of 10. Forks, odd metaclasses and copies made by other picklers were only considered by reading, and no fault was seen.
+**Attacked.** Of the first fix: a tester reran the find, which passes, also under cProfile, and the new test fails without the fix. The tests of notebooks and Dask pass, and the expected failure failed in 10 runs of 10. Forks, odd metaclasses and copies made by other picklers were only considered by reading, and no fault was seen.

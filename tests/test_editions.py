@@ -32,10 +32,15 @@ def test_a_class_without_methods_is_known_when_it_comes_home_changed():
     assert comes_home(type("Buoy", (), {"cache": {}}))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1241")
 def test_so_is_one_that_cloudpickle_has_dumped_first():
     cls = type("Buoy", (), {"cache": {}})
     cloudpickle.dumps(cls)
+    assert comes_home(cls)
+
+
+def test_and_one_that_cloudpickle_has_dumped_and_loaded_again():
+    cls = type("Buoy", (), {"cache": {}})
+    assert pickle.loads(cloudpickle.dumps(cls)) is cls
     assert comes_home(cls)
 
 
@@ -63,7 +68,6 @@ out = dump(station)"""
     assert type(pickle.loads(straight)) is type(pickle.loads(relayed))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1023")
 def test_a_functions_enumeration_keeps_its_edition_beside_cloudpickles():
     code = """def make():
     class Scheme(enum.Enum):
@@ -76,6 +80,34 @@ scheme.dt = 60
 out = stored, cloudpickle.dumps(scheme)"""
     stored, task = elsewhere(code)
     brought = pickle.loads(task)
+    assert (pickle.loads(stored).dt, brought.dt) == (600, 60)
+
+
+@pytest.mark.parametrize("value", ["1", "(1, 2)", "[1]", "{'order': 1}"])
+def test_but_cloudpickles_serves_while_it_is_the_same_edition(value):
+    code = f"""def make():
+    class Scheme(enum.Enum):
+        EULER = {value}
+        def is_plain(self):
+            return self.value == {value}
+    return Scheme
+scheme = make()
+out = dump(scheme.EULER), cloudpickle.dumps(scheme.EULER)"""
+    stored, task = elsewhere(code)
+    for _ in range(2):
+        assert pickle.loads(task) is pickle.loads(stored)
+
+
+def test_a_copy_is_not_taken_for_the_original_because_it_was_dumped_or_given_a_method():
+    code = """class Model:
+    dt = 600
+stored = dump(Model())
+Model.dt = 60
+out = stored, cloudpickle.dumps(Model)"""
+    stored, task = elsewhere(code)
+    brought = pickle.loads(task)
+    cloudpickle.dumps(brought)
+    brought.step = eval("lambda self: self.dt", vars(sys.modules["__main__"]))
     assert (pickle.loads(stored).dt, brought.dt) == (600, 60)
 
 

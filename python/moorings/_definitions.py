@@ -58,7 +58,6 @@ _known: weakref.WeakKeyDictionary[type, tuple[str, set[Any]]] = weakref.WeakKeyD
 # For each class that was made here, its first `filling` and the orders that came with that.
 _orders: weakref.WeakKeyDictionary[type, tuple[str, Orders]] = weakref.WeakKeyDictionary()
 _unfilled: weakref.WeakSet[type] = weakref.WeakSet()
-_originals: weakref.WeakSet[type] = weakref.WeakSet()
 _making = threading.RLock()
 
 
@@ -133,7 +132,6 @@ class Pickler(cloudpickle.Pickler):
     def reduce_definition(self, value: Any) -> Any:
         if (reduced := reduce_cache(value)) is not None:
             return (type(value) is CACHED and function_by_name(value)) or reduced
-        note_if_original(value)
         reduced = super().reducer_override(value)
         if reduced is NotImplemented or len(reduced) < 6:
             return reduced
@@ -216,7 +214,6 @@ class Digest(cloudpickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         if (reduced := _pickling.reduce_array(value)) is not NotImplemented:
             return reduced
-        note_if_original(value)
         reduced = reduce_cache(value) or reduce_as_set(value) or super().reducer_override(value)
         if reduced is NotImplemented or len(reduced) < 6:
             return reduced
@@ -230,6 +227,9 @@ class Digest(cloudpickle.Pickler):
         attributes.pop(
             "__module__", None
         )  # A class has it here unless it is its base's very string.
+        if isinstance(value, enum.EnumType):  # These repeat its members' values.
+            for index in "_hashable_values_", "_unhashable_values_", "_unhashable_values_map_":
+                attributes.pop(index, None)
         if isinstance(value, abc.ABCMeta):  # These are the registered classes.
             attributes["_abc_impl"] = Unordered(attributes["_abc_impl"])
         if not attributes.get("__annotations__"):
@@ -509,24 +509,24 @@ def has_dropped_handles(cls: type) -> bool:
     return any(getattr(handle(), "dropped", False) for handle in _made_here.get(cls, ()))
 
 
-def note_if_original(value: Any) -> None:
-    """Every copy of a class has a tracking id. An original gets one when it is first pickled."""
-    if issubclass(type(value), type) and type(value).__hash__ is not None:
-        if value not in _DYNAMIC_CLASS_TRACKER_BY_CLASS:
-            _originals.add(value)
-
-
 def is_defined_here(cls: type) -> bool:
-    """As far as can be told. A copy has a bare name, and methods with globals of their own."""
-    if cls in _made_here:
-        return False
-    if cls in _originals or "<locals>" in cls.__qualname__:
-        return True
-    module = getattr(sys.modules.get(cls.__module__), "__dict__", None)
-    return in_main(cls.__qualname__) is cls or any(
-        type(each) is types.FunctionType and each.__globals__ is module
-        for each in list(vars(cls).values())
-    )
+    """For one that cloudpickle tracks. A copy that the program has given its name counts too."""
+    return cls not in _made_here and (was_first_dumped(cls) or in_main(cls.__qualname__) is cls)
+
+
+def was_first_dumped(cls: type) -> bool:
+    """Whether cloudpickle met it in a dump, and did not make it in a load.
+
+    Nothing in a class shows that, and it may have happened before this module was imported. But a
+    dump enters it in `BY_CLASS` first, and a load in `BY_ID`. Python lists the weak references to
+    an object from the newest to the oldest, and each of those tables has a callback of its own.
+    """
+    by_class = vars(_DYNAMIC_CLASS_TRACKER_BY_CLASS)["_remove"]
+    by_id = vars(_DYNAMIC_CLASS_TRACKER_BY_ID)["_remove"]
+    for reference in reversed(weakref.getweakrefs(cls)):
+        if issubclass(type(reference), weakref.ref) and reference.__callback__ in (by_class, by_id):
+            return reference.__callback__ is by_class
+    return False
 
 
 def filling(cls: type) -> str:

@@ -10,7 +10,7 @@ And a restore that left nobody out passed over a newcomer that had published not
 
 **Fix.** One rule. A restore of a registry that has lost something gives up only the nodes that `--without` names. If a member has heard of a node that the newest view does not know, by a link or by a name's news,
 that node and all that must have joined before it have to be named. Otherwise the restore is refused, lists them, and says to run it on one of them.
-Hosts that have built on an older view are still named by their old ids alone. That leaves [bug 1280](bug-1280-a-rival-hides-a-live-newcomer.md).
+Hosts that have built on an older view are still named by their old ids alone. That left [bug 1280](bug-1280-a-rival-hides-a-live-newcomer.md).
 
 **Cost.** If such newcomers have died, the restore must be given again with their ids. A link does not show whether they have, since one that is cut off looks the same.
 

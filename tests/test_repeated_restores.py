@@ -607,7 +607,6 @@ def test_nor_does_one_that_leaves_another_host_out(start, connect, disk, gate):
     expect_state(connect(home), "day 1")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1280")
 def test_nor_does_one_over_a_rival_that_knows_the_same_id(start, connect, disk, gate):
     cluster = start(1, registry=disk.url, copies=1)
     home, first = gate.add_node(cluster), cluster.nodes[0]
@@ -641,6 +640,9 @@ def test_nor_does_one_over_a_rival_that_knows_the_same_id(start, connect, disk, 
     if answer.returncode == 0:
         pytest.fail("a live host's view is given up, with its checkpoint")
     assert same in answer.stderr
+    restore(newcomer, without=[gone])
+    declare_dead(gone, home)
+    expect_state(reader, "day 1")
 
 
 @pytest.mark.parametrize("without", [[], ["n4"]])

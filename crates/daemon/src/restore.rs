@@ -35,6 +35,8 @@ pub struct Recollection {
     claims: Vec<(WorkerId, ClaimStatus)>,
     /// By its view. Each has raised a doubt about every claim.
     departures: Option<usize>,
+    /// See [`Host::callers`].
+    pub callers: Vec<(NodeId, u64)>,
 }
 
 impl Recollection {
@@ -48,6 +50,7 @@ impl Recollection {
             past_claims: past_claims.clone(),
             claims: names.own_claims(),
             departures,
+            callers: host.callers(),
         }
     }
 
@@ -138,16 +141,15 @@ impl Plan {
         let asked = newest.members.keys().copied().filter(|node| !self.left_out.contains(node));
         let asked = BTreeSet::from_iter(asked);
         let view = later.unwrap_or(newest);
-        // The operator has named the hosts of such a rival by their old ids.
-        let mut gone = self.strangers.clone();
-        if let Some(rival) = rival.filter(|it| self.has_left_out_the_makers_of(it)) {
-            gone.extend((1..).map(NodeId).take_while(|node| rival.knows_node(*node)));
-        }
+        let strangers = Strangers::Named {
+            gone: &self.strangers,
+            rival: rival.filter(|it| self.has_left_out_the_makers_of(it)),
+        };
         // This may settle the names, which must wait for any views that a returning host remembers.
         let next = match is_sound && publications::unsettled(records)?.is_empty() {
             true => None,
             false => {
-                let (found, strangers) = (found.as_ref(), Strangers::Named(&gone));
+                let found = found.as_ref();
                 publications::past_lost_views(records, inbox, view, found, &asked, strangers)?
             }
         };
@@ -302,8 +304,10 @@ fn newest_of(answers: &BTreeMap<NodeId, Seen>) -> Result<(NodeId, Seen)> {
     let conflicts = |one: &Seen, other: &Seen| match one.view.number == other.view.number {
         true => one.view != other.view,
         false => {
+            // After a dispute, only the lineage can show which of the two a later view came from.
+            let follows = other.view.descends_from(&one.view);
             one.view.number < other.view.number
-                && (one.is_disputed || !other.view.can_follow(&one.view))
+                && !follows.unwrap_or_else(|| !one.is_disputed && other.view.can_follow(&one.view))
         }
     };
     let ahead = answers.iter().max_by_key(|(_, seen)| seen.view.number);

@@ -433,10 +433,21 @@ impl Host {
     /// a view shows whose the id is.
     pub fn admit(&mut self, from: NodeId, token: u64) -> bool {
         let Some(view) = self.node.as_ref().map(Node::view) else { return false };
-        match view.knows_node(from) {
-            true => view.members.get(&from).is_some_and(|it| it.profile.token == token),
-            false => *self.links.entry(from).or_default().stranger.get_or_insert(token) == token,
+        if view.knows_node(from) {
+            return view.members.get(&from).is_some_and(|it| it.profile.token == token);
         }
+        let link = self.links.entry(from).or_default();
+        let is_first = *link.stranger.get_or_insert(token) == token;
+        if !is_first {
+            link.refused = Some(token);
+        }
+        is_first
+    }
+
+    /// The ids and tokens of the nodes that dialed before any view here had shown their joins.
+    pub fn callers(&self) -> Vec<(NodeId, u64)> {
+        let tokens = |link: &Link| link.stranger.into_iter().chain(link.refused);
+        self.links.iter().flat_map(|(node, link)| tokens(link).map(|it| (*node, it))).collect()
     }
 
     /// Takes a frame from a connection that was made to or from this host's present membership.

@@ -52,6 +52,8 @@ pub enum LinkError {
 pub(crate) struct Link {
     /// The token of a peer that dialed before any view here had shown its join.
     pub stranger: Option<u64>,
+    /// That of the last other node that dialed with the same id meanwhile, and was refused.
+    pub refused: Option<u64>,
     /// Encoded frames. Those before `forgotten` are acknowledged; those before `written` are on the
     /// present connection.
     outgoing: Vec<u8>,

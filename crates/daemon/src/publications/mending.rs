@@ -102,8 +102,9 @@ pub fn unsettled(records: &Records) -> Result<Unsettled> {
 /// restore that is run there could still bring those views back.
 #[derive(Clone, Copy)]
 pub enum Strangers<'a> {
-    /// Those that the operator says are gone.
-    Named(&'a [NodeId]),
+    /// Those that the operator says are `gone`, and those of a `rival` view, whose hosts the operator has
+    /// named by their old ids.
+    Named { gone: &'a [NodeId], rival: Option<&'a View> },
     /// Those that a host remembers which an earlier restore left out. That restore ended every link with
     /// a stranger, so one that has a link is new, and nobody has said that it is gone.
     Remembered,
@@ -120,22 +121,27 @@ pub fn past_lost_views(
     strangers: Strangers,
 ) -> Result<Option<View>> {
     let horizon = Horizon::of_all(ask_all(inbox, asked, Question::Horizon)?);
-    let horizon = if let Strangers::Named(_) = strangers { horizon.with_peers() } else { horizon };
+    let horizon =
+        if let Strangers::Named { .. } = strangers { horizon.with_peers() } else { horizon };
     if !horizon.is_beyond(view) {
         return Ok(None);
     }
+    let mut callers = Vec::new();
     // A view is not lost while a member has it, though the registry may have gone back.
     for answer in ask_all::<Recollection>(inbox, asked, Question::Recollect)? {
         if !view.can_follow(&answer.seen()?.view) {
             return Err("a member has a later view; try again".into());
         }
+        callers.extend(answer.callers);
     }
     // A view is written before anybody is told of it, so only now is it known to be lost.
     if records.view()?.as_ref() != found {
         return Err("the registry's view changed meanwhile; try again".into());
     }
     let may_be_alive = |node: &NodeId| match strangers {
-        Strangers::Named(gone) => !gone.contains(node),
+        Strangers::Named { gone, rival } => {
+            !gone.contains(node) && !rival.is_some_and(|it| accounts_for(it, *node, &callers))
+        }
         Strangers::Remembered => horizon.has_link_from(*node),
     };
     let unasked = Vec::from_iter(horizon.strangers_to(view).filter(may_be_alive));
@@ -156,6 +162,14 @@ pub fn past_lost_views(
         last = Some(next);
     }
     Ok(last)
+}
+
+/// Whether it is only through the rival's nodes that the members know this id to have been given out. A lost
+/// view may have given it to another node, so only the tokens of those that have dialed can tell.
+fn accounts_for(rival: &View, node: NodeId, callers: &[(NodeId, u64)]) -> bool {
+    let mut since = callers.iter().filter(|(caller, _)| *caller >= node).peekable();
+    since.peek().is_some()
+        && since.all(|(id, token)| rival.profile_of(*id).is_some_and(|it| it.token == *token))
 }
 
 /// Whether a restore vouches for the names that it leaves, after which no earlier removal counts against them.

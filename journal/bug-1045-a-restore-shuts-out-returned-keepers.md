@@ -8,7 +8,7 @@ From then on the keepers' view conflicted with theirs, so the checkpoint was los
 **Cause.** That of [bug 1044](bug-1044-a-restore-leaves-a-live-twin.md). The restore ignored the members' links with the keepers' new ids.
 
 **Fix.** That of [bug 980](bug-980-without-gives-up-a-live-newcomer.md). The restore is refused, and says to run it on one of those hosts. The first case then reads its checkpoint.
-A keeper that has reached no member since it joined is still shut out, which is [bug 1150](bug-1150-a-keeper-that-joins-unheard.md).
+A keeper that has reached no member since it joined was still shut out, which is [bug 1150](bug-1150-a-keeper-that-joins-unheard.md).
 
 **Cost.** No more than that fix's.
 

@@ -1,13 +1,23 @@
-# Bug 1150: a restore shuts out a keeper that joined again while it was cut off
+# Bug 1150: a restore shut out a keeper that joined again while it was cut off
 
 **How it showed.** A checkpoint's only keeper was cut off and expelled. The members then lost the registry, so it joined again without having reached them. The registry was emptied and restored, and the members wrote another view.
 When the cut healed, the keeper's view conflicted with theirs. It stayed absent, and no restore brought it back.
 
 **Found by.** The developer who looked into [bug 1045](bug-1045-a-restore-shuts-out-returned-keepers.md), whose tester had foreseen it. It is what is left of that bug.
 
-**Cause.** No member has heard of the join, so the restore can't tell this keeper from one that has stayed away. And a node whose view is of another history can't give that up and keep its store.
+**Cause.** No member has heard of the join, so the restore can't tell this keeper from one that has stayed away. And a node whose view is of another history could not give that up and keep its store.
 
-**Still open.** No fix was tried. To ask the absent keepers during a restore would not reach this one, and to wait for them would stop every restore while one is away.
-Untried: the keeper could go back to the view in which it was absent. But it may have owned groups in the lost views, and its records then name views and nodes whose numbers have been given out again.
+**Fix.** The keeper **retreats** (`retreat.rs`). It remembers the last view of its former membership, and what its store had then. If the registry shows another history that awaits it under its former id, it consults the members of that which it has been with.
+Once each has a view of that history, no restore can bring the keeper's own back. It then expels its workers, drops the groups of the lost views, and joins again from the view that it remembers. That needs no second restore.
+Its serial numbers start elsewhere, since it may be given the same ids again. If it had expelled the members and freed what they held, those values come back as unreadable, and raise `ValueLost` unless another keeper has them.
 
-**Test.** `test_nor_one_that_was_cut_off_as_it_joined` in `tests/test_lost_joins.py` is expected to fail.
+A restore that waited for absent keepers would not do. It is promised to work while they are away, and it can't tell this one from those.
+
+**Cost.** The keeper's workers are expelled a second time. An expelled host keeps a list of its values and tickets until the other members have heard of its return. No format has changed.
+
+**Given up.** The keeper does not retreat if that would undo something that it confirmed in the lost views: a new open ticket, a change to a published name, or a group that it handed on. It stays stalled with all that it has.
+Neither side can tell the other from dead hosts, and each is promised to go on, so both can confirm changes to one name, or tickets in two groups of one id. No view can follow from both. That is an argument: no merging of histories was written.
+The operator [has to choose](../docs/cluster.md#an-emptied-or-damaged-registry). Nor does it retreat if every member that it has been with has since been restarted, because it can't tell those from hosts that have built on a backup.
+
+**Test.** `test_nor_one_that_was_cut_off_as_it_joined` and the two after it, in `tests/test_lost_joins.py`, fail without the fix. `crates/protocol/tests/hosts/retreats.rs` shows when a keeper retreats and when it must not.
+Its `a_keeper_comes_back_though_it_has_made_a_ticket_in_the_lost_views` is expected to fail.

@@ -418,7 +418,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1104](bug-1104-a-shuffles-ticket-outlives-its-maker.md) | A shuffle's ticket stays if its worker is killed while the scheduler's node is down | **open** |
 | [1105](bug-1105-more-loads-than-the-notes-hold.md) | A process that ends just after a million scattered loads opens some tickets again | **open** |
 | [1120](bug-1120-a-scripts-class-keeps-its-handles.md) | A script's class that has been through Dask keeps its handles after `drop` | **open** |
-| [1150](bug-1150-a-keeper-that-joins-unheard.md) | A restore shuts out a keeper that joined again while it was cut off | **open** |
+| [1150](bug-1150-a-keeper-that-joins-unheard.md) | A restore shut out a keeper that joined again while it was cut off | **part given up** |
 | [1160](bug-1160-a-wall-puts-both-copies-in-one-rack.md) | A one-way firewall put both copies in one rack | fixed |
 | [1161](bug-1161-a-larger-side-is-shut-off.md) | The larger side of a wall was shut off for good | fixed |
 | [1162](bug-1162-no-drain-onto-a-walled-side.md) | Old hosts could not be drained onto two that they can't dial | fixed |

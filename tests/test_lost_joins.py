@@ -6,14 +6,15 @@ import time
 
 import pytest
 
+import moorings
 from faults import Etcd, paused
 from network import isolated, shell
 from support import command, eventually
 from test_late_news import disk, gate  # noqa: F401
-from test_old_registry import go_back, restore, stalls
+from test_old_registry import go_back, listed, restore, stalls
 from test_registry_tampering import Intruder
 from test_restore_races import Gate, declare_dead, expect_state
-from test_unnoticed_rollbacks import WrongAnswer, cut_off, demand
+from test_unnoticed_rollbacks import cut_off, demand
 
 # ruff: noqa: F811
 pytestmark = pytest.mark.slow
@@ -91,7 +92,6 @@ def test_a_restore_shuts_out_no_keeper_that_has_joined_again(start, connect, dis
     expect_state(connect(home), "day 1")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 1150")
 @isolated
 def test_nor_one_that_was_cut_off_as_it_joined(start, connect, tmp_path):
     with Etcd(tmp_path / "etcd", 1) as etcd:
@@ -115,3 +115,63 @@ def test_nor_one_that_was_cut_off_as_it_joined(start, connect, tmp_path):
         time.sleep(3)
         demand(not reader.stats()["absent"], "the keeper can't come back")
         expect_state(reader, "day 1")
+
+
+@isolated
+def test_so_do_two_come_back_whose_workers_have_saved_values_since(start, connect, tmp_path):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        disk = Intruder(etcd.clients[0])
+        gate = Gate(disk)
+        cluster = start(2, registry=disk.url)
+        keepers = list(cluster.nodes)
+        connect(keepers[0]).publish("state", "day 1")
+        home, other, third = members = [gate.add_node(cluster) for _ in range(3)]
+        reader = connect(home)
+        cut_off(keepers, members)
+        with contextlib.ExitStack() as stack:
+            with paused(*(keeper.pid for keeper in keepers)):
+                for keeper in keepers:
+                    command("expel", keeper.id, node=home)
+                time.sleep(1)
+                stack.enter_context(shut(gate))
+            eventually(lambda: all(joins(keeper) == 2 for keeper in keepers), 30)
+            worker = connect(keepers[0])
+            lost = worker.put([1] * 50_000, timeout=30)
+            disk.empty()
+        restore(home)
+        command("expel", third.id, node=other)
+        shell("nft delete table inet cut")
+        eventually(lambda: len(reader.stats()["hosts"]) == 5, 30)
+        expect_state(reader, "day 1")
+        with pytest.raises(moorings.Expelled):
+            lost.fetch(timeout=10)
+        for keeper in keepers:
+            connect(keeper).publish("state", keeper.id, timeout=20)
+            expect_state(reader, keeper.id)
+
+
+@isolated
+def test_and_one_that_has_expelled_the_members_meanwhile(start, connect, tmp_path):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        disk = Intruder(etcd.clients[0])
+        gate = Gate(disk)
+        cluster = start(2, registry=gate.url, copies=1, expel_after=8)
+        home, other = cluster.nodes
+        cluster.registry = disk.url
+        keeper = cluster.add_node()
+        writer, reader = connect(keeper), connect(home)
+        writer.publish("state", "day 1")
+        writer.send(reader.id, writer.put([1] * 50_000))
+        held = reader.recv(timeout=10).body
+        cut_off([keeper], [home, other])
+        with joined_again_unread(keeper, home, gate):
+            eventually(lambda: keeper.log.read_text().count("has left or been expelled") == 2, 40)
+            eventually(lambda: len(listed(keeper)) == 1)
+            disk.empty()
+        restore(home)
+        command("expel", other.id, node=home)
+        shell("nft delete table inet cut")
+        eventually(lambda: not reader.stats()["absent"], 30)
+        expect_state(reader, "day 1")
+        with pytest.raises(moorings.ValueLost):
+            held.fetch(timeout=20)

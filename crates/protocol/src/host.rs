@@ -22,6 +22,7 @@ use crate::{
     probes::Probes,
     reach::{LOOK_EVERY, Leases, Reach},
     reopening::Reopening,
+    retreat::Retreat,
     wire::Frame,
 };
 
@@ -39,6 +40,8 @@ pub enum HostEvent {
     /// Every worker, call, link and pull of this membership has ended. The host joins again, unless
     /// it was leaving. Of its copies, only those for which no `Discard` came before are still wanted.
     Expelled,
+    /// The host has given up views that the cluster has lost, and joins again. Any membership has ended.
+    Retreated,
     /// The driver tries the address of each of these nodes of that view once, and tells
     /// [`Host::on_reached`] of those that answer. An expelled host joins again only when enough do.
     Seek(Arc<View>, Vec<NodeId>),
@@ -81,6 +84,7 @@ pub struct Host {
     first_view: u64,
     /// What the last membership kept, until the next begins.
     store: Store,
+    retreat: Option<Retreat>,
     reach: Reach,
     probes: Probes,
     reopening: Reopening,
@@ -116,6 +120,7 @@ impl Host {
             node: None,
             first_view: 0,
             store: Store::default(),
+            retreat: None,
             reach: Reach::default(),
             probes: Probes::default(),
             reopening: Reopening::default(),
@@ -247,6 +252,7 @@ impl Host {
         if let Some(node) = &self.node {
             self.absentees.hear(self.now, node.view(), address, &testimony);
         }
+        self.retreat.iter_mut().for_each(|retreat| retreat.hear(&testimony));
         self.membership.on_testimony(address, testimony);
     }
 
@@ -410,11 +416,15 @@ impl Host {
             self.ask_a_peer_for_its_view();
         }
         let was_stalled = self.stall().is_some();
+        let found = if let RegistryReply::Read { view, .. } = &reply { view.clone() } else { None };
         match self.membership.handle_reply(self.now, reply) {
             Some(Finding::View { me, view }) => self.adopt_view(me, view),
             Some(Finding::LeaseUntil(until)) => self.events.push_back(HostEvent::LeaseUntil(until)),
             Some(Finding::Expelled) => {
+                let former = self.node.as_ref().map(|node| (node.view().clone(), node.id()));
                 self.end_membership(HostEvent::Expelled);
+                self.retreat =
+                    former.map(|(view, id)| Retreat::new(view, id, self.store.contents()));
                 self.seek_members();
             }
             Some(Finding::Stranded) => self.seek_members(),
@@ -423,6 +433,9 @@ impl Host {
         }
         if !was_stalled && self.stall().is_some_and(|why| why != Stall::BehindWitness) {
             self.announce_stall();
+        }
+        if let Some(found) = found.filter(|_| self.stall().is_some()) {
+            self.consider_retreat(&found);
         }
         self.consult_witnesses();
     }
@@ -830,6 +843,26 @@ impl Host {
         }
     }
 
+    /// For a host that does not believe the view that it has `found` in the registry.
+    fn consider_retreat(&mut self, found: &View) {
+        let own = self.membership.view();
+        let Some(retreat) = self.retreat.as_mut().filter(|it| it.is_called_for(own, found)) else {
+            return;
+        };
+        if !retreat.have_members_gone_on(own, found) {
+            let due = retreat.consult(self.now, self.settings.renew_every(), own, found);
+            return self.events.extend((!due.is_empty()).then_some(HostEvent::Consult(due)));
+        }
+        let contents = self.node.as_ref().map_or_else(|| self.store.contents(), Node::contents);
+        if retreat.loses_nothing(&contents, own, found) {
+            let Retreat { view, kept, .. } = retreat.clone();
+            self.end_membership(HostEvent::Retreated);
+            let unwanted = self.store.retreat_to(&view, &kept);
+            self.events.extend(unwanted.into_iter().map(|v| HostEvent::Node(Event::Discard(v))));
+            self.membership.retreat_to(view);
+        }
+    }
+
     fn consult_witnesses(&mut self) {
         let addresses = self.membership.witnesses.take_consultations();
         self.events.extend((!addresses.is_empty()).then_some(HostEvent::Consult(addresses)));
@@ -841,6 +874,12 @@ impl Host {
 
     fn adopt_view(&mut self, me: NodeId, view: Arc<View>) {
         self.install(me, &view);
+        let has_heard =
+            |peer| self.links.get(peer).is_some_and(|l| l.peer_has_view(self.first_view));
+        if view.members.len() > 1 && view.members.keys().all(|peer| *peer == me || has_heard(peer))
+        {
+            self.retreat = None;
+        }
         self.orders.retain(|order| match order {
             Change::Expel(node) => view.members.contains_key(node),
             Change::Dead(node) => view.profile_of(*node).is_some(),

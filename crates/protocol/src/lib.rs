@@ -59,6 +59,7 @@ mod puts;
 mod reach;
 mod rejoin;
 mod reopening;
+mod retreat;
 mod room;
 mod settings;
 mod silence;

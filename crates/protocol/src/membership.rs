@@ -5,7 +5,8 @@
 //!
 //! What a node has seen never goes back. A read that shows anything older counts as no answer, so
 //! the node writes nothing, keeps all that it has, and goes on when the registry has caught up.
-//! The same goes for a read that is older than one of its [`Witnesses`] has seen.
+//! The same goes for a read that is older than one of its [`Witnesses`] has seen. The one exception is a
+//! keeper's [retreat](crate::retreat).
 
 use std::{
     cmp::Ordering,
@@ -311,6 +312,30 @@ impl Membership {
     pub fn recall(&mut self, former: Acquaintances) {
         self.vigil = Some(Vigil::new(&self.settings, Some(former.store)));
         self.witnesses.recall(former);
+    }
+
+    /// The newest that this host has seen.
+    pub fn view(&self) -> &Arc<View> {
+        &self.view
+    }
+
+    /// Forgets all that came after this view, and joins again as one that has just been expelled from it.
+    pub fn retreat_to(&mut self, view: Arc<View>) {
+        // The new membership may be given the lost one's ids, so its serial numbers must start elsewhere.
+        let token = self.profile.token.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let profile = Profile { token, ..self.profile.clone() };
+        let fresh = Self::new(&self.settings, profile, view.cluster);
+        *self = Self {
+            view,
+            rejoin: Some(Rejoin::new(&self.settings)),
+            succession: Succession::Joined,
+            blank: None,
+            vigil: None,
+            is_draining: self.is_draining,
+            pauses: self.pauses.clone(),
+            stopped: self.stopped,
+            ..fresh
+        };
     }
 
     /// Starts the next round as soon as this one ends.

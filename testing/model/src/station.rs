@@ -145,7 +145,7 @@ impl Station {
                 HostEvent::Node(event) => self.events.push(event),
                 HostEvent::View(_) | HostEvent::Aside(..) => {}
                 HostEvent::LeaseUntil(until) => self.lease_until = until,
-                HostEvent::Expelled => {
+                HostEvent::Expelled | HostEvent::Retreated => {
                     (self.lease_until, self.expulsions) = (Time::ZERO, self.expulsions + 1);
                 }
                 HostEvent::Seek(..) if self.is_stranded => {}

@@ -26,6 +26,13 @@ impl Dispatcher {
                 }
                 self.end_membership();
             }
+            HostEvent::Retreated => {
+                warn!(
+                    "the cluster has gone on without views that this node had seen; it expels its workers, and will join again with its copies"
+                );
+                self.stop_at = self.stop_at.map(|_| self.now);
+                self.end_membership();
+            }
             HostEvent::Seek(view, members) => {
                 let peer = |&node: &NodeId| {
                     let profile =

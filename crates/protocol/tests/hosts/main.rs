@@ -9,6 +9,7 @@ mod membership;
 mod newcomers;
 mod old_registry;
 mod replacements;
+mod retreats;
 mod silent_backups;
 mod undone_drains;
 mod unreachable_owner;

@@ -510,7 +510,7 @@ impl Cluster {
                     let leased = process.node.map(|node| Notice::Leased { node, until });
                     self.notices.extend(leased);
                 }
-                HostEvent::Expelled => {
+                HostEvent::Expelled | HostEvent::Retreated => {
                     process.lease_until = Time::ZERO;
                     process.hearts.clear();
                     process.drafts.clear();

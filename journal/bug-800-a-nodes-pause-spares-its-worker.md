@@ -7,20 +7,26 @@ As bug 700, a worker survived 40 s with the default settings, its node being sto
 
 **Cause.** A node did not count the time for which it was stopped itself, so that a job which is suspended with its nodes loses nothing. The worker was expelled once its node had run for 30 s of its silence.
 
-**Fix,** where other hosts run on. A node notes its own stops. If a worker has been silent since one, and still is a second after it, the node asks its peers in turn for how long they have run without a stop.
+**Fix,** where other hosts run on. A node notes its own stops. If a worker has been silent since one, and still is a second after it, the node asks its peers in turn when they have run without a stop.
 The part of its stop that a peer ran through, and that came after the worker's last heartbeat, is added to the worker's silence. Their leases would not say, since claims and publishes hurry a renewal.
 
 So a worker is never blamed for more than its true silence, nor for a time in which no host ran. A suspended job is blamed at most for the 26 s by which its hosts may differ.
 
+**Second fix.** That left a worker that goes on before its node has the answer, and a peer that had been stopped since it ran. A peer now tells of its last 64 runs, and not only of the present one.
+A worker whose heartbeats are 30 s apart notes that pause in its session, and has no lease until its node has judged it (`shm/session.rs`). The node takes off those of its own stops in which no peer is known to have run (`daemon/stops.rs`).
+If 29.75 s are left, it expels the worker. Otherwise it asks all its peers once, and excuses the pause when they have answered, or after a second. If it was itself stopped for 30 s it excuses the pause at once, since [its own lease](bug-109-pause-of-over-30-seconds.md) then decides.
+
 **Cost.** A heartbeat is now a time, in version 19 of what a worker and its node say. There is one more question in wire version 32. A node asks it only after a stop, while a worker stays silent, and of at most 16 peers a second.
+The second fix makes that version 20, and the answer a list in wire version 33. After a pause of 30 s a worker's calls wait until its node runs, even if that still has its lease.
+If the node was stopped for under 30 s of it, they also wait for every peer's answer, or a second. A call with a shorter `timeout` raises `Unavailable`.
 
 **Given up** where no other host runs on. Say that a worker stops at 0 s, all the nodes at 12 s, and that these go on at 22 s and the worker at 35 s. That is a pause of 35 s, which must not be survived.
 It is also a job that is suspended, and whose processes [stop and go on within 26 s of each other](../docs/cluster.md#when-a-job-is-suspended), which must lose nothing. The error stays on the side of the living worker.
 
-**Still open** for a worker that goes on before its node does, or before that has its answer. After so long a pause the worker would have to hold back its own calls until its node had asked. That has not been tried.
-A peer also speaks only of the time since its own last stop, so a stop is still excused if every peer has had one since.
+So it does if no host that ran on can answer, as when it has died or is cut off. To the node that is the same as a host that is still suspended.
 
 **Test.** In `tests/test_suspension.py`, `test_a_worker_is_expelled_though_its_node_was_stopped_for_part_of_its_pause` fails without the fix. The two tests after it show that no worker is expelled too soon.
-`test_a_worker_is_expelled_though_it_goes_on_before_its_node` is expected to fail.
+`test_a_worker_is_expelled_though_it_goes_on_before_its_node` and the two after it fail without the second fix. `test_a_worker_that_is_suspended_first_may_go_on_before_its_node` shows that it expels no suspended worker.
+`test_a_worker_is_expelled_though_its_lone_node_was_stopped_for_part_of_its_pause` is expected to fail.
 
-**Attacked.** A tester reran the case of bug 700, and it held; the test fails with the fix taken out. While their node was stopped again and again, 136 workers of 136 survived a pause of 95% of the limit, some of them in time namespaces, and 35 of 35 were expelled for 135% of it. Five suspensions whose processes stopped and went on up to 28 s apart expelled nobody. But a worker that is paused before its first heartbeat was still spared, which also made the new test fail 2 times of 18 on busy cores (bug 922).
+**Attacked,** before the second fix. A tester reran the case of bug 700, and it held; the test fails with the fix taken out. While their node was stopped again and again, 136 workers of 136 survived a pause of 95% of the limit, some of them in time namespaces, and 35 of 35 were expelled for 135% of it. Five suspensions whose processes stopped and went on up to 28 s apart expelled nobody. But a worker that is paused before its first heartbeat was still spared, which also made the new test fail 2 times of 18 on busy cores (bug 922).

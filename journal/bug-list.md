@@ -290,7 +290,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [651](bug-650-an-edition-of-a-lost-view.md) | The same happened within one run | fixed |
 | [660](bug-650-an-edition-of-a-lost-view.md) | The same happened to an edition that a review had found | fixed |
 | [690](bug-690-many-whys-swamp-a-node.md) | Many `why` commands at once swamped their node | fixed |
-| [700](bug-800-a-nodes-pause-spares-its-worker.md) | A pause of its node sheltered a silent worker from expulsion. It is bug 800 | **partly open** |
+| [700](bug-800-a-nodes-pause-spares-its-worker.md) | A pause of its node sheltered a silent worker from expulsion. It is bug 800 | **part given up** |
 | [701](bug-701-a-closed-worker-drops-withdrawals.md) | A worker that was closed took its process's withdrawals with it | fixed |
 | [702](bug-702-an-exit-reopens-loads.md) | A process that ended just after a long load opened its tickets again | fixed |
 | [720](bug-720-deep-copies-of-a-lazy-xarray.md) | Deep copies of a lazy xarray changed with it | fixed |
@@ -331,7 +331,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [793](bug-793-a-read-only-disk-counted-as-room.md) | A read-only spill disk counted as room | fixed |
 | [794](bug-794-a-descriptor-for-each-spill-file.md) | Spill files could use up a node's descriptors | fixed |
 | [795](bug-795-a-lossy-backup-is-never-replaced.md) | A lossy backup that lacked values was never replaced | fixed |
-| [800](bug-800-a-nodes-pause-spares-its-worker.md) | A worker survives a pause of over 30 s if its node is stopped for part of it | **partly open** |
+| [800](bug-800-a-nodes-pause-spares-its-worker.md) | A worker survives a pause of over 30 s if its node is stopped for part of it | **part given up** |
 | [801](bug-801-an-absent-host-is-not-counted.md) | Three hosts, of which one was absent, needed no quorum for a take-over | fixed |
 | [815](bug-815-a-lost-value-frees-the-rest-of-a-graph.md) | One lost value freed the other arguments of a Dask graph | fixed |
 | [816](bug-816-attach-to-a-second-cluster.md) | `attach` took a Dask cluster that was attached to another Moorings cluster | fixed |

@@ -181,6 +181,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - A supervisor of `moorings run` dials its launcher about once a second during a cut, and needs a round trip of under 2 s ([505](bug-505-a-supervisor-is-slow-to-call-again.md)).
 - Each host of a job has one more Python process, which tells of its node's end ([745](bug-745-a-node-that-ends-with-its-supervisor.md)).
 - After a stop, a node asks its peers for how long they have run, while one of its workers stays silent. A heartbeat is a time, in version 19 of what a worker and its node say ([800](bug-800-a-nodes-pause-spares-its-worker.md)).
+  After a pause of 30 s a worker's calls wait for its node, and for up to a second more if that was stopped for under 30 s of it. That takes version 20.
 - An idle cluster is no longer silent: nodes probe each other once a second ([5](bug-005-silence-in-an-idle-cluster.md)), and workers beat eight times a second ([109](bug-109-pause-of-over-30-seconds.md)).
 - Each worker maps 16 MiB more of addresses, where it notes the loads that it has kept while its ring is full, in version 19 of what a worker and its node say ([702](bug-702-an-exit-reopens-loads.md)).
 - A pull that can't dial its source asks to be dialled, which takes 3 s the first time if a firewall drops the dial. That takes one more message and kind of connection, in wire version 33 ([741](bug-741-a-host-that-cannot-be-dialled.md)).

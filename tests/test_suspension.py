@@ -236,7 +236,6 @@ def test_a_suspended_worker_may_go_on_after_its_node_and_that_after_another(star
         assert worker.communicate("\n")[0] == "100000\n"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 800")
 def test_a_worker_is_expelled_though_it_goes_on_before_its_node(start):
     node = start(2, expel_after=6).nodes[0]
     with script(SLEEPER, node.address) as worker, contextlib.ExitStack() as pause:
@@ -248,5 +247,82 @@ def test_a_worker_is_expelled_though_it_goes_on_before_its_node(start):
         time.sleep(0.2)
         pause.close()
         time.sleep(1)
+        if worker.communicate("\n")[0] != "expelled\n":
+            pytest.fail("a pause of over the limit is survived")
+
+
+def test_its_calls_wait_until_that_node_has_judged_it(start):
+    """The message has come already, and the node's own lease has not run out."""
+    program = """
+        import sys, moorings
+        worker = moorings.connect(sys.argv[1])
+        worker.send(worker, "received")
+        worker.stats()
+        print("ready")
+        for timeout in (0.2, 10):
+            input()
+            try:
+                print(worker.recv(timeout=timeout).body)
+            except moorings.Unavailable:
+                print("Unavailable")
+            except moorings.Expelled:
+                print("Expelled")
+    """
+    node = start(2, expel_after=9).nodes[0]
+    with script(program, node.address) as worker, contextlib.ExitStack() as pause:
+        assert worker.stdout.readline() == "ready\n"
+        with paused(worker.pid):
+            print(file=worker.stdin, flush=True)
+            time.sleep(6)
+            pause.enter_context(paused(node.pid))
+            time.sleep(4)
+        assert worker.stdout.readline() == "Unavailable\n"
+        pause.close()
+        assert worker.communicate("\n")[0] == "Expelled\n"
+
+
+def test_a_worker_is_expelled_though_the_host_that_ran_on_has_been_stopped_since(start):
+    own, other = start(2, expel_after=9).nodes
+    with script(SLEEPER, own.address) as worker:
+        assert worker.stdout.readline() == "ready\n"
+        with paused(worker.pid):
+            with paused(own.pid):
+                time.sleep(4)
+                with paused(other.pid):
+                    time.sleep(1.5)
+            time.sleep(6.5)
+        assert worker.communicate("\n")[0] == "expelled\n"
+
+
+@pytest.mark.parametrize(("hosts", "last_is_late"), [(1, False), (2, False), (2, True)])
+def test_a_worker_that_is_suspended_first_may_go_on_before_its_node(start, hosts, last_is_late):
+    """It is paused for over the limit, and its node for less. No host runs for half of it."""
+    own, *others = start(hosts, expel_after=6, copies=1).nodes
+    with script(SLEEPER, own.address) as worker, contextlib.ExitStack() as rest:
+        assert worker.stdout.readline() == "ready\n"
+        with contextlib.ExitStack() as pause:
+            with paused(worker.pid):
+                time.sleep(3)
+                pause.enter_context(paused(own.pid))
+                for other in others:
+                    rest.enter_context(paused(other.pid))
+                time.sleep(3.5)
+            if not last_is_late:
+                rest.close()
+            time.sleep(0.2)
+        assert worker.communicate("\n")[0] == "100000\n"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 800")
+def test_a_worker_is_expelled_though_its_lone_node_was_stopped_for_part_of_its_pause(start):
+    """But this is also a suspension, whose processes stop and go on within a second."""
+    node = start(1, expel_after=6, copies=1).nodes[0]
+    with script(SLEEPER, node.address) as worker:
+        assert worker.stdout.readline() == "ready\n"
+        with paused(worker.pid):
+            time.sleep(1)
+            with paused(node.pid):
+                time.sleep(5)
+            time.sleep(1)
         if worker.communicate("\n")[0] != "expelled\n":
             pytest.fail("a pause of over the limit is survived")

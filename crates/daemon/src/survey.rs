@@ -46,8 +46,8 @@ pub enum Question {
     Cancel(TicketId),
     /// `bool`
     IsAlive(WorkerId),
-    /// `Duration`: for how long the node has run since it was last stopped.
-    RunningFor,
+    /// `Vec<Run>`: when the node has lately run without a stop.
+    Runs,
     /// `(Vec<NodeId>, Vec<Member>)`: the members of its view, and its own workers.
     Workers,
     /// `Recollection`
@@ -139,7 +139,7 @@ pub fn answer(
             serde_json::to_vec(&Cancellation { was_here, is_confirmed, view: node.view().number })
         }
         Question::IsAlive(worker) => serde_json::to_vec(&node.has_worker(worker)),
-        Question::RunningFor => serde_json::to_vec(&workers.stops.running_for()),
+        Question::Runs => serde_json::to_vec(&workers.stops.runs()),
         Question::Workers => {
             serde_json::to_vec(&(Vec::from_iter(node.view().members.keys()), survey.members()))
         }

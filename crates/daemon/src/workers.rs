@@ -21,7 +21,7 @@ use crate::{
     heirs::Heirs,
     poller::{Poller, Source},
     session::{PinUse, Session, Staged},
-    stops::Stops,
+    stops::{Stops, Verdict},
     waker::Waker,
 };
 
@@ -36,6 +36,9 @@ pub fn mailbox_carried_bytes(memory_bytes: u64) -> u64 {
 }
 
 const EXPELLED_REMEMBERED: usize = 16;
+
+/// While a worker waits to hear whether its pause is excused.
+const VERDICT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// `None` while the node is not a member.
 pub type Attached = io::Result<Option<Newcomer>>;
@@ -102,6 +105,7 @@ impl Workers {
         let (shared, file) = NodeSession::create()?;
         shared.set_lease(self.lease);
         shared.set_name_lease(self.name_lease);
+        shared.set_long_pause(self.settings.expel_after);
         let (marks_file, marks) = self.heirs.issue_marks()?;
         let session = Session::new(name, socket, shared, marks.clone(), self.heirs.pin_table())?;
         let worker = node.add_worker();
@@ -236,6 +240,10 @@ impl Workers {
         self.heirs.next_look().into_iter().fold(self.next_look, Time::min)
     }
 
+    pub fn look_at_once(&mut self) {
+        self.next_look = Time::ZERO;
+    }
+
     /// Gives the workers that have been silent for too long.
     pub fn look(&mut self, now: Time) -> Vec<WorkerId> {
         self.heirs.look(now);
@@ -246,16 +254,30 @@ impl Workers {
             return Vec::new();
         }
         self.next_look = now + self.settings.heartbeat();
-        let heartbeats = Vec::from_iter(members.map(|(id, s)| (*id, s.shared.heartbeat())));
+        let heartbeats = Vec::from_iter(members.clone().map(|(id, s)| (*id, s.shared.heartbeat())));
+        // After the heartbeats, so that no worker's pause is missing from both.
+        let pauses =
+            Vec::from_iter(members.filter_map(|(id, s)| Some((*id, s.shared.long_pause()?))));
         let counter = |at: Option<Duration>| at.map_or(0, |at| at.as_nanos() as u64);
         self.silence.observe(now, heartbeats.iter().map(|(id, at)| (*id, counter(*at))));
-        let heartbeats = heartbeats.iter().filter_map(|(id, at)| Some((*id, (*at)?)));
-        for stop in self.stops.look(heartbeats.clone().map(|(_, at)| at).min()) {
-            for (worker, at) in heartbeats.clone() {
+        let silent_since = (heartbeats.iter().map(|(_, at)| at.unwrap_or_default()))
+            .chain(pauses.iter().map(|(_, pause)| pause.start));
+        for stop in self.stops.look(silent_since.min()) {
+            for (worker, at) in heartbeats.iter().filter_map(|(id, at)| Some((*id, (*at)?))) {
                 self.silence.add(worker, stop.end.saturating_sub(stop.start.max(at)));
             }
         }
-        self.silence.overdue().filter(|_| !self.settings.has(Flaw::NeverExpel)).collect()
+        let expels = !self.settings.has(Flaw::NeverExpel);
+        let mut overdue = Vec::from_iter(self.silence.overdue().filter(|_| expels));
+        for (worker, pause) in pauses {
+            match self.stops.judge(&pause) {
+                _ if overdue.contains(&worker) => {}
+                Verdict::Blamed if expels => overdue.push(worker),
+                Verdict::Open => self.next_look = self.next_look.min(now + VERDICT_POLL_INTERVAL),
+                _ => self.sessions[&worker].shared.excuse_long_pause(),
+            }
+        }
+        overdue
     }
 
     /// Those that have missed several heartbeats, and for how long.

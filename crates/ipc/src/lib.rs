@@ -19,7 +19,7 @@ use moorings_types::{
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 19;
+pub const VERSION: u32 = 20;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
@@ -188,6 +188,8 @@ pub enum Request<'a> {
         staged: CallId,
         is_sent: bool,
     },
+    /// The worker has noted a long pause in its session, and has no lease until that is excused.
+    Overslept,
 }
 
 impl Request<'_> {

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
     os::fd::{BorrowedFd, OwnedFd},
     sync::{
         Arc,
@@ -28,6 +28,12 @@ struct Standing {
     lease_boottime_ns: AtomicU64,
     name_lease_boottime_ns: AtomicU64,
     heartbeat_boottime_ns: AtomicU64,
+    /// Zero, or the least time between two heartbeats that is a long pause.
+    long_pause_ns: AtomicU64,
+    paused_boottime_ns: AtomicU64,
+    /// Zero, or the end of a long pause. The worker writes these two only while it is zero, and the
+    /// node only clears it.
+    woke_boottime_ns: AtomicU64,
     /// Zero, or one more than the bytes of requests that the node had read when it expelled.
     expelled: AtomicU64,
     /// For those who wait for a delivery or a notice, whichever comes first.
@@ -165,7 +171,27 @@ impl NodeSession {
 
     /// When the worker's process last showed that it runs, by [`boottime`], if it ever has.
     pub fn heartbeat(&self) -> Option<Duration> {
-        let nanos = self.shared.standing.heartbeat_boottime_ns.load(Relaxed);
+        self.time(&self.shared.standing.heartbeat_boottime_ns)
+    }
+
+    /// After so long without a heartbeat the worker has no lease, until its pause is excused.
+    pub fn set_long_pause(&self, length: Duration) {
+        let nanos = u64::try_from(length.as_nanos()).unwrap_or(u64::MAX);
+        self.shared.standing.long_pause_ns.store(nanos, Release);
+    }
+
+    /// Such a pause, if it has ended. It shows here no later than its end does in the heartbeat.
+    pub fn long_pause(&self) -> Option<Range<Duration>> {
+        let end = self.time(&self.shared.standing.woke_boottime_ns)?;
+        Some(self.time(&self.shared.standing.paused_boottime_ns).unwrap_or(end)..end)
+    }
+
+    pub fn excuse_long_pause(&self) {
+        self.shared.standing.woke_boottime_ns.store(0, Release);
+    }
+
+    fn time(&self, place: &AtomicU64) -> Option<Duration> {
+        let nanos = place.load(Acquire);
         (nanos > 0).then(|| Duration::from_nanos(nanos.saturating_add_signed(self.clock_offset_ns)))
     }
 
@@ -232,9 +258,30 @@ impl WorkerSession {
         })
     }
 
-    pub fn beat(&self) {
+    /// Says whether this ends a long pause, which the node has to judge. Only one thread may beat.
+    pub fn beat(&self) -> bool {
+        let standing = &self.shared.standing;
         let nanos = (boottime().as_nanos() as u64).saturating_add_signed(-self.clock_offset_ns);
-        self.shared.standing.heartbeat_boottime_ns.store(nanos, Relaxed);
+        let has_overslept = nanos >= self.overslept_at_ns() && !self.awaits_excuse();
+        if has_overslept {
+            let last = standing.heartbeat_boottime_ns.load(Relaxed);
+            standing.paused_boottime_ns.store(last, Relaxed);
+            standing.woke_boottime_ns.store(nanos, Release);
+        }
+        standing.heartbeat_boottime_ns.store(nanos, Release);
+        has_overslept
+    }
+
+    fn overslept_at_ns(&self) -> u64 {
+        let standing = &self.shared.standing;
+        match (standing.heartbeat_boottime_ns.load(Acquire), standing.long_pause_ns.load(Acquire)) {
+            (0, _) | (_, 0) => u64::MAX,
+            (heartbeat, long_pause) => heartbeat.saturating_add(long_pause),
+        }
+    }
+
+    fn awaits_excuse(&self) -> bool {
+        self.shared.standing.woke_boottime_ns.load(Acquire) != 0
     }
 
     pub fn is_expelled(&self) -> bool {
@@ -248,8 +295,14 @@ impl WorkerSession {
         self.shared.standing.expelled.load(SeqCst) == 0
     }
 
+    /// It ends with a long pause, even for a thread that goes on before the one that beats.
     pub fn lease(&self) -> Duration {
-        self.deadline(&self.shared.standing.lease_boottime_ns)
+        let overslept_at = self.overslept_at_ns().saturating_add_signed(self.clock_offset_ns);
+        if self.awaits_excuse() {
+            return Duration::ZERO;
+        }
+        Duration::from_nanos(overslept_at)
+            .min(self.deadline(&self.shared.standing.lease_boottime_ns))
     }
 
     pub fn name_lease(&self) -> Duration {

@@ -10,6 +10,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use moorings_ipc::Request;
+
 use super::{Outbox, Session, lock, orphans};
 
 /// How long it may wait for room in the ring before it looks at the socket again.
@@ -25,7 +27,9 @@ pub(super) fn start(session: Arc<Session>) -> io::Result<()> {
 fn run(session: &Session) {
     let mut dead_nodes_arena = None;
     while !is_finished(session) {
-        session.shared.beat();
+        if session.shared.beat() {
+            session.tell(&Request::Overslept, true);
+        }
         // Or a call that is busy copying, and so reads no clock, would seem to be suspended.
         moorings_shm::awake_time();
         // Late answers to abandoned calls may hold memory, and no other thread need ever look.

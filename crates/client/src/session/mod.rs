@@ -266,7 +266,7 @@ impl Session {
     }
 
     /// Whether the node has lately shown that it is still a member. Without that, this worker may
-    /// have been expelled along with it, unawares.
+    /// have been expelled along with it, unawares. Nor has it one after a long pause that is not yet excused.
     pub fn has_lease(&self) -> bool {
         boottime() < self.shared.lease()
     }

@@ -236,8 +236,8 @@ impl Dispatcher {
     pub(super) fn ask_who_ran_on(&mut self) {
         let Some(node) = self.host.node() else { return };
         let peers = node.view().members.keys().copied().filter(|peer| *peer != node.id());
-        if let Some((peer, reply)) = self.workers.stops.next_question(peers) {
-            self.ask(&[peer], &Question::RunningFor, &reply);
+        if let Some((peers, reply)) = self.workers.stops.next_question(peers) {
+            self.ask(&peers, &Question::Runs, &reply);
         }
     }
 

@@ -113,6 +113,7 @@ impl Dispatcher {
             (Request::Settle { load, is_kept }, Some(node)) => {
                 self.calls.loads.settle((worker, load), is_kept, node)
             }
+            (Request::Overslept, _) => self.workers.look_at_once(),
             (Request::Abandon(id), _) => self.call_handler().abandon((worker, id)),
         }
         Ok(())

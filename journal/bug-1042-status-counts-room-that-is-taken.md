@@ -12,7 +12,7 @@ A disk is no room while what can't be spilled has taken more than the memory. An
 
 **Cost.** A host's status has more numbers, in wire version 33, and takes another pass over its copies. The warning can come and go with a host's arrays, drafts and fetches.
 A group's small values are told by the `--carry-limit` of the host that describes it, so the hosts must have the same, as [the limits](../docs/limits.md) ask.
-Carried values count twice, which can raise a false warning ([1300](bug-1300-carried-values-raise-a-false-warning.md)).
+At first carried values counted twice, which could raise a false warning ([1300](bug-1300-carried-values-raise-a-false-warning.md)).
 
 A look holds up a node for longer, in proportion to its spares and its copies that could spill. No error, false silence or loss came of that.
 These are medians of 11 looks, on two cores of a busy machine, with values of 200 bytes and `--carry-limit 64`. The three figures are the CPU ms of the owner, the backup, and a host that has fetched every value.

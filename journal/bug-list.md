@@ -430,7 +430,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1241](bug-1241-an-instance-comes-home-a-stranger.md) | An instance that came home was of another class | fixed |
 | [1242](bug-1242-a-second-try-finds-dropped-handles.md) | A fetch that was tried twice returned a dropped handle | fixed |
 | [1280](bug-1280-a-rival-hides-a-live-newcomer.md) | A restore over a rival view gave up a live newcomer that was not named | fixed |
-| [1300](bug-1300-carried-values-raise-a-false-warning.md) | `status` warns of no room on a host that already carries the group's values | **open** |
+| [1300](bug-1300-carried-values-raise-a-false-warning.md) | `status` warned of no room on a host that already carried the group's values | fixed |
 | [1350](bug-1350-a-tiny-store-passes-its-bound.md) | What is set aside can take a tiny store past its bound | **open** |
 | [1370](bug-1370-members-that-differ-in-long-tuples.md) | A relayed class is another if its set's members differ only in long tuples | fixed |
 | [1371](bug-1371-one-set-literal-in-two-methods.md) | A relayed class is another if two of its methods have the same set literal | fixed |

@@ -202,7 +202,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - Each worker maps 128 MiB more of addresses, where it takes its pins. A pin names its place there, in version 18 of what a worker and its node say ([94](bug-094-a-killed-nodes-memory.md)).
 - A host's status says more of its room, in wire version 33, and takes another pass over its copies ([1042](bug-1042-status-counts-room-that-is-taken.md)).
   With a spill disk, a look takes a node 39 to 69 ms of CPU for 100,000 copies, where it took 7 to 14, and 202 to 312 ms for 400,000, where it took 33 to 62. It serves no worker meanwhile.
-  Without one, only a host with many fetched copies pays much: 28 ms for 100,000, where it took 7. Carried values can raise a false warning ([1300](bug-1300-carried-values-raise-a-false-warning.md)).
+  Without one, only a host with many fetched copies pays much: 28 ms for 100,000, where it took 7. A look whose warning depends on carried values takes two more rounds ([1300](bug-1300-carried-values-raise-a-false-warning.md)).
 
 ## Formats
 

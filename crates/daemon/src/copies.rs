@@ -662,6 +662,14 @@ impl Copies {
         blob.map(|blob| blob.len())
     }
 
+    /// The small copies that are carried here and not kept, with their [sizes](Self::keepable_bytes).
+    pub fn only_carried(&self, node: &Node) -> impl Iterator<Item = (ValueId, u64)> {
+        let small = self.blobs.iter().filter(move |(_, blob)| blob.len() <= node.carry_limit());
+        let carried =
+            small.filter(move |(v, _)| node.is_carried(**v) && node.size_of(**v).is_none());
+        carried.filter_map(|(value, _)| Some((*value, self.keepable_bytes(*value)?)))
+    }
+
     pub fn spill(&mut self, bytes: u64, node: &Node, now: Time) {
         let Some(spills) = &mut self.spills else { return };
         for value in spills.make_room(bytes, now, |value| idle_blob(&self.blobs, value, node)) {

@@ -15,6 +15,7 @@ use moorings_protocol::{
     WorkerId,
 };
 use moorings_shm::awake_time;
+use rustc_hash::FxHashMap;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 
@@ -32,12 +33,15 @@ use crate::{
     },
     restore::Plan,
     rounds::Rounds,
-    spare_room,
+    spare_room::{self, Carried, SpareRoom},
     survey::{Cancellation, Question, Share, Topic},
 };
 
 /// Of the values that were saved again from one, the rest show their holders by id alone.
 const MOST_NAMED_VALUES: usize = 100;
+
+/// Of the carried values whose keepers are asked whether they still have them.
+const CARRIED_PER_QUESTION: usize = 100_000;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const CANCEL_POLLS: u32 = 100;
@@ -322,7 +326,7 @@ impl<'a> Cluster<'a> {
         let answers = surveyed.findings.iter_mut();
         let room =
             answers.filter_map(|(node, host)| Some((*node, host.spare_room.take()?))).collect();
-        let irreplaceable = spare_room::irreplaceable(view, &room);
+        let irreplaceable = self.irreplaceable(room);
         let hosts = view.members.iter().map(|(node, member)| {
             let host = surveyed.findings.remove(node).unwrap_or_default();
             counts += &host.counts;
@@ -362,6 +366,34 @@ impl<'a> Cluster<'a> {
             irreplaceable: irreplaceable.iter().map(NodeId::to_string).collect(),
         };
         Ok(status.with_slow_hosts())
+    }
+
+    /// If any answer is missing, what has not been found in its group by then counts twice.
+    fn irreplaceable(&self, mut hosts: BTreeMap<NodeId, SpareRoom>) -> Vec<NodeId> {
+        let carriers = spare_room::carriers_that_matter(&self.view, &hosts);
+        if !carriers.is_empty() {
+            let carried = asking::ask::<Carried>(self.inbox, carriers, Question::Carried);
+            let values = BTreeSet::from_iter(carried.given.values().flat_map(|it| &it.values));
+            let values = Vec::from_iter(values.into_iter().copied());
+            let (mut listed, mut missing) = (FxHashMap::default(), carried.missing);
+            for page in values.chunks(CARRIED_PER_QUESTION) {
+                if !missing.is_empty() {
+                    break;
+                }
+                let groups = BTreeSet::from_iter(page.iter().map(|value| value.group()));
+                let keepers =
+                    hosts.iter().filter(|(_, it)| groups.iter().any(|id| it.describes(*id)));
+                let keepers = keepers.map(|(node, _)| *node).collect();
+                let kept: Answers<Vec<(ValueId, u64)>> =
+                    asking::ask(self.inbox, keepers, Question::Kept(page.to_vec()));
+                listed.extend(kept.given.into_values().flatten());
+                missing = kept.missing;
+            }
+            for (node, carried) in carried.given {
+                hosts.entry(node).and_modify(|host| host.count_carried(carried, &listed));
+            }
+        }
+        spare_room::irreplaceable(&self.view, &hosts)
     }
 
     /// A host that has joined, by the word of the registry or of any member, can't be asked until this

@@ -21,7 +21,7 @@ use crate::{
         Value, holder_id, page_of,
     },
     restore::Recollection,
-    spare_room::SpareRoom,
+    spare_room::{Carried, SpareRoom},
     spills::Spills,
     workers::Workers,
 };
@@ -70,6 +70,10 @@ pub enum Question {
     Linger(String, Duration),
     /// `annals::Page`: some of the node's entries, or none if it has no others.
     Annals { except: BTreeSet<Digest> },
+    /// `Carried`
+    Carried,
+    /// `Vec<(ValueId, u64)>`: those of these that the node keeps, with their sizes.
+    Kept(Vec<ValueId>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -160,6 +164,11 @@ pub fn answer(
             serde_json::to_vec(&())
         }
         Question::Annals { ref except } => serde_json::to_vec(&names.records().annals.page(except)),
+        Question::Carried => serde_json::to_vec(&Carried::of(part, copies)),
+        Question::Kept(ref values) => {
+            let kept = values.iter().filter_map(|value| Some((value, node.size_of(*value)?)));
+            serde_json::to_vec(&Vec::from_iter(kept))
+        }
         Question::Recollect => {
             serde_json::to_vec(&Recollection::new(host, workers, names, &hearings.past_claims))
         }

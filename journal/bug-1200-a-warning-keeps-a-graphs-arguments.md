@@ -1,11 +1,14 @@
-# Bug 1200: a Dask `submit` that raises a warning keeps its arguments
+# Bug 1200: a Dask `submit` that raised a warning kept its arguments
 
 **How it showed.** With warnings as errors, a graph of over 10 MB raised "Sending large graph". Its handle's value was still stored 17 s after Dask had closed.
 
 **Found by.** A tester of the fix of bug 1028, a `submit` on a closed client.
 
-**Cause.** Dask serializes the graph, which opens its ticket, then warns, and then sends. The fix of 1028 covers only `ClosedClientError` in the last step. A Ctrl-C in between does the same, by reading, and a client that is still closing may too. Neither has a test.
+**Cause.** Dask serializes the graph, which opens its ticket, then warns, and then sends. The fix of 1028 covered only `ClosedClientError` in the last step. A Ctrl-C in between did the same.
 
-**Still open.** Untried: cancel the tickets made in `_graph_to_futures` on any exception, unless the message was queued.
+**Fix.** Any exception from Dask's `_graph_to_futures` cancels the ticket, unless the client has been asked to send the graph. From then on it may be read, so its ticket stays, as in [bug 1028](bug-1028-a-failed-submit-keeps-its-arguments.md).
 
-**Test.** `test_a_submit_that_raises_a_warning_leaves_nothing` in `tests/test_dask.py` is expected to fail.
+**Cost.** One more of Dask's methods is wrapped. The wrapper's module is added to Dask's `ignore-modules`, so that its dashboard still shows the user's code.
+
+**Test.** In `tests/test_dask.py`, `test_a_submit_that_raises_a_warning_leaves_nothing` and `test_a_submit_that_is_interrupted_before_it_sends_leaves_nothing` fail without the fix.
+`test_a_submit_that_is_interrupted_once_it_has_sent_keeps_its_arguments` guards against an early free.

@@ -424,7 +424,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1162](bug-1162-no-drain-onto-a-walled-side.md) | Old hosts could not be drained onto two that they can't dial | fixed |
 | [1163](bug-1163-a-drain-ends-on-a-host-that-serves-nothing.md) | A drain ended on a host that could serve nothing | fixed |
 | [1180](bug-1180-a-published-container-with-a-lost-value.md) | `publish` accepts a container in which a value is lost | no bug |
-| [1200](bug-1200-a-warning-keeps-a-graphs-arguments.md) | A Dask `submit` that raises a warning keeps its arguments | **open** |
+| [1200](bug-1200-a-warning-keeps-a-graphs-arguments.md) | A Dask `submit` that raised a warning kept its arguments | fixed |
 | [1220](bug-1220-a-swap-that-ended-now-hangs.md) | A swap between two full hosts that used to end now hangs | **open** |
 | [1240](bug-1240-a-set-that-its-members-know.md) | `put` took minutes if a class had a set that its members refer to | fixed |
 | [1241](bug-1241-an-instance-comes-home-a-stranger.md) | An instance that came home was of another class | fixed |

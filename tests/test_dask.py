@@ -544,6 +544,42 @@ def test_a_submit_on_a_closed_client_leaves_nothing(client, a):
         other.submit(is_right, handle, 1)
 
 
+def interrupt_at(function, event):
+    def profile(frame, happened, _):
+        if frame.f_code.co_name == function and happened == event:
+            if frame.f_locals.get("msg", {"op": "update-graph"})["op"] == "update-graph":
+                raise KeyboardInterrupt
+
+    sys.setprofile(profile)
+
+
+def test_a_submit_that_is_interrupted_before_it_sends_leaves_nothing(client, a):
+    with make(1) as handle, pytest.raises(KeyboardInterrupt):
+        interrupt_at("_get_computation_code", "call")
+        client.submit(is_right, handle, 1)
+    await_empty(a)
+
+
+def test_a_submit_that_is_interrupted_once_it_has_sent_keeps_its_arguments(client, a):
+    go = threading.Event()
+    client.loop.add_callback(go.wait, SECONDS)
+    with make(1) as handle, pytest.raises(KeyboardInterrupt) as raised:
+        interrupt_at("_send_to_scheduler", "return")
+        client.submit(is_right, handle, 1, key="sent")
+    future = distributed.Future("sent", client)
+    del raised  # Until now, its traceback had the only future.
+    time.sleep(SETTLE_SECONDS)
+    go.set()
+    assert future.result(SECONDS)
+
+
+def test_dask_records_the_users_code_as_that_which_submits(client):
+    with dask.config.set({"distributed.diagnostics.computations.nframes": 1}):
+        client.submit(abs, -1).result(SECONDS)
+    code = client.run_on_scheduler(lambda dask_scheduler: str(dask_scheduler.computations[-1].code))
+    assert "def test_dask_records_the_users_code" in code
+
+
 def test_plain_pickling_is_still_an_open_ticket(client, a):
     data = pickle.dumps(make(1))
     time.sleep(SETTLE_SECONDS)
@@ -1700,7 +1736,6 @@ def test_a_worker_with_a_contact_address_lets_go_of_its_answer_to_run(cluster, a
         await_empty(a)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1200")
 @pytest.mark.filterwarnings("error:Sending large graph")
 def test_a_submit_that_raises_a_warning_leaves_nothing(start, connect):
     user = connect(start(2).nodes[0])

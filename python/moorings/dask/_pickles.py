@@ -57,6 +57,8 @@ class Request(NamedTuple):
 
 # The one that this task is making. Whatever else is sent is an answer, or nobody waits for it.
 request: ContextVar[Request | None] = ContextVar("request", default=None)
+# While this thread submits a graph: its open ticket, until the client is asked to send it.
+unsent: ContextVar[list[bytes] | None] = ContextVar("unsent", default=None)
 # While this task answers `Client.run`: it has the answer's handles held, or says that it can't.
 hold_answer: ContextVar[Callable[[list[Anchor]], bool] | None] = ContextVar("hold", default=None)
 _is_spilling = ContextVar("is_spilling", default=False)
@@ -518,6 +520,8 @@ def held_on_the_way(dumps: Any, with_ticket: Any, value: object, context: Any) -
             else:
                 if asking:
                     asking.tickets.append(tickets[-1])
+                elif context is None and (of_graph := unsent.get()) is not None:
+                    of_graph.append(tickets[-1])
                 header, frames = with_ticket(tickets[-1], (header, frames))
         return header | {TICKETS: tickets} if tickets else header, frames
     finally:

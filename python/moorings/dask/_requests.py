@@ -12,6 +12,7 @@ import contextlib
 import inspect
 from typing import Any
 
+import dask.config
 import distributed.core
 import distributed.worker
 from distributed.client import Client, ClosedClientError
@@ -30,16 +31,40 @@ HAS_READ = "echo"
 PUT_BACK = "moorings-put-back"
 SWEEP_MS = 1000
 
+# Dask records no code of these as that of the user who has submitted a graph.
+LIBRARIES = "distributed.diagnostics.computations.ignore-modules"
+
 _plain_send: Any = Client._send_to_scheduler
+_plain_submit: Any = Client._graph_to_futures
 
 
 def install() -> None:
     vars(distributed.core)["send_recv"] = send_recv
     vars(distributed.worker)["send_recv"] = send_recv
     Client._send_to_scheduler = send_to_scheduler  # type: ignore[method-assign]
+    Client._graph_to_futures = submit_graph  # type: ignore[method-assign]
+    if isinstance(libraries := dask.config.get(LIBRARIES), list) and __name__ not in libraries:
+        dask.config.set({LIBRARIES: [*libraries, __name__]})
+
+
+def submit_graph(self: Client, *arguments: Any, **options: Any) -> Any:
+    """Dask may raise after it has serialized the graph, and nobody else would end its ticket."""
+    tickets: list[bytes] = []
+    earlier = _pickles.unsent.set(tickets)
+    try:
+        return _plain_submit(self, *arguments, **options)
+    except BaseException:
+        for ticket in tickets:
+            _pickles.cancel(ticket)
+        raise
+    finally:
+        _pickles.unsent.reset(earlier)
 
 
 def send_to_scheduler(self: Client, msg: Any) -> None:
+    # This comes first, since a signal can raise when the graph is already on its way.
+    if msg.get("op") == "update-graph" and (tickets := _pickles.unsent.get()):
+        tickets.clear()
     try:
         _plain_send(self, msg)
     except ClosedClientError:  # Nothing was sent, so nobody else would end a graph's ticket.

@@ -36,7 +36,7 @@ A tester saw seven cases of the test fail without the audit hook. On Python 3.11
 **A wrapped `find_class`.** A tester found that a `find_class` with a decorator, or one that calls its base's from another method, hid the outer pickle (bug 583). The hook tagged the nearest frame that is not named `find_class`, which ends at once.
 Now that method's first argument shows the unpickler, and the hook tags the caller of the frame that runs what its class has as `find_class`. Each look-up of any unpickler's reads up to eight frames for that.
 The cases `[True]` and `[decorated]` of `test_an_unpickler_with_its_own_table_has_not_spent_the_tickets_of_those_inside_it` failed before.
-By reading, it still misses a decorator that is no Python function, a method that was defined under another name, and a base that is called from more than eight frames down.
+It still missed a decorator that is no Python function, a method that was defined under another name, and a base that is called from more than eight frames down. [Those were mended later](#a-find_class-under-another-name).
 
 **Attacked again.** A tester of these mends reran the cases of bugs 522 and 523, and saw four cases of the tests fail without them. On Python 3.11, 1,350 pickles were interrupted and retried: nine ways to load, six to dump, and five kinds of inner handle, behind other inner pickles. The tag never ended too soon, and no ticket was left. All 144 that failed had a `find_class` with a decorator, or one that calls its base's from a helper, which then still had the bug (bug 583).
 
@@ -48,4 +48,18 @@ Three cases that guard against late frees failed as well, and the two with their
 
 **Attacked again.** A tester agrees that the old test of an unpickler's own table could not have passed, and that the new one is stricter. The arguments about the first import, a table that never asks its base, and the late free were read, and are sound. But a `find_class` with a decorator or a helper has a fix left: tag the caller of the frame whose code is that of `type(self).find_class`. A trial build with that passed the script of bug 583 and that case of the test, and of 38 tests of inner pickles and unpicklers only the three other expected failures failed.
 
-**Still open: another name.** With `find_class = some_function`, no running frame is named `find_class`, so an interrupted load spends its inner tickets. `test_a_find_class_under_another_name_has_not_spent_inner_tickets` is expected to fail.
+## A `find_class` under another name
+
+**How it showed.** With `find_class = some_function`, no running frame had that name, so an interrupted load spent its inner tickets. So it did if the base was called from far below, or the decorator was an object.
+
+**Fix.** A frame is also known by what it runs (`crates/python/src/find_class.rs`). The hook collects what each subclass of the two unpicklers has as `find_class`, and looks for those on the whole stack.
+If the running function names a `find_class`, and no `load` or `loads`, it adds what the unpicklers in that function's variables have, since an instance can have its own. The running frame is now always tagged too.
+
+**Cost.** Each look-up of any unpickler walks the stack. A small load with one took 7 µs near the top, as before, and 12 µs from 50 frames down, on a busy machine.
+
+**Test.** The first nine cases of `test_an_unpickler_with_a_wrapped_find_class_has_not_spent_inner_tickets`. Eight failed before. The two tests ahead of it guard against late frees.
+
+**Given up: an early free.** An instance's own `find_class` is still missed if no function of that name is running, and the one that calls the base's does not name it and have the unpickler in a variable, or names a `load` too.
+That is so of `self.find_class = logged(self.find_class)`, where the class has none in Python. Only the variables of the running frame show the unpickler, and its code is like that of any function which calls `pickle.loads`.
+So we tried reading them whatever the code. That passed this case. But before Python 3.13 a frame keeps what was read until it ends, so any function that loaded any pickle kept the handles that it deleted afterwards.
+`test_the_search_for_a_find_class_keeps_no_variable_of_the_loads_caller` failed, and it was undone. `test_an_unpickler_that_hides_its_find_class_has_not_spent_inner_tickets` is expected to fail.

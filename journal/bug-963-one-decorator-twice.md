@@ -15,6 +15,6 @@ To take the outermost frame with the code would have freed late for a whole `mai
 
 **Test.** `test_an_unpickler_with_a_wrapped_find_class_has_not_spent_inner_tickets` in `tests/test_interruptions.py` has all five forms, and its seven cases failed before. The test ahead of it guards against the late free.
 
-What [bug 317](bug-317-interrupted-after-an-inner-pickle.md) gave up stays: some `def find_class` must be running, within eight frames of the base's and of its wrappers.
+Some `def find_class` still had to be running, within eight frames of the base's and of its wrappers. [Bug 317](bug-317-interrupted-after-an-inner-pickle.md) has the later mend of that.
 
 **Attacked.** A tester saw all seven cases of the test fail on the old code and pass on the new. The test is as strict as the one that it replaces, whose case is its first. The change was read, and no other wrapper was tried. 'Defined under that name' in docs/limits.md is narrower than 'a method of that name' on paper, though the old code also needed a frame of that name.

@@ -185,7 +185,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [311](bug-311-two-drains-of-one-host.md) | Of two drains of one host, one could wait for ever | fixed |
 | [312](bug-312-restore-returns-before-the-annals.md) | A restore returned before the annals were back | fixed |
 | [315](bug-315-python-runs-out-of-tracing.md) | On Python 3.13, a process could load only eight million plain pickles | fixed |
-| [317](bug-317-interrupted-after-an-inner-pickle.md) | An interrupted `pickle.loads` spent the tickets of the pickles inside it | **part given up, part open** |
+| [317](bug-317-interrupted-after-an-inner-pickle.md) | An interrupted `pickle.loads` spent the tickets of the pickles inside it | **part given up** |
 | [319](bug-319-a-profiler-in-c.md) | Under `line_profiler` 4, `pickle.loads` of a handle raised `TypeError` | fixed |
 | [321](bug-321-functools-caches-do-not-travel.md) | A notebook's cached function did not travel with its definition | fixed |
 | [323](bug-323-dask-worker-dies-in-run.md) | A Dask worker that dies as it answers `run` left a ticket | fixed |

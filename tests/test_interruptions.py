@@ -505,7 +505,65 @@ class WrappedOnTheInstance(DecoratedOnce):
         self.find_class = logged(self.find_class)
 
 
+def look_up(unpickler, module, name):
+    return pickle.Unpickler.find_class(unpickler, module, name)
+
+
+def from_far_below(unpickler, module, name, depth=20):
+    if depth:
+        return from_far_below(unpickler, module, name, depth - 1)
+    return look_up(unpickler, module, name)
+
+
+class LoggedByAnObject:
+    def __init__(self, function):
+        self.function = function
+
+    def __get__(self, instance, _):
+        return functools.partial(self, instance)
+
+    def __call__(self, *arguments):
+        return self.function(*arguments)
+
+
+def unpickler_with(find_class, name):
+    mixin = type("Mixin", (), {"find_class": find_class})
+    return pytest.param(type("Own", (mixin, pickle.Unpickler), {}), id=name)
+
+
+class UnderAnotherName(pickle.Unpickler):
+    def ask(self, module, name):
+        return super().find_class(module, name)
+
+    find_class = ask
+
+
+class UnderAnotherNameInPython(pickle._Unpickler):
+    find_class = logged(pickle._Unpickler.find_class)
+
+
+class ChosenByTheInstance(pickle.Unpickler):
+    def __init__(self, file):
+        super().__init__(file)
+        self.find_class = self.ask
+
+    def ask(self, module, name):
+        return super().find_class(module, name)
+
+
+class MadeByTheInstance(pickle.Unpickler):
+    def __init__(self, file):
+        super().__init__(file)
+        self.find_class = lambda module, name: from_far_below(self, module, name)
+
+
 WRAPPED = [
+    *(UnderAnotherName, UnderAnotherNameInPython, ChosenByTheInstance, MadeByTheInstance),
+    unpickler_with(logged(look_up), "decorated under another name"),
+    unpickler_with(logged(pickle.Unpickler.find_class), "its base's, decorated"),
+    unpickler_with(functools.partialmethod(from_far_below, depth=2), "partial"),
+    unpickler_with(from_far_below, "from far below"),
+    unpickler_with(LoggedByAnObject(look_up), "decorated by an object"),
     DecoratedLikeItsBase,
     *map(decorated_twice, [logged, logged_by_default, logged_by_keyword]),
     *(WithoutSelf, AsksAnother, WrappedOnTheInstance),
@@ -522,6 +580,14 @@ def test_a_caller_with_the_decorator_of_a_find_class_does_not_delay_its_loads(a,
         await_empty(a)
 
     main()
+    LoggedByAnObject(main)()
+
+
+def test_the_search_for_a_find_class_keeps_no_variable_of_the_loads_caller(a):
+    handle = a.put(VALUE)
+    assert pickle.Unpickler.find_class and pickle.loads(pickle.dumps(Stop)) is Stop
+    del handle
+    await_empty(a)
 
 
 @pytest.mark.parametrize("unpickler", WRAPPED)
@@ -536,6 +602,16 @@ def test_an_unpickler_with_a_wrapped_find_class_has_not_spent_inner_tickets(a, u
     with unpickler(io.BytesIO(data)).load()[0].content as handle:
         assert handle.fetch() == VALUE
     await_empty(a)
+
+
+@UNHEARD
+def test_an_unpickler_that_hides_its_find_class_has_not_spent_inner_tickets(a):
+    class Hidden(pickle.Unpickler):
+        def __init__(self, file):
+            super().__init__(file)
+            self.find_class = logged(self.find_class)
+
+    test_an_unpickler_with_a_wrapped_find_class_has_not_spent_inner_tickets(a, Hidden)
 
 
 def test_a_pickle_whose_node_restarts_has_not_spent_the_tickets_of_those_inside_it(cluster, a, b):
@@ -1029,15 +1105,3 @@ def test_the_puts_of_a_loop_that_is_held_up_do_not_hold_up_another_workers(start
 
     if error := asyncio.run(put()):
         raise error
-
-
-class UnderAnotherName(pickle.Unpickler):
-    def look_up(self, module, name):
-        return super().find_class(module, name)
-
-    find_class = look_up
-
-
-@pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 317")
-def test_a_find_class_under_another_name_has_not_spent_inner_tickets(a):
-    test_an_unpickler_with_a_wrapped_find_class_has_not_spent_inner_tickets(a, UnderAnotherName)

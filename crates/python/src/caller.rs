@@ -31,7 +31,7 @@ use pyo3::{
 use crate::{
     body,
     errors::{Handlers, has_waited_in_vain, is_from_look, is_interruption},
-    exit,
+    exit, find_class,
     forks::{Found, intern},
     lock,
 };
@@ -223,8 +223,16 @@ fn latest_lookup_in(frame: &Bound<PyAny>) -> PyResult<Option<(Latest, u32)>> {
     })
 }
 
-fn name_of<'py>(frame: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
-    frame.getattr(intern!(frame.py(), "f_code"))?.getattr(intern!(frame.py(), "co_name"))
+pub fn name_of<'py>(frame: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    code_of(frame).getattr(intern!(frame.py(), "co_name"))
+}
+
+/// Unlike `f_code`, this runs no audit hook.
+#[allow(unsafe_code)]
+pub fn code_of<'py>(frame: &Bound<'py, PyAny>) -> Bound<'py, PyAny> {
+    let py = frame.py();
+    // SAFETY: this thread has the GIL. All callers pass what Python gave as a frame, and that gives a new reference that is never null.
+    unsafe { Bound::from_owned_ptr(py, ffi::PyFrame_GetCode(frame.as_ptr().cast()).cast()) }
 }
 
 fn instruction_of(frame: &Bound<PyAny>) -> PyResult<i64> {
@@ -308,87 +316,21 @@ fn audit_hook(event: &Bound<PyString>, arguments: &Bound<PyAny>) -> PyResult<()>
     let is_of_loads = (module == "pickle" || module == "_pickle")
         && ["loads", "_loads", "load", "_load"].iter().any(|loads| name == *loads);
     let py = event.py();
-    let Ok(mut frame) = sys(py)?.call_method0("_getframe") else { return Ok(()) };
-    let mut module = Some(module.into_any().unbind());
+    let Ok(frame) = sys(py)?.call_method0("_getframe") else { return Ok(()) };
+    let entries = find_class::entries_above(&frame);
     // One `find_class` may work for another. A tag on a frame in between does no harm, as that ends at once.
-    while let Some(entry) = entry_to_find_class(&frame) {
-        (frame, module) = (entry.getattr(intern!(py, "f_back"))?, None);
-        Caller::at_or_above(frame.clone())?.tag(Lookup { module: None, is_of_loads })?;
+    for entry in &entries {
+        let caller = Caller::at_or_above(entry.getattr(intern!(py, "f_back"))?)?;
+        caller.tag(Lookup { module: None, is_of_loads })?;
     }
-    let Some(module) = module else { return Ok(()) };
-    let module = (references_to(&module) > REFERENCES_WITHOUT_MEMO).then_some(module);
+    let module = Some(module.into_any().unbind())
+        .filter(|module| entries.is_empty() && references_to(module) > REFERENCES_WITHOUT_MEMO);
     Caller::at_or_above(frame)?.tag(Lookup { module, is_of_loads })
-}
-
-/// This frame, and the few that are next above it.
-fn frames_from<'py>(frame: &Bound<'py, PyAny>) -> impl Iterator<Item = Bound<'py, PyAny>> {
-    /// Every look-up of every unpickler pays for these.
-    const MOST_FRAMES: usize = 8;
-    let py = frame.py();
-    iter::successors(Some(frame.clone()), move |frame| frame.getattr(intern!(py, "f_back")).ok())
-        .take_while(|frame| !frame.is_none())
-        .take(MOST_FRAMES)
-}
-
-/// The frame of what an unpickler has as its `find_class`, if this frame is that or works for it.
-///
-/// With a decorator it has another name, but the method that it wraps shows whose it is.
-fn entry_to_find_class<'py>(frame: &Bound<'py, PyAny>) -> Option<Bound<'py, PyAny>> {
-    let name = intern!(frame.py(), "find_class");
-    let method = frames_from(frame)
-        .find(|frame| name_of(frame).and_then(|its| its.eq(name)).unwrap_or(false))?;
-    let entry = first_argument_in(&method).and_then(|unpickler| unpickler.getattr(name));
-    Some(entry.ok().and_then(|entry| frame_of(&entry, &method)).unwrap_or(method))
-}
-
-fn first_argument_in<'py>(frame: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
-    let (code, variables) = (frame.getattr("f_code")?, frame.getattr("f_locals")?);
-    let names = code.getattr("co_varnames")?;
-    if code.getattr("co_argcount")?.is_truthy()? {
-        return variables.get_item(names.get_item(0)?);
-    }
-    variables.get_item(names.get_item(code.getattr("co_kwonlyargcount")?)?)?.get_item(0)
-}
-
-/// The nearest that runs this function. All of one decorator's wrappers have the same code.
-fn frame_of<'py>(
-    function: &Bound<'py, PyAny>,
-    from: &Bound<'py, PyAny>,
-) -> Option<Bound<'py, PyAny>> {
-    let code = function.getattr("__code__").ok()?;
-    let with_code =
-        || frames_from(from).filter(|frame| frame.getattr("f_code").is_ok_and(|its| its.is(&code)));
-    with_code()
-        .find(|frame| wraps_the_same(frame, function).unwrap_or(false))
-        .or_else(|| with_code().next())
-}
-
-/// Whether a frame with this function's code has the callables of its closure and its defaults.
-fn wraps_the_same(frame: &Bound<PyAny>, function: &Bound<PyAny>) -> PyResult<bool> {
-    let (code, variables) = (frame.getattr("f_code")?, frame.getattr("f_locals")?);
-    let items = |of: &Bound<'_, PyAny>, name| -> PyResult<Vec<Py<PyAny>>> {
-        Ok(of.getattr(name)?.extract::<Option<_>>()?.unwrap_or_default())
-    };
-    let (py, own) = (frame.py(), PyDict::new(frame.py()));
-    for (name, cell) in iter::zip(items(&code, "co_freevars")?, items(function, "__closure__")?) {
-        own.set_item(name, cell.getattr(py, "cell_contents").ok())?;
-    }
-    let positional = items(&code, "co_varnames")?;
-    let positional = positional.iter().take(code.getattr("co_argcount")?.extract()?);
-    for (name, default) in
-        iter::zip(positional.rev(), items(function, "__defaults__")?.iter().rev())
-    {
-        own.set_item(name, default)?;
-    }
-    if let Ok(defaults) = function.getattr("__kwdefaults__")?.cast::<PyDict>() {
-        own.update(defaults.as_mapping())?;
-    }
-    let mut wrapped = own.iter().filter(|(_, value)| value.is_callable());
-    Ok(wrapped.all(|(name, value)| variables.get_item(name).is_ok_and(|its| its.is(&value))))
 }
 
 pub fn tag_callers_from_now_on(py: Python) -> PyResult<()> {
     IMPORTED_BY.store(process::id(), Relaxed);
+    find_class::unpicklers(py)?;
     sys(py)?.call_method1("addaudithook", (wrap_pyfunction!(audit_hook, py)?,)).map(drop)
 }
 

@@ -8,7 +8,7 @@
 //! | `worker`, `handle`, `message`, `buffers` | the classes that a program uses, and fetched bytes |
 //! | `aio`, `call` | the same calls for asyncio, and the `Bell` that wakes its event loop |
 //! | `body`, `plain`, `classes` | a message's body as bytes: common types directly, and the rest by pickle |
-//! | `unpickling`, `caller` | loading the handles in a plain pickle, and seeing how that ends |
+//! | `unpickling`, `caller`, `find_class` | loading the handles in a plain pickle, and seeing how that ends |
 //! | `hand_over` | using the handle of another worker in this process |
 //! | `errors`, `exit` | waiting without the GIL, exceptions, and closing workers at exit |
 //! | `tail`, `held_signals` | ending a call so that a signal can't part the program from its result |
@@ -25,6 +25,7 @@ mod classes;
 mod collective;
 mod errors;
 mod exit;
+mod find_class;
 mod forks;
 mod hand_over;
 mod handle;

@@ -350,7 +350,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [853](bug-853-the-search-stops-the-loop.md) | The search of compressed data stopped the event loop, and inert containers were refused | **partly open** |
 | [854](bug-854-a-closed-shuffle-keeps-its-handles.md) | A cancelled peer-to-peer rechunk kept its values in the Dask workers | fixed |
 | [855](bug-855-a-shard-is-read-twice.md) | An output of a peer-to-peer rechunk could not be computed twice | fixed |
-| [856](bug-856-a-handle-to-a-numpy-scalar-is-true.md) | `flags[i] = handle` stores true for a NumPy scalar that is false | **given up** |
+| [856](bug-856-a-handle-to-a-numpy-scalar-is-true.md) | `flags[i] = handle` stored true for a NumPy scalar that is false | **part given up** |
 | [860](bug-860-a-late-write-is-tidied-away.md) | A late write that was tidied away left the holder refused, and never told | fixed |
 | [861](bug-861-an-old-name-record.md) | One name's old record cost a live worker its name for good | **partly open** |
 | [862](bug-862-a-name-goes-back-to-a-worker-that-lost-it.md) | A worker that was told it was replaced got the name's messages for seconds | fixed |

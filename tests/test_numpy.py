@@ -239,18 +239,15 @@ def test_every_way_to_set_one_element_takes_a_handle_for_its_data(a, element, dt
     assert got.tolist() == [array.astype(dtype).item()] * 3
 
 
-misread = pytest.mark.xfail(strict=True, reason="bug 856", raises=AssertionError)
-
-
 @pytest.mark.parametrize(
     "value",
     [
         np.True_,
         np.ones((1, 1)),
-        pytest.param(np.False_, marks=misread),
-        pytest.param(np.float32(0), marks=misread),
-        pytest.param(np.zeros(1, bool), marks=misread),
-        pytest.param(np.ma.zeros(1), marks=misread),
+        np.False_,
+        np.float32(0),
+        np.zeros(1, bool),
+        np.ma.zeros(1),
     ],
     ids=repr,
 )
@@ -262,7 +259,6 @@ def test_a_handle_to_a_numpy_scalar_or_one_element_sets_a_flag_as_that_does(a, v
     assert str(handle) == repr(handle)
 
 
-@misread
 @pytest.mark.parametrize("value", [False, np.str_("sea")], ids=repr)
 def test_no_other_handle_is_misread_as_one_element(a, value):
     elements = np.array([value])
@@ -271,6 +267,35 @@ def test_no_other_handle_is_misread_as_one_element(a, value):
     except moorings.Refused:
         return
     assert elements[0] == value
+
+
+@pytest.mark.parametrize("value", [np.False_, False, 0, np.zeros(1)], ids=repr)
+def test_a_handle_that_has_set_a_flag_is_still_true_and_kept_by_other_containers(a, value):
+    handle, flags, objects, table = a.put(value), np.ones(2, bool), np.empty(1, object), {}
+    for _ in range(100):  # Python rewrites an instruction that it runs often.
+        flags[:] = True
+        flags[0] = flags.flat[1] = handle
+        assert not flags.any() and handle and str(handle) == repr(handle)
+    handle.drop()
+    objects[0] = table[handle] = handle
+    assert objects[0] is table[handle] is handle
+
+
+@pytest.mark.parametrize(
+    ("value", "dtype"),
+    [(np.zeros(2), bool), (np.zeros(0), bool), (np.array(["sea"]), "U9"), (b"sea", "S9")],
+    ids=repr,
+)
+def test_a_value_that_is_no_such_element_is_not_assigned_as_its_handle(a, value, dtype):
+    with pytest.raises(moorings.Refused, match="assign handle.fetch"):
+        np.zeros(1, dtype)[0] = a.put(value)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 856", raises=AssertionError)
+def test_a_handle_to_a_numpy_scalar_fills_flags_as_that_does(a):
+    flags = np.ones(1, bool)
+    flags.fill(a.put(np.False_))
+    assert not flags[0]
 
 
 def test_a_masked_element_is_refused(a):

@@ -140,7 +140,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - From Python 3.13, a direct call of those three is traced too while the process keeps that method, or another thread is in it. After eight million traced calls the tracing stays on, and Python ran 14 times slower ([332](bug-332-signal-in-the-last-step.md)).
 - Each wait of an asyncio call has a second timer ([224](bug-224-aio-recv-many-interrupted.md)).
 - A body that has a class, or is pickled, takes a few microseconds more, to read the signals' handlers first ([357](bug-357-a-handler-that-leaves-no-trace.md)).
-- Importing Moorings adds an audit hook, which slows each audited event, such as `id`, by about 400 ns. A ticket that a plain pickle's own code loads is spent only as that pickle ends ([317](bug-317-interrupted-after-an-inner-pickle.md)).
+- Importing Moorings adds an audit hook, which slows each audited event, such as `id`, by about 400 ns. Each class that any unpickler looks up takes a walk of the stack, about 5 µs for 50 frames. A ticket that a plain pickle's own code loads is spent only as that pickle ends ([317](bug-317-interrupted-after-an-inner-pickle.md)).
 - A process that has made or read such a pickle searches all that it pickles later, and unpacks all the compressed data in it, at about 2.5 s for each GiB of zlib's. It raises `Timeout` if that outlasts its `timeout`, and a second. A call raises `HandleExpired` if it finds one that has expired in any object's state, even one that the object would never load. The form of such a pickle has changed, and the outer one ends with one more byte ([58](bug-058-handle-in-an-inner-pickle.md)).
 - An asyncio call whose unpacking takes over 20 ms starts a thread for it, and any search unpacks a compressed pickle twice ([853](bug-853-the-search-stops-the-loop.md)).
 - A read of a Dask queue, variable, dataset or metadata sends one more message, and the scheduler keeps its answer until then ([420](bug-420-dask-queue-frees-its-items.md)).

@@ -17,6 +17,8 @@ No rule can give all three of these: Dask's objects of two editions share a clas
 The first two deny the third. Each attempt gave up one of those two, which fail in more common cases.
 
 **Cost.** A digest of the class at the first fetch after each task that brings it, and at each fetch of another edition. If the task has changed the class before that first fetch, the object gets a second class.
+So it does if a member of an enumeration has a list or the like that a method also uses as a global, once cloudpickle has filled that class in twice. Cloudpickle keeps the old members, so in its copy the two are no longer one object.
+That now holds for a function's enumeration too, which used to be trusted.
 
 **Test.** `test_a_stored_object_does_not_take_the_edition_that_cloudpickle_has_brought` and `test_nor_one_that_cloudpickle_has_written_over_its_own` in `tests/test_notebooks.py`.
 `test_cloudpickle_does_not_change_an_object_that_was_fetched_before` is expected to fail.

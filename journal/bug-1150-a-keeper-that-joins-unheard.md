@@ -7,7 +7,7 @@ When the cut healed, the keeper's view conflicted with theirs. It stayed absent,
 
 **Cause.** No member has heard of the join, so the restore can't tell this keeper from one that has stayed away. And a node whose view is of another history could not give that up and keep its store.
 
-**Fix.** The keeper **retreats** (`retreat.rs`). It remembers the last view of its former membership, and what its store had then. If the registry shows another history that awaits it under its former id, it consults the members of that which it has been with.
+**Fix.** The keeper **retreats** (`retreat.rs`). It remembers the last view of its former membership, and what its store had then. If the registry shows another history that names it by its former id or not at all, it consults the members of that which it has been with.
 Once each has a view of that history, no restore can bring the keeper's own back. It then expels its workers, drops the groups of the lost views, and joins again from the view that it remembers. That needs no second restore.
 Its serial numbers start elsewhere, since it may be given the same ids again. If it had expelled the members and freed what they held, those values come back as unreadable, and raise `ValueLost` unless another keeper has them.
 
@@ -15,7 +15,7 @@ A restore that waited for absent keepers would not do. It is promised to work wh
 
 **Cost.** The keeper's workers are expelled a second time. An expelled host keeps a list of its values and tickets until the other members have heard of its return. No format has changed.
 
-**Given up.** The keeper does not retreat if that would undo something that it confirmed in the lost views: a new open ticket, a change to a published name, or a group that it handed on. It stays stalled with all that it has.
+**Given up.** The keeper does not retreat if that would undo something that it confirmed in the lost views: a new open ticket, a change to a published name, or a group that it handed on. Nor does it if it has a ticket in a group that the members have taken for lost. It stays stalled with all that it has.
 Neither side can tell the other from dead hosts, and each is promised to go on, so both can confirm changes to one name, or tickets in two groups of one id. No view can follow from both. That is an argument: no merging of histories was written.
 The operator [has to choose](../docs/cluster.md#an-emptied-or-damaged-registry). Nor does it retreat if every member that it has been with has since been restarted, because it can't tell those from hosts that have built on a backup.
 

@@ -50,13 +50,18 @@ impl Retreat {
         Self { view, id, kept, asked_at: None, testified: BTreeMap::new() }
     }
 
-    /// Whether the view that was `found` in the registry awaits this keeper, and can't come from its `own`.
+    /// Whether the view that was `found` in the registry is of another history than this host's `own`, and
+    /// names the host by its former id or not at all.
     pub fn is_called_for(&self, own: &View, found: &View) -> bool {
-        let has_joined = profiles(own).any(|it| self.is_own(it) && it != self.former());
-        found.absent.get(&self.id) == Some(self.former())
+        let is_awaited = found.absent.get(&self.id) == Some(self.former());
+        let is_named = profiles(found).chain(found.absent.values()).any(|it| self.is_own(it));
+        // This shows a fork however far ahead that view is.
+        let lacks_a_join =
+            is_awaited && profiles(own).any(|it| self.is_own(it) && it != self.former());
+        (is_awaited || !is_named)
             && found.can_follow(&self.view)
             && !own.can_follow(found)
-            && (has_joined || !found.can_follow(own))
+            && (lacks_a_join || !found.can_follow(own))
     }
 
     /// The addresses to consult, once a beat.
@@ -98,6 +103,7 @@ impl Retreat {
         !self.kept.values.keys().any(was_handed_on)
             && !self.kept.published.difference(&now.published).any(|key| is_counted_on(&key.0))
             && now.tickets.difference(&self.kept.tickets).all(survives)
+            && !now.tickets.iter().any(|(value, _)| found.lost.contains(&value.group()))
     }
 
     /// The members of the other history that this host has been with, under whichever ids.

@@ -110,6 +110,29 @@ fn so_do_two_that_joined_together() {
 }
 
 #[test]
+fn so_does_one_whose_copies_have_been_made_again_elsewhere() {
+    let mut hosts = Hosts::new(3);
+    hosts.put(KEEPER);
+    let backup = join_unheard(&mut hosts, &[KEEPER]);
+    go_on_from(&mut hosts, backup, 1);
+    hosts.run(seconds(10));
+    assert!(hosts.view().absent.is_empty() && hosts.all[KEEPER].host.stall().is_some());
+    heal(&mut hosts);
+    assert_eq!(hosts.members(), [1, 2, 4]);
+}
+
+#[test]
+fn a_keeper_gives_up_no_ticket_that_the_members_have_taken_for_lost() {
+    let (mut hosts, ticket, _) = with_a_keeper();
+    let backup = join_unheard(&mut hosts, &[KEEPER]);
+    go_on_from(&mut hosts, backup, 1);
+    hosts.all[0].host.order(Change::Dead(node(KEEPER)));
+    hosts.run(seconds(2));
+    heal(&mut hosts);
+    assert!(hosts.members() == [1, 2] && hosts.has_copy(KEEPER, ticket.handles[0].value));
+}
+
+#[test]
 fn no_id_of_the_lost_views_names_a_new_worker_or_value() {
     let (mut hosts, ..) = with_a_keeper();
     let backup = join_unheard(&mut hosts, &[KEEPER]);

@@ -8,14 +8,27 @@
 
 **Fix.** In part. With [the second fix of bug 741](bug-741-a-host-that-cannot-be-dialled.md), values cross a wall both ways if connections open one way, so those copies are good.
 
-**Given up.** Such hosts are not shut off, and no log warns of them. Behind a wall that stops full packets both ways, copies that are there already still count, and repairs can go there. With four such hosts beside three, a repair sometimes ended in 11 to 16 s. With ten it had not ended after 50 s in 6 runs of 6, in spite of the rule of [bug 914](bug-914-a-trickle-keeps-a-lossy-backup.md). A second death then **loses values**.
+**Second fix.** Behind a wall that stops full packets both ways, a repair stayed with a far host, and a second death lost values. A trial compared that host with two others, which were mostly far too, and acquitted it.
+Preferring hosts that the repair has not tried would cost 2 s for each, so we did not build that.
+
+Now a follower whose repair crawls, or a newcomer whose link stands still, is sent 10 kB on a new connection, which either end may dial and a third may forward (`transport/pace/walls.rs`).
+If that does not arrive, every other member is sent the same. Those that get none are *walled off*, and count as slow to that owner until they do. The rules of [bug 914](bug-914-a-trickle-keeps-a-lossy-backup.md) do the rest:
+the repair moves to a host on the owner's side. No whole copy is discarded, nobody is shut off, and a wall that is open one way does not count.
+Beside eight far hosts it moved 2 to 3 s after the death, or 6 s if the wall stopped new connections. Bugs [1470](bug-1470-a-walls-smaller-side-is-shut-off.md) and [1471](bug-1471-the-last-keeper-starts-no-repair.md) are relatives.
+
+**Given up.** Such hosts are not shut off, their own logs don't warn of them, and whole copies that are there already still count. Those are not lost, but may be out of the other side's reach until the wall is gone.
 We tried having each node ask every member in turn for a dial-back. Owners kept their groups on their own side, and a smaller, newer side was shut off.
 That discarded good copies and lost a checkpoint with one rack (bug [1160](bug-1160-a-wall-puts-both-copies-in-one-rack.md)), shut off a larger side for good ([1161](bug-1161-a-larger-side-is-shut-off.md)), and stopped drains ([1162](bug-1162-no-drain-onto-a-walled-side.md)). Either half of the rule can empty a rack, so both were undone.
-That rule did mend the stalled repair. We judged its harm the worse, since it needs only a common firewall, and takes away good copies where the old bug fails to make new ones.
-Counting a member as walled off only if full packets pass in neither direction of dialling is untried, and so is preferring hosts that this repair has not tried. `test_two_hosts_behind_one_firewall_do_not_vouch_for_each_other` and `test_no_repair_goes_to_a_larger_side_that_gets_no_full_packets` are expected to fail.
+`test_two_hosts_behind_one_firewall_do_not_vouch_for_each_other` is expected to fail.
 
-**Cost.** None.
+**Still open.** A long message, such as the inventory of a thousand values, jams a link across such a wall. An owner whose links to most members are jammed is like the smaller side of a partition, and replaces no keeper that is only silent.
+If that keeper has died, and the owner dies too before [anyone says so](bug-1471-the-last-keeper-starts-no-repair.md), **values are lost**. Having such an owner add a keeper, and replace none, is untried: its steps would race with the take-over by a live backup.
+`test_so_does_one_whose_backup_is_not_known_to_be_dead` is expected to fail.
 
-**Test.** `test_old_hosts_are_drained_onto_two_that_they_cannot_dial` in `tests/test_shut_off_hosts.py` shows the part that is fixed.
+**Cost.** One more kind of request, in wire version 33. Each report of a crawl costs two handshakes and 10 kB. A survey costs a handshake with every member, at most once in 5 s, and each that is walled off is tried again every few seconds.
+A host that is paused, or too busy to answer a survey in 1 s, counts as slow until it does, so a repair may leave it.
+
+**Test.** In `tests/test_shut_off_hosts.py`, `test_old_hosts_are_drained_onto_two_that_they_cannot_dial` shows the first fix.
+`test_no_repair_goes_to_a_larger_side_that_gets_no_full_packets` and the three cases of `test_two_hosts_can_die_10_s_apart_beside_a_wall` fail without the second.
 
 **Attacked.** A tester reran both forms of the first script, which passed, and saw the two new tests fail on the code before. Nobody was shut off in 10 runs of 45 s with saturated, lossy and flapping links, detours and pauses, and a host with detours to 9 of 12 or 21 of 24 hosts no longer shut itself off (bug 1001). But behind a one-way firewall, which values can now cross, the fix moved both copies into one rack, whose death lost a checkpoint that survived before (bug 1160, 3 of 3 runs). It also shut off the larger side for good, after a restart or as that grew (bug 1161, 3 of 3), and hung a drain onto two such hosts (bug 1162, 2 of 2).

@@ -434,3 +434,5 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1350](bug-1350-a-tiny-store-passes-its-bound.md) | What is set aside can take a tiny store past its bound | **open** |
 | [1370](bug-1370-members-that-differ-in-long-tuples.md) | A relayed class is another if its set's members differ only in long tuples | fixed |
 | [1371](bug-1371-one-set-literal-in-two-methods.md) | A relayed class is another if two of its methods have the same set literal | fixed |
+| [1470](bug-1470-a-walls-smaller-side-is-shut-off.md) | Sound hosts on a wall's smaller side were shut off for a while | fixed |
+| [1471](bug-1471-the-last-keeper-starts-no-repair.md) | The last keeper started no repair while it heard few hosts | fixed |

@@ -193,6 +193,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - The package needs NumPy 1.26 and cloudpickle 3.1 ([1025](bug-1025-a-numpy-boolean-index.md), [1026](bug-1026-a-relayed-class-is-another.md)).
 - Where the only other host is shut off, ticket calls and `lookup` wait for a silent or absent keeper, as in a cluster of two ([1080](bug-1080-a-paused-backup-gave-way-to-a-shut-off-host.md)).
 - A repair that crawls leads to trials, of a few MB each. That takes one more message, in wire version 33. A repair prefers a sound host in the same rack to a slow one in another ([914](bug-914-a-trickle-keeps-a-lossy-backup.md)).
+- A repair that crawls costs two more handshakes. If no full packets arrive, or a dial-back fails, the node tries every member, at most once in 5 s. That takes one more kind of request, in wire version 33 ([912](bug-912-two-walled-hosts.md)).
 - A backup that still lacks values 30 s after a repair stalled is replaced though it gets some, which copies its group once more ([914](bug-914-a-trickle-keeps-a-lossy-backup.md)).
 - A fetch whose unpickling raises a `ValueError` or the like copies the value's arrays, and unpickles it once more ([1032](bug-1032-an-object-that-writes-as-it-is-unpickled.md)).
 - `put` and `create` raise for a dtype of NumPy's DType API that can't be pickled ([1031](bug-1031-a-dtype-with-no-code.md)).

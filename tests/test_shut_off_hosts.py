@@ -16,6 +16,7 @@ from toolchain import need
 pytestmark = pytest.mark.slow
 
 OPENS = "tcp flags & (syn | ack) == syn"
+FULL_PACKETS = "meta length > 4000"
 CLOSED_PORT = [f"ip daddr HOST {OPENS} reject with icmp type host-prohibited"]
 NO_WAY_OUT = [f"ip saddr HOST {OPENS} drop"]
 WRONG_MTU = [f"ip {end} HOST meta length > 4000 drop" for end in ("saddr", "daddr")]
@@ -266,7 +267,6 @@ def test_the_two_oldest_hosts_of_four_do_not_wall_in_the_others(start, connect, 
     assert [last_verdict(node) == "could dial it back" for node in nodes] == [1, 1, 0, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 912")
 @isolated
 def test_no_repair_goes_to_a_larger_side_that_gets_no_full_packets(start, connect, tmp_path):
     """The third host has no value by luck, and too many others are tried before it."""
@@ -293,6 +293,81 @@ def test_no_repair_goes_to_a_larger_side_that_gets_no_full_packets(start, connec
         raise WrongAnswer(error) from error
     bury(second, third)
     assert [handle.fetch(timeout=5) for handle in handles] == VALUES * 2
+
+
+def raise_wall(far, stopped=FULL_PACKETS):
+    """It stops these packets both ways, once every host has its links and has been dialled back."""
+    time.sleep(3)
+    ends = [("saddr", "daddr"), ("daddr", "saddr")]
+    rules = [f"ip {a} HOST ip {b} != HOST {stopped} drop" for a, b in ends]
+    afflict(f"{far[0].host}-{far[-1].host}", rules)
+
+
+@pytest.mark.parametrize(
+    ("stopped", "count"),
+    [(FULL_PACKETS, 12), (FULL_PACKETS, 1200), (OPENS, 12)],
+    ids=["few", "many", "dials"],
+)
+@isolated
+def test_two_hosts_can_die_10_s_apart_beside_a_wall(start, connect, tmp_path, stopped, count):
+    """Every far host is preferred for its rack. A long inventory does not pass either."""
+    cluster = start(1, carry_limit=1, rack="a")
+    first, second = cluster.nodes[0], cluster.add_node(rack="b")
+    values = [n.to_bytes(2) * 10_000 for n in range(count)]
+    writer = connect(second)
+    kept = [writer.put(value) for value in values]
+    reader = connect(third := cluster.add_node(rack="b"))
+    writer.send(reader.id, kept)
+    handles = reader.recv(timeout=10).body
+    raise_wall([cluster.add_node(rack="a") for _ in range(8)], stopped)
+    died_at = time.monotonic()
+    bury(first, third)
+    time.sleep(max(0, died_at + 10 - time.monotonic()))
+    bury(second, third)
+    demand_all(handles, values)
+
+
+def lose_a_backup_beside_jammed_links(start, connect, end):
+    """A long message to each far host holds up its link, so the owner hears fewer than half."""
+    cluster = start(2, carry_limit=1)
+    owner, backup = cluster.nodes
+    writer = connect(owner)
+    kept = [writer.put(value) for value in VALUES]
+    third, *far = (cluster.add_node() for _ in range(5))
+    readers = [connect(node) for node in far]
+    raise_wall(far)
+    for reader in readers:
+        writer.send(reader.id, bytes(10_000))
+    time.sleep(3)
+    end(backup, far[0])
+    try:
+        eventually(lambda: copies_on(third) == len(kept), 8)
+    except AssertionError as error:
+        raise WrongAnswer(error) from error
+
+
+@isolated
+def test_the_last_keeper_repairs_though_a_wall_jams_most_of_its_links(start, connect, tmp_path):
+    lose_a_backup_beside_jammed_links(start, connect, bury)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 912")
+@isolated
+def test_so_does_one_whose_backup_is_not_known_to_be_dead(start, connect, tmp_path):
+    lose_a_backup_beside_jammed_links(start, connect, lambda backup, _: backup.kill())
+
+
+@isolated
+def test_the_smaller_side_of_a_wall_stays_fit_for_repairs(start, connect, tmp_path):
+    """Its two hosts were dialled back by the first. The next ten by id are behind the wall."""
+    first, *far, one, other = start(13).nodes
+    raise_wall(far)
+    bury(first, one)
+    seconds_shut_off = 0
+    for _ in range(14):
+        time.sleep(1)
+        seconds_shut_off += "could dial it back" in map(last_verdict, (one, other))
+    assert seconds_shut_off <= 3
 
 
 @isolated

@@ -72,7 +72,7 @@ impl DialBacks {
         if now < state.next_at || is_awaited() {
             return;
         }
-        state.begin_try(host, now);
+        state.begin_try(host, &self.transport, now);
         match peers::among(&[state.partner], host).pop().filter(|peer| peer.node != state.me) {
             Some(partner) => self.transport.dial_back(&partner),
             None => state.outcome = Some(DialBack::Unclear),
@@ -108,7 +108,7 @@ impl State {
         Self { me, partner: me, acknowledged, outcome, next_at, blame: 0, has_verdict: false }
     }
 
-    fn begin_try(&mut self, host: &mut Host, now: Time) {
+    fn begin_try(&mut self, host: &mut Host, transport: &Transport, now: Time) {
         self.next_at = now + BETWEEN_TRIES;
         let blame = match self.outcome.take() {
             Some(DialBack::Worked) => return,
@@ -116,21 +116,26 @@ impl State {
             Some(DialBack::Unclear) | None => 1,
         };
         if self.acknowledged.is_some_and(|before| host.acknowledged_by(self.partner) > before) {
+            if blame == BLAME_FOR_FAILURE && self.blame < BLAME_FOR_FAILURE {
+                // The next few may all be behind one wall, and this host be needed for repairs before it.
+                transport.survey_walls();
+            }
             self.add_blame(blame, host);
         }
-        self.partner = self.next_partner(host).unwrap_or(self.me);
+        self.partner = self.next_partner(host, transport).unwrap_or(self.me);
         self.acknowledged = host.sound_out(self.partner);
     }
 
     /// Each in turn, by id. One that is shut off would prove nothing, unless both are so by mistake.
-    fn next_partner(&self, host: &Host) -> Option<NodeId> {
+    /// One that is walled off is sure to fail.
+    fn next_partner(&self, host: &Host, transport: &Transport) -> Option<NodeId> {
         let node = host.node()?;
         let members = &node.view().members;
         let after = members.keys().filter(|member| **member > self.partner);
         let turns = after.chain(members.keys()).copied().filter(|member| *member != self.me);
         turns.min_by_key(|member| {
             let is_useless = node.is_shut_off(*member) && !node.is_shut_off(self.me);
-            (host.health().unheard.contains(member), is_useless)
+            (host.health().unheard.contains(member), transport.is_walled_off(*member), is_useless)
         })
     }
 

@@ -45,6 +45,11 @@ impl Steering {
         self.puts.values_mut().flat_map(|(_, stopwatches)| stopwatches).for_each(Stopwatch::look);
     }
 
+    /// A newcomer behind a wall can't say that its repair crawls if its inventory takes a full packet.
+    pub fn look_for_walls(&self, host: &Host) {
+        host.doubted_newcomers().into_iter().for_each(|peer| self.transport.look_for_wall(peer));
+    }
+
     pub fn advise(&self, host: &mut Host) {
         for (peer, pace) in self.transport.take_paces() {
             let Some(node) = host.node_mut() else { return };

@@ -190,6 +190,16 @@ impl Host {
         self.reach.health()
     }
 
+    /// The newcomers of this node's groups that it doubts.
+    pub fn doubted_newcomers(&self) -> BTreeSet<NodeId> {
+        let doubts = self.reach.doubts();
+        let Some(node) = self.node.as_ref().filter(|_| !doubts.is_empty()) else {
+            return BTreeSet::new();
+        };
+        let owned = node.view().groups.values().filter(|group| group.owner == Some(node.id()));
+        owned.filter_map(|group| group.newcomer).filter(|peer| doubts.contains(peer)).collect()
+    }
+
     /// Gives a member something to acknowledge, and says how many messages it has so far, which grows
     /// while it lives. Absent if it is taken for silent, and not only by this node unless that is cut off.
     pub fn sound_out(&mut self, peer: NodeId) -> Option<u64> {

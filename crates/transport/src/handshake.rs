@@ -37,7 +37,7 @@ const COMPLAINT_GAP: Duration = Duration::from_secs(10);
 /// Ours are a few hundred bytes at most, so a longer one is not worth waiting for.
 const LONGEST_RECORD_BYTES: usize = 2048;
 /// More than a jumbo frame, since a path may lose only the packets that are too large for it.
-const PADDING_BYTES: usize = 10_000;
+pub const PADDING_BYTES: usize = 10_000;
 
 pub fn endpoint(secret: &[u8]) -> Endpoint {
     Endpoint::new(secret, "node", VERSION)

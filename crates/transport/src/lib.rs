@@ -464,6 +464,26 @@ impl Transport {
         pace::try_receiver(self.shared.clone(), peer);
     }
 
+    /// For a newcomer whose link stands still. Finds out whether full packets reach it, and if not, which others they don't reach.
+    pub fn look_for_wall(&self, peer: NodeId) {
+        if let Some(membership) = self.shared.membership() {
+            pace::walls::watch(&self.shared, &membership, peer, pace::walls::Cause::Silence);
+        }
+    }
+
+    /// Finds out which peers full packets don't reach.
+    pub fn survey_walls(&self) {
+        self.shared
+            .membership()
+            .inspect(|membership| pace::walls::survey(&self.shared, membership));
+    }
+
+    pub fn is_walled_off(&self, peer: NodeId) -> bool {
+        self.shared
+            .membership()
+            .is_some_and(|membership| lock(&membership.paces).is_walled_off(peer))
+    }
+
     /// The peers whose pace has changed since the last call.
     pub fn take_paces(&self) -> Vec<(NodeId, Pace)> {
         let take = |membership: Arc<Membership>| lock(&membership.paces).take_changes();

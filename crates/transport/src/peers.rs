@@ -240,8 +240,12 @@ impl Pool {
         let turns = &self.turns[lane as usize];
         let count = if self.path.through().is_some() { TURNS_ON_A_DETOUR } else { 1 };
         let turn = turns.clone().acquire_many_owned(count).await.map_err(io::Error::other)?;
+        let mut needs_dial = request.needs_new_connection();
         loop {
-            let pooled = lock(&self.state).idle[lane as usize].pop();
+            // After a dial that a reversal has overtaken, the latest in the pool is new too.
+            let may_be_pooled = !std::mem::take(&mut needs_dial);
+            let pooled =
+                may_be_pooled.then(|| lock(&self.state).idle[lane as usize].pop()).flatten();
             let may_be_stale = pooled.is_some();
             let mut channel = match pooled {
                 Some((channel, _)) => channel,

@@ -17,7 +17,7 @@ use crate::{
     channel::{Channel, Cover, MOST_PIECE_BYTES},
     line::{self, Turn},
     lock,
-    pace::{Role, Stopwatch, trial},
+    pace::{Role, Stopwatch, trial, walls},
     peers::{Lane, Pool},
     slab,
     socket::{STALL_LIMIT, within},
@@ -97,6 +97,10 @@ async fn answer(
     match route {
         Route::Zeros => return trial::send_zeros(channel).await,
         Route::Ping => return channel.send(&pong(shared)).await,
+        Route::Padding => {
+            within(STALL_LIMIT, walls::receive_padding(channel)).await?;
+            return channel.send(&pong(shared)).await;
+        }
         Route::Warning(sick) => {
             shared.membership().inspect(|membership| trial::heed_warning(membership, sick));
             return channel.send(&pong(shared)).await;

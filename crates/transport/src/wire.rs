@@ -26,6 +26,11 @@ impl Request {
         (self.value, self.offset, self.len) == (value, 0, len)
             && !matches!(self.route, Route::Slab(_))
     }
+
+    /// One that is older than a firewall says nothing of the others that a repair needs.
+    pub fn needs_new_connection(&self) -> bool {
+        matches!(self.route, Route::Padding)
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -51,6 +56,8 @@ pub enum Route {
     Warning(NodeId),
     /// Zeros the other way round: the node that is asked pulls them, and says how long that took.
     TimeZeros { limit_ms: u32, counting: Counting },
+    /// A ping that is followed by a piece of padding.
+    Padding,
 }
 
 /// From the source.

@@ -312,6 +312,7 @@ impl Dispatcher {
         }
         self.step(Step::ReviewPulls);
         self.steering.look(&self.calls);
+        self.steering.look_for_walls(&self.host);
         for (deadline, call) in self.calls.deadlines() {
             self.step(Step::Advance(call));
             if deadline <= self.now {

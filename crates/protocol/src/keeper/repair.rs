@@ -290,14 +290,16 @@ impl<'a> Repair<'a> {
         self.candidate_where(group, situation, |node| !situation.full.contains_key(&node))
     }
 
-    /// A node that hears few others is more likely at fault than they are, so it starts no repair.
+    /// A node that hears few others is more likely at fault than they are, so it starts no repair, unless
+    /// it is the last keeper: nobody else could, and the newcomer takes a place that is free.
     fn candidate_where(
         &mut self,
         group: &Group,
         situation: &Situation,
         is_allowed: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        if self.health.is_isolated {
+        let is_last_keeper = group.keepers.len() == 1 && self.cx.view().copies > 1;
+        if self.health.is_isolated && !is_last_keeper {
             return None;
         }
         let (me, fit) = (self.cx.me(), self.fit_keepers(group, situation));
@@ -363,6 +365,18 @@ mod tests {
         assert_eq!(step(&cx, &[B], &Situation::default()), None);
         assert_eq!(step(&cx, &[], &ready), Some(Step::Recruit(None)));
         assert_eq!(step(&cx, &[B], &ready), Some(Step::Promote { replacing: Some(B) }));
+    }
+
+    #[test]
+    fn an_isolated_owner_repairs_only_as_the_last_keeper() {
+        let health = Health { unheard: [B, C].into(), is_isolated: true, ..Health::default() };
+        let step = |cx: &Context| {
+            Repair::new(cx, &health).step_as_owner(&cx.group(), &Situation::default())
+        };
+        let mut cx = context(A);
+        assert_eq!(step(&cx), None);
+        cx.change([Change::Dead(B)]);
+        assert_eq!(step(&cx), Some(Step::Recruit(Some(D))));
     }
 
     #[test]

@@ -1,9 +1,10 @@
 //! Noticing a slow peer: transfers are timed, one that is late leads to a [`trial`], and [`paces`] keeps
-//! what was found.
+//! what was found. [`walls`] finds the peers that get no full packets at all.
 
 pub mod paces;
 mod pings;
 pub mod trial;
+pub mod walls;
 
 use std::{
     mem::replace,
@@ -149,6 +150,7 @@ impl Stopwatch {
 /// For a peer that has itself found a transfer overdue.
 pub(crate) fn try_receiver(shared: Arc<Shared>, suspect: NodeId) {
     let Some(membership) = shared.membership() else { return };
+    walls::watch(&shared, &membership, suspect, walls::Cause::Crawl);
     if lock(&membership.paces).begin_trial(suspect, OVERDUE, Instant::now()) {
         spawn(Trial { shared, membership, suspect, ways: &[Way::To], late: None });
     }

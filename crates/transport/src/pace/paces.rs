@@ -4,11 +4,12 @@
 //! Starting again elsewhere costs bytes, so that takes a peer that is *slow*.
 //!
 //! Invariant: a peer is found *sick*, slow or unsteady, only in a trial against other peers, and never
-//! by its history. So when every link is as slow as the next, none is.
+//! by its history. So when every link is as slow as the next, none is. One that full packets
+//! don't reach at all is [walled off](super::walls), and counts as slow without a trial.
 
 use std::{
     collections::BTreeMap,
-    mem::take,
+    mem::{replace, take},
     time::{Duration, Instant},
 };
 
@@ -52,6 +53,8 @@ pub const OVERDUE: Duration = secs(1);
 const BETWEEN_OVERDUE_TRIALS: Duration = secs(3);
 /// On slow links a trial is a real load. So one that finds nothing also costs the time for this many bytes.
 const VAIN_TRIAL_COSTS_BYTES: f64 = 200e6;
+/// A survey for walls costs a handshake with every peer.
+const BETWEEN_SURVEYS: Duration = secs(5);
 
 const fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
@@ -116,6 +119,7 @@ pub struct Paces {
     others_s_per_byte: Option<(f64, Instant)>,
     /// When all the trials that can be saved up will be there again.
     trials_saved_at: Option<Instant>,
+    surveyed_at: Option<Instant>,
     changed: Vec<NodeId>,
 }
 
@@ -124,6 +128,8 @@ struct Record {
     verdict: Option<Verdict>,
     was_sick_before: bool,
     is_on_trial: bool,
+    is_watched: bool,
+    is_walled_off: bool,
     trial_ended_at: Option<Instant>,
     bytes_since_trial: u64,
     /// Another host has found it sick.
@@ -134,6 +140,10 @@ struct Record {
 }
 
 impl Record {
+    fn is_slow(&self) -> bool {
+        self.is_walled_off || self.verdict == Some(Verdict::Slow)
+    }
+
     fn is_sick(&self) -> bool {
         self.verdict.is_some_and(|verdict| verdict != Verdict::Well)
     }
@@ -250,8 +260,38 @@ impl Paces {
         }
     }
 
+    /// Whether the caller is to make one.
+    pub fn begin_survey(&mut self, now: Instant) -> bool {
+        let is_due = self.surveyed_at.is_none_or(|at| now >= at + BETWEEN_SURVEYS);
+        if is_due {
+            self.surveyed_at = Some(now);
+        }
+        is_due
+    }
+
+    /// Whether the caller is to watch for a wall before this peer, and then call [`Self::end_watch`].
+    pub fn begin_watch(&mut self, peer: NodeId) -> bool {
+        !replace(&mut self.records.entry(peer).or_default().is_watched, true)
+    }
+
+    pub fn end_watch(&mut self, peer: NodeId) {
+        self.records.entry(peer).and_modify(|record| record.is_watched = false);
+    }
+
+    pub fn set_walled_off(&mut self, peer: NodeId, is_walled_off: bool) {
+        self.records.entry(peer).and_modify(|record| {
+            record.is_walled_off = is_walled_off;
+            record.verdict.get_or_insert(Verdict::Well);
+        });
+        self.note_change(peer);
+    }
+
+    pub fn is_walled_off(&self, peer: NodeId) -> bool {
+        self.get(peer).is_walled_off
+    }
+
     pub fn is_slow(&self, peer: NodeId) -> bool {
-        self.get(peer).verdict == Some(Verdict::Slow)
+        self.get(peer).is_slow()
     }
 
     pub fn is_sick(&self, peer: NodeId) -> bool {
@@ -275,7 +315,7 @@ impl Paces {
 
     pub fn take_changes(&mut self) -> Vec<(NodeId, Pace)> {
         let pace = |r: Record| Pace {
-            is_slow: r.verdict.map(|verdict| verdict == Verdict::Slow),
+            is_slow: r.verdict.map(|_| r.is_slow()),
             shunned_until: r.shunned_until.max(r.warned_until),
         };
         let changed = take(&mut self.changed);

@@ -230,7 +230,7 @@ impl Trial {
     }
 }
 
-fn pause(membership: &Membership) -> Duration {
+pub(super) fn pause(membership: &Membership) -> Duration {
     PAUSE_PER_MEMBER * membership.introductions().len() as u32
 }
 
@@ -296,6 +296,6 @@ pub async fn send_zeros(channel: &mut Channel) -> io::Result<()> {
 }
 
 /// It is for no bytes of any value, so none that was sent ahead can pass for its answer.
-fn request(route: Route) -> (Request, Option<&'static [u8]>) {
+pub(super) fn request(route: Route) -> (Request, Option<&'static [u8]>) {
     (Request { value: ValueId::new(GroupId(0), 0), offset: 0, len: 0, route }, None)
 }

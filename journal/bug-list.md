@@ -384,7 +384,6 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [963](bug-963-one-decorator-twice.md) | A `find_class` with the same decorator as its base's spends inner tickets early | fixed |
 | [980](bug-980-without-gives-up-a-live-newcomer.md) | `restore --without` a dead member also gives up a live newcomer | fixed |
 | [1000](bug-1000-a-publish-confirmed-one-copy.md) | `publish` and `dumps` confirmed what had one copy | **part given up** |
-| [1260](bug-1260-a-silent-host-holds-up-an-open-ticket.md) | In a full cluster, a silent host that keeps nothing holds up an open ticket | a cost of 1000's fix |
 | [1001](bug-1001-detours-shut-a-sound-host-off.md) | A host that needed detours to a few others shut itself off | fixed |
 | [1020](bug-1020-a-token-replaces-a-class-handle.md) | Dask's token replaced the handles of a script's class by tuples | fixed |
 | [1021](bug-1021-a-dataframe-keeps-the-users-handles.md) | A Dask DataFrame's tasks had the user's own handles, so `drop` freed their arguments | fixed |
@@ -429,10 +428,13 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1240](bug-1240-a-set-that-its-members-know.md) | `put` took minutes if a class had a set that its members refer to | fixed |
 | [1241](bug-1241-an-instance-comes-home-a-stranger.md) | An instance that came home was of another class | fixed |
 | [1242](bug-1242-a-second-try-finds-dropped-handles.md) | A fetch that was tried twice returned a dropped handle | fixed |
+| [1260](bug-1260-a-silent-host-holds-up-an-open-ticket.md) | In a full cluster, a silent host that keeps nothing holds up an open ticket | a cost of 1000's fix |
 | [1280](bug-1280-a-rival-hides-a-live-newcomer.md) | A restore over a rival view gave up a live newcomer that was not named | fixed |
 | [1300](bug-1300-carried-values-raise-a-false-warning.md) | `status` warned of no room on a host that already carried the group's values | fixed |
 | [1350](bug-1350-a-tiny-store-passes-its-bound.md) | What is set aside can take a tiny store past its bound | **open** |
 | [1370](bug-1370-members-that-differ-in-long-tuples.md) | A relayed class is another if its set's members differ only in long tuples | fixed |
 | [1371](bug-1371-one-set-literal-in-two-methods.md) | A relayed class is another if two of its methods have the same set literal | fixed |
+| [1400](bug-1400-a-refused-change-was-made.md) | A `publish` or `unpublish` that raised `Refused` or `KeyboardInterrupt` had changed the name | **part given up** |
+| [1440](bug-1440-cancel-waits-for-other-tickets.md) | `moorings cancel` failed while workers used other open tickets | fixed |
 | [1470](bug-1470-a-walls-smaller-side-is-shut-off.md) | Sound hosts on a wall's smaller side were shut off for a while | fixed |
 | [1471](bug-1471-the-last-keeper-starts-no-repair.md) | The last keeper started no repair while it heard few hosts | fixed |

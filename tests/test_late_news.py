@@ -1,6 +1,7 @@
 """What reaches the members late, or comes to nothing, misleads no restore of published names."""
 
 import contextlib
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -170,3 +171,32 @@ def test_a_backup_of_a_commit_that_was_undone_drops_no_checkpoint(start, connect
     go_back(disk, backup)
     restore(other)
     assert other.lookup("state", timeout=20) == "day 1"
+
+
+def test_a_change_whose_worker_is_closed_does_not_say_that_it_was_refused(day_1, gate):
+    other, _, worker = day_1
+    with ThreadPoolExecutor() as pool, gate.holding(*UNPUBLISHING) as reached:
+        removing = pool.submit(worker.unpublish, "state")
+        assert reached.wait(20)
+        worker.close()
+        error = removing.exception(20)
+    eventually(lambda: other.published(timeout=20) == ["other"])
+    assert isinstance(error, moorings.Unavailable)
+    with pytest.raises(moorings.Refused):
+        worker.unpublish("other")
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.NotFound, reason="bug 1400")
+def test_a_change_that_is_interrupted_after_its_commit_is_undone(day_1, gate, request):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    other, _, worker = day_1
+    before = signal.signal(signal.SIGUSR1, interrupt)
+    request.addfinalizer(lambda: signal.signal(signal.SIGUSR1, before))
+    with ThreadPoolExecutor() as pool, gate.holding(*UNPUBLISHING) as reached:
+        pool.submit(lambda: reached.wait(20) and signal.raise_signal(signal.SIGUSR1))
+        with pytest.raises(KeyboardInterrupt):
+            worker.unpublish("state")
+    time.sleep(3)
+    assert other.lookup("state") == "day 1"

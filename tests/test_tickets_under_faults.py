@@ -16,6 +16,7 @@ from support import (
     await_stats,
     command,
     eventually,
+    script,
     takes,
 )
 
@@ -381,3 +382,33 @@ def test_a_containers_ticket_comes_back_whole_although_other_hosts_were_cut_off_
     with inner:
         Saved(inner, saved.seed).check()
     await_empty(reader)
+
+
+def test_an_operators_cancel_does_not_wait_for_other_tickets(start, connect):
+    load = """
+        import sys, threading
+        import moorings
+
+        worker = moorings.connect(sys.argv[1])
+        handle = worker.put(bytes(100_000))
+
+        def pass_on():
+            while True:
+                worker.loads(worker.dumps(handle)).drop()
+
+        for _ in range(8):
+            threading.Thread(target=pass_on).start()
+        print()
+    """
+    nodes = start(6, memory="64MiB").nodes
+    worker = connect(nodes[0])
+    tickets = [worker.dumps(worker.put(bytes(100_000))) for _ in range(3)]
+    listed = json.loads(command("ls", "--json", node=nodes[0]).stdout)["tickets"]
+    with contextlib.ExitStack() as stack:
+        for busy in [stack.enter_context(script(load, node.address)) for node in nodes]:
+            assert busy.stdout.readline()
+        for ticket in listed:
+            command("cancel", ticket["id"], node=nodes[0])
+    for ticket in tickets:
+        with pytest.raises(moorings.HandleExpired):
+            worker.loads(ticket)

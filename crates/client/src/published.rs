@@ -146,9 +146,17 @@ impl Worker {
         wait: Wait,
     ) -> Result<bool> {
         let (name, own_name) = (name.into(), self.name().map(String::from));
-        match self.ask(PublishedCall::Change { name, handles, required, own_name }, wait)? {
-            Outcome::WasPublished(was_published) => Ok(was_published),
-            _ => Err(nonsense("the node's answer about a name")),
+        let change = Call::Published(PublishedCall::Change { name, handles, required, own_name });
+        self.session().check()?;
+        match self.session().start(|| Ok(change))?.finish("a published name", wait) {
+            Ok(Outcome::WasPublished(was_published)) => Ok(was_published),
+            Ok(_) => Err(nonsense("the node's answer about a name")),
+            // That would say that nothing has changed, and the node's verdict has not been heard.
+            Err(error) if error.kind == ErrorKind::Refused && self.session().check().is_err() => {
+                let message = format!("the name may mean the old object or the new, since {error}");
+                Err(Error::new(ErrorKind::Unavailable, message))
+            }
+            Err(error) => Err(error),
         }
     }
 

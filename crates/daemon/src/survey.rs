@@ -139,7 +139,7 @@ pub fn answer(
         Question::Cancel(ticket) => {
             let node = host.node_mut()?;
             let was_here = node.cancel_here(ticket);
-            let is_confirmed = node.has_confirmed_ends();
+            let is_confirmed = node.has_confirmed_end(ticket);
             serde_json::to_vec(&Cancellation { was_here, is_confirmed, view: node.view().number })
         }
         Question::IsAlive(worker) => serde_json::to_vec(&node.has_worker(worker)),

@@ -380,3 +380,14 @@ pub enum TicketOp {
     /// Takes that back. A ticket that has ended, or that another load has spent, stays so.
     Reopen(TicketId, Load),
 }
+
+impl TicketOp {
+    /// The ticket that it makes, spends, reopens or ends.
+    pub(crate) fn ticket(&self) -> Option<TicketId> {
+        match self {
+            Self::Check | Self::Prepare | Self::Confirm(_) => None,
+            Self::Save(id, _) | Self::End(id) | Self::EndInGroup(id) => Some(*id),
+            Self::Spend(id, _) | Self::Reopen(id, _) => Some(*id),
+        }
+    }
+}

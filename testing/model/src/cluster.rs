@@ -302,7 +302,7 @@ impl Cluster {
         let mut is_done = true;
         for node in self.view().members.keys().copied().collect::<Vec<_>>() {
             is_done &= !self.give(node, &Input::CancelHere(ticket))?;
-            is_done &= self.node(node).has_confirmed_ends();
+            is_done &= self.node(node).has_confirmed_end(ticket);
             is_done &= self.node(node).view().number == self.view().number;
         }
         let is_done =

@@ -431,11 +431,11 @@ impl Keeper {
         !values.is_empty()
     }
 
-    /// Whether every keeper of this node's groups knows of every ticket that has ended here.
-    pub fn is_confirmed(&self) -> bool {
+    /// Whether every keeper of this node's groups knows what has become of a ticket here.
+    pub fn is_confirmed(&self, ticket: TicketId) -> bool {
         self.replicas
             .values()
-            .all(|r| !matches!(&r.role, Role::Owner(owner) if !owner.is_confirmed()))
+            .all(|r| !matches!(&r.role, Role::Owner(owner) if !owner.is_confirmed(ticket)))
     }
 
     /// Ends the tickets whose time is up. A follower does so too, in case the owner is lost first.

@@ -5,7 +5,7 @@
 //! the group next, however late, agrees with all that was said. Only a load that is taken back is
 //! answered sooner, once its ticket has ended: that answer promises nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::{
     inquiries::Inquiries,
@@ -28,6 +28,8 @@ pub(super) struct Owner {
     /// The puts that are not yet saved, and who has yet to confirm each.
     puts: BTreeMap<ValueId, Vec<NodeId>>,
     mirrors_sent: u64,
+    /// The numbers of those that change a ticket, until every follower has confirmed them.
+    changes: VecDeque<(u64, TicketId)>,
     /// By how many mirrors the followers must first confirm.
     answers: BTreeMap<u64, Vec<Answer>>,
     /// Those of them that call a value lost.
@@ -93,6 +95,7 @@ impl Owner {
             followers: followers.collect(),
             puts: BTreeMap::new(),
             mirrors_sent: 0,
+            changes: VecDeque::new(),
             answers: BTreeMap::new(),
             losses_to_tell: BTreeSet::new(),
             reopenings: BTreeSet::new(),
@@ -148,6 +151,9 @@ impl Owner {
             }
         }
         self.mirrors_sent += 1;
+        if !self.followers.is_empty() {
+            self.changes.extend(op.ticket().map(|id| (self.mirrors_sent, id)));
+        }
         self.tell_followers(cx, &Message::Mirror { group: self.group, op, values });
     }
 
@@ -264,6 +270,8 @@ impl Owner {
     pub fn on_mirrored(&mut self, cx: &mut Context, from: NodeId) {
         let follower = self.followers.iter_mut().filter(|follower| follower.node == from);
         follower.for_each(|follower| follower.mirrors_confirmed += 1);
+        let confirmed = self.followers.iter().map(|follower| follower.mirrors_confirmed).min();
+        self.changes.drain(..self.changes.partition_point(|(at, _)| Some(*at) <= confirmed));
         self.release_answers(cx);
     }
 
@@ -311,16 +319,16 @@ impl Owner {
         self.puts.get(&value).map_or(&[], Vec::as_slice)
     }
 
-    /// Whether every follower has all that this node has mirrored. A newcomer must too, since it may
-    /// be promoted on the strength of an inventory that came before.
-    pub fn is_confirmed(&self) -> bool {
-        self.is_informed()
-            && self.followers.iter().all(|f| f.mirrors_confirmed >= self.mirrors_sent)
+    /// Whether every follower has all that this node has mirrored of a ticket. A newcomer must too,
+    /// since it may be promoted on the strength of an inventory that came before.
+    pub fn is_confirmed(&self, ticket: TicketId) -> bool {
+        self.is_informed() && self.changes.iter().all(|(_, id)| *id != ticket)
     }
 
     pub fn len(&self) -> usize {
         self.puts.len()
             + self.answers.values().map(Vec::len).sum::<usize>()
+            + self.changes.len()
             + self.inquiries.len()
             + self.unconfirmed.len()
             + self.saves.len()
@@ -432,9 +440,9 @@ mod tests {
         owner.mirror(&mut cx, TicketOp::End(TICKET), Vec::new());
         [B, C].into_iter().for_each(|follower| owner.on_synced(&mut cx, follower));
         owner.on_mirrored(&mut cx, B);
-        assert!(owner.is_newcomer_ready() && !owner.is_confirmed());
+        assert!(owner.is_newcomer_ready() && !owner.is_confirmed(TICKET));
         owner.on_mirrored(&mut cx, C);
-        assert!(owner.is_confirmed());
+        assert!(owner.is_confirmed(TICKET));
     }
 
     #[test]

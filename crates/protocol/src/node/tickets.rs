@@ -155,7 +155,7 @@ impl Node {
     /// Cancels whatever this node can of a ticket, and returns whether it had any of it.
     ///
     /// An operator has only the id, and so asks every node, again and again until none has anything
-    /// and each [has confirmed its ends](Self::has_confirmed_ends).
+    /// and each [has confirmed its end](Self::has_confirmed_end).
     pub fn cancel_here(&mut self, id: TicketId) -> bool {
         let was_open = self.keeper.cancel(&mut self.cx, id);
         let was_held = self.held_tickets.end_where(&mut self.cx, |_, ticket| ticket == id);
@@ -163,9 +163,9 @@ impl Node {
         was_open || was_held
     }
 
-    /// Whether all who could own this node's groups after it know of every ticket that has ended.
-    pub fn has_confirmed_ends(&self) -> bool {
-        self.keeper.is_confirmed()
+    /// Whether all who could own this node's groups after it know what has become of a ticket.
+    pub fn has_confirmed_end(&self, ticket: TicketId) -> bool {
+        self.keeper.is_confirmed(ticket)
     }
 
     /// Whether one host alone could keep the ticket. A value that is down or lost has its own error.

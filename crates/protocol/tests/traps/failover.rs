@@ -158,8 +158,8 @@ fn an_operators_cancel_is_not_over_while_the_next_owner_has_yet_to_hear_that_it_
     k.deliver(o, c);
     [o, b].into_iter().for_each(|keeper| k.expel(keeper));
     // C has nothing to report in its old view, and B still has the ticket.
-    assert!(k.node(c.node).has_confirmed_ends());
+    assert!(k.node(c.node).has_confirmed_end(ticket.id));
     k.install(c);
-    assert!(!k.node(c.node).has_confirmed_ends());
+    assert!(!k.node(c.node).has_confirmed_end(ticket.id));
     assert_expired(&mut k, c, ticket);
 }

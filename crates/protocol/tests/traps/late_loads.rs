@@ -169,7 +169,7 @@ fn an_operators_cancel_that_no_other_keeper_has_heard_of_leaves_that_keeper_the_
         k.settle_with_slow_link(o, a);
         k.step(Step::Sweep(ticket.id));
         k.settle_with_slow_link(o, a);
-        assert!(!k.node(o.node).has_confirmed_ends());
+        assert!(!k.node(o.node).has_confirmed_end(ticket.id));
         if is_owner_lost {
             k.expel(o);
             bring_back(&mut k, b);
@@ -189,9 +189,9 @@ fn an_operators_cancel_is_unconfirmed_until_the_new_backup_has_heard() {
         k.settle_only(|step| matches!(step, Step::Install(..)));
         k.step(sweep[usize::from(is_cancelled_first)].clone());
         k.repair_only(|step| *step != Step::Deliver(o.node, a.node));
-        assert!(!k.node(o.node).has_confirmed_ends(), "{is_cancelled_first}");
+        assert!(!k.node(o.node).has_confirmed_end(ticket.id), "{is_cancelled_first}");
         k.come_to_rest();
-        assert!(k.node(o.node).has_confirmed_ends());
+        assert!(k.node(o.node).has_confirmed_end(ticket.id));
     }
 }
 

@@ -167,7 +167,7 @@ impl Trial {
                 is_finished &= answers
                     && self.cluster.call(machine, |node| {
                         let was_here = node.cancel_here(id);
-                        !was_here && node.has_confirmed_ends() && node.view().number == view.number
+                        !was_here && node.has_confirmed_end(id) && node.view().number == view.number
                     });
                 self.judge()?;
             }

@@ -435,6 +435,12 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1370](bug-1370-members-that-differ-in-long-tuples.md) | A relayed class is another if its set's members differ only in long tuples | fixed |
 | [1371](bug-1371-one-set-literal-in-two-methods.md) | A relayed class is another if two of its methods have the same set literal | fixed |
 | [1400](bug-1400-a-refused-change-was-made.md) | A `publish` or `unpublish` that raised `Refused` or `KeyboardInterrupt` had changed the name | **part given up** |
+| [1421](bug-1421-a-queue-loses-an-item.md) | A `multiprocessing.Queue` threw an item away if its handle could not be pickled | fixed |
+| [1422](bug-1422-array-equal-hides-an-error.md) | `numpy.array_equal` said False of a handle whose fetch failed | fixed |
+| [1423](bug-1423-a-mask-of-another-shape.md) | `numpy.ma.cov` of two handles gave wrong numbers | fixed |
+| [1424](bug-1424-an-empty-fortran-expression.md) | Fortran refuses an empty expression | **given up** |
+| [1426](bug-1426-a-buffers-object-was-the-whole-value.md) | The pickle manual's class with an out-of-band buffer was fetched with other bytes | fixed |
+| [1427](bug-1427-a-subclass-loses-attributes.md) | Two kinds of array subclass lost attributes that their own pickle keeps | fixed |
 | [1440](bug-1440-cancel-waits-for-other-tickets.md) | `moorings cancel` failed while workers used other open tickets | fixed |
 | [1470](bug-1470-a-walls-smaller-side-is-shut-off.md) | Sound hosts on a wall's smaller side were shut off for a while | fixed |
 | [1471](bug-1471-the-last-keeper-starts-no-repair.md) | The last keeper started no repair while it heard few hosts | fixed |

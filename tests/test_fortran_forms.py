@@ -259,6 +259,11 @@ def test_every_empty_section_can_be_put(run):
     run(["call moorings_put(worker, a(:, three:1), handle)"])
 
 
+@pytest.mark.xfail(strict=True, reason="bug 1424")
+def test_an_empty_expression_can_be_put(run):
+    run(["call moorings_put(worker, pack(a, a < 0), handle)"])
+
+
 def test_a_fetch_takes_an_empty_section_and_a_pointer_with_any_bounds(run):
     def fetch(bounds, shape):
         return f"""p => below_zero

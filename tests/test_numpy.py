@@ -345,3 +345,52 @@ def test_swapped_numbers_in_a_message_or_a_ticket_stay_swapped(a, kind):
         a.send(a, each)
         for got in a.recv().body, a.loads(a.dumps(each)), a.loads(a.dumps((each, lambda: 0)))[0]:
             assert got.dtype == each.dtype and np.array_equal(got, each)
+
+
+def test_a_masked_array_that_hides_nothing_can_be_given_another_shape(a):
+    x, y = np.ma.array([1.0, 2, 3, 5], mask=False), np.ma.array([2.0, 4, 7, 7], mask=False)
+    assert np.ma.cov(a.put(x), a.put(y)).tolist() == np.ma.cov(x, y).tolist()
+    assert np.ma.getmaskarray(np.ma.array(a.put(x), ndmin=2)).shape == (1, 4)
+
+
+@pytest.mark.parametrize("compare", [np.array_equal, np.array_equiv])
+def test_a_comparison_does_not_call_a_value_different_that_it_could_not_read(a, compare):
+    with a.put(GRID) as dropped:
+        assert compare(dropped, GRID) and not compare(dropped, GRID + 1)
+    for operands in (dropped, GRID), (GRID.tolist(), dropped), ([dropped], [GRID]):
+        with pytest.raises(moorings.HandleDropped):
+            compare(*operands)
+    masked, listed = a.put(MASKED), a.put([1, 2])
+    for operands in (masked, masked), (listed, [1, 2]), ([1, 2], listed), (listed, listed):
+        with pytest.raises(moorings.Refused):
+            compare(*operands)
+
+
+class Stations(np.ma.MaskedArray):
+    def __getstate__(self):
+        return super().__getstate__(), getattr(self, "units", None)
+
+    def __setstate__(self, state):
+        super().__setstate__(state[0])
+        self.units = state[1]
+
+
+class Field(np.ndarray):
+    __slots__ = ("units",)
+
+    def __reduce__(self):
+        make, arguments, state = super().__reduce__()
+        return make, arguments, (state, self.units)
+
+    def __setstate__(self, state):
+        super().__setstate__(state[0])
+        self.units = state[1]
+
+
+@pytest.mark.parametrize(("kind", "dtype"), [(Stations, "i4,f8"), (Field, ">f8")])
+def test_a_subclass_keeps_the_attributes_that_its_pickle_does(a, kind, dtype):
+    array = np.ones(3, dtype).view(kind)
+    array.units = "degC"
+    a.send(a, array)
+    for got in a.put(array).fetch(), a.recv().body:
+        assert (got.units, got.dtype, got.tolist()) == ("degC", array.dtype, array.tolist())

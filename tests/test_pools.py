@@ -9,7 +9,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import nullcontext
+from contextlib import closing, nullcontext
 
 import numpy as np
 import pytest
@@ -331,3 +331,20 @@ def test_a_restart_while_a_result_is_read_leaves_no_ticket(start, connect, tmp_p
         with handle, pytest.raises(moorings.Expelled) if seed < read_before else nullcontext():
             assert np.array_equal(handle.fetch(), noise(SIZE, seed))
     await_empty(connect(cluster.nodes[0]))
+
+
+@pytest.mark.parametrize("cause", ["HandleDropped", "Expelled"])
+def test_a_queue_loses_no_item_whose_handle_cannot_be_pickled(start, connect, cause):
+    cluster = start(3)
+    handle = connect(cluster.nodes[0]).put(np.ones(SIZE))
+    handle.drop() if cause == "HandleDropped" else cluster.nodes[0].kill()
+    with closing(multiprocessing.Queue()) as items:
+        passed_on = handle
+        for _ in range(2):
+            items.put(("day 1", passed_on))
+            items.put(("day 2", None))
+            (day, passed_on), (later, _) = items.get(timeout=SECONDS), items.get(timeout=10)
+            assert (day, later, passed_on.id) == ("day 1", "day 2", handle.id)
+            for use in lambda it: it.fetch(), lambda it: np.array_equal(it, [1]), pickle.dumps:
+                with pytest.raises(getattr(moorings, cause)):
+                    use(passed_on)

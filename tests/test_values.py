@@ -227,3 +227,20 @@ def test_an_abandoned_draft_gives_its_room_back(start, connect):
 def test_a_draft_of_objects_is_refused(a):
     with pytest.raises(moorings.Refused, match="put"):
         a.create(3, object)
+
+
+class ZeroCopyByteArray(bytearray):
+    """From the manual of `pickle`."""
+
+    def __reduce_ex__(self, protocol):
+        return type(self)._reconstruct, (pickle.PickleBuffer(self),), None
+
+    @classmethod
+    def _reconstruct(cls, buffer):
+        with memoryview(buffer) as view:
+            return view.obj if type(view.obj) is cls else cls(view.obj)
+
+
+def test_the_object_behind_a_buffer_that_is_out_of_band_has_only_its_bytes(a):
+    parts = [ZeroCopyByteArray(part) for part in (b"abc", b"", b"tide" * 100_000)]
+    assert a.put(parts).fetch() == parts

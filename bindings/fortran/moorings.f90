@@ -480,7 +480,8 @@ contains
   end subroutine
 
   !> The last extent of an assumed-size array is -1. gfortran gives an empty section such as a(3:1)
-  !> a negative extent too, so that one can't be told from it. Other negative extents mean 0.
+  !> a negative extent too, as it does an empty expression, so those can't be told from it.
+  !> Other negative extents mean 0.
   integer(c_int) function check_size_is_known(extents) result(status)
     integer(c_int64_t), intent(in) :: extents(:)
 
@@ -488,7 +489,8 @@ contains
     if (size(extents) == 0) return
     if (extents(size(extents)) /= -1) return
     status = c_refuse("the array's size is unknown; pass a(:n) for an array declared a(*), " // &
-      "and a(i:max(j, i - 1)) for a section that may be empty" // c_null_char)
+      "a(i:max(j, i - 1)) for a section that may be empty, and an allocatable variable " // &
+      "for an expression that may be" // c_null_char)
   end function
 
   !> `data` is null if it fails.

@@ -119,10 +119,21 @@ def reduce_masked(value: Any) -> Any:
     if not value.dtype.names:
         return NotImplemented
     # NumPy pickles a mask's bytes as they lie, and unpickles them as if they were packed.
-    table = value.view()
+    table = with_attributes_of(value, value.view())
     if (mask := packed_mask(value)) is not None:
         table._mask = mask
     return table.__reduce_ex__(5)
+
+
+def with_attributes_of(original: Any, array: Any) -> Any:
+    """A subclass need not pass its attributes on to its views and copies."""
+    state: Any = object.__getstate__(original)
+    named, in_slots = state if isinstance(state, tuple) else (state, {})
+    for name, attribute in (named or {}).items():
+        vars(array)[name] = attribute
+    for name, attribute in in_slots.items():
+        object.__setattr__(array, name, attribute)
+    return array
 
 
 def reduce_faithfully(value: Any) -> Any:
@@ -153,9 +164,7 @@ def as_it_was(array: Any, swapped_dtype: Any, is_hard: bool) -> Any:
     if not isinstance(array, array_type()):  # A subclass may unpickle as anything.
         return array
     if swapped_dtype is not None and array.dtype == swapped_dtype.newbyteorder():
-        native, array = array, array.astype(swapped_dtype)
-        for name, attribute in getattr(native, "__dict__", {}).items():
-            vars(array).setdefault(name, attribute)
+        array = with_attributes_of(array, array.astype(swapped_dtype))
     if is_hard:
         array._hardmask = True
     return array

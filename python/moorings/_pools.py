@@ -2,7 +2,8 @@
 
 An error there would end the child, or the parent's thread that reads results, and `Pool` would wait
 for ever. A queue's item would be gone. So the load is tried again for a while, and then put off
-until the handle is used.
+until the handle is used. A queue also throws away an item that it fails to pickle, so a handle
+whose ticket can't be made goes as a stand-in that raises the reason.
 """
 
 from __future__ import annotations
@@ -11,11 +12,13 @@ import contextlib
 import operator
 import os
 import queue
+import sys
 import threading
 import time
 import weakref
 from typing import Any
 
+from . import _comparisons
 from ._native import Handle, ticket_value
 from ._worker import _is_pool_reading, _pools_worker, _programs_worker_in
 from .errors import BadHandle, Error, Expelled, HandleDropped, Unavailable
@@ -91,7 +94,7 @@ class UnloadedHandle:
         return self._loaded()[index]
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> Any:
-        return self._loaded().__array__(dtype, copy)
+        return _comparisons.array_of(self._loaded, dtype, copy)
 
     def __dlpack__(self, **options: Any) -> Any:
         return self._loaded().__dlpack__(**options)
@@ -127,12 +130,43 @@ class UnloadedHandle:
         return self._hash
 
     def __reduce__(self) -> Any:
-        return operator.getitem, ((self._loaded(),), 0)
+        try:
+            return operator.getitem, ((self._loaded(),), 0)
+        except Error as error:
+            if unsent := reduce_unsent(self, error):
+                return unsent
+            raise
 
     def __deepcopy__(self, _memo: object = None) -> Handle:
         return self._loaded().__copy__()
 
     __copy__ = __deepcopy__
+
+
+class UnsentHandle(UnloadedHandle):
+    """It has no ticket, so it holds nothing, and each use raises why."""
+
+    def __init__(self, id: str, hashed: int, error: Error) -> None:
+        self.id, self._hash, self._error = id, hashed, error
+
+    def _loaded(self) -> Handle:
+        raise type(self._error)(*self._error.args)
+
+    def drop(self) -> None:
+        pass
+
+
+def reduce_unsent(handle: Handle | UnloadedHandle, error: BaseException) -> Any:
+    """None unless a queue would only print the error, and go on to its next item."""
+    frame: Any = sys._getframe().f_back
+    while frame and frame.f_code.co_qualname != "Queue._feed":
+        frame = frame.f_back
+    # An executor's queue fails the task's future instead.
+    on_error = frame and getattr(frame.f_locals.get("onerror"), "__qualname__", None)
+    if on_error != "Queue._on_queue_feeder_error" or not isinstance(error, Error):
+        return None
+    reason = type(error)(f"the queue's sender could not pickle this handle: {error}")
+    return UnsentHandle, (handle.id, hash(handle), reason)
 
 
 class Abandoned:

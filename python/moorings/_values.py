@@ -18,7 +18,7 @@ import struct
 import sys
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
-from . import _elements, _native, _pickling, _slabs
+from . import _comparisons, _elements, _native, _pickling, _slabs
 from ._native import Handle
 from ._signals import handlers, is_from_handler
 from .errors import BadIndex, Error, Refused
@@ -195,7 +195,7 @@ def unpack_pickle(view: memoryview, inner: list[Handle]) -> Any:
         offset += -offset % ALIGNMENT
         pieces.append(view[offset : offset + length])
         offset += length
-    data, *buffers = pieces
+    data, buffers = pieces[0], [memoryview(_native.Piece(piece)) for piece in pieces[1:]]
     if not buffers:
         return _pickling.load(data, inner)
     # An object may need to write to its arrays as it is unpickled. Then all are copied, and it gets
@@ -241,13 +241,18 @@ def as_array(handle: Handle, meta: bytes, dtype: Any, copy: bool | None) -> NDAr
         element = numpy.empty((), object)
         element[()] = handle
         return element
-    if layout(meta).shape is None:
-        way = "handle.fetch()" if meta else "numpy.frombuffer(handle.fetch(), dtype)"
-        raise Refused(
-            f"{handle.id} is not an array, so NumPy can't take its handle; use {way} for the "
-            "value, or dtype=object for an array of handles"
-        )
-    array = _unmasked(handle, handle.fetch())
+    try:
+        if layout(meta).shape is None:
+            way = "handle.fetch()" if meta else "numpy.frombuffer(handle.fetch(), dtype)"
+            raise Refused(
+                f"{handle.id} is not an array, so NumPy can't take its handle; use {way} for the "
+                "value, or dtype=object for an array of handles"
+            )
+        array = _unmasked(handle, handle.fetch())
+    except Exception as error:
+        if not _comparisons.would_hide_an_error():
+            raise
+        return _comparisons.raising(error, layout(meta).shape)
     if copy is None:
         return numpy.asanyarray(array, dtype)
     return numpy.array(array, dtype, copy=copy, subok=True)
@@ -286,8 +291,7 @@ def _unmasked(handle: Handle, array: Any) -> Any:
 
     if type(array) is numpy.ndarray or not numpy.ma.isMaskedArray(array):
         return array
-    mask = _pickling.packed_mask(array)
-    if mask is not None and any(part.any() for part in bytes_of(mask, "K")):
+    if _hides_something(array):
         raise Refused(
             f"{handle.id} has masked elements, and NumPy can't see a mask through a handle; "
             "give it handle.fetch(), or handle.fetch().filled()"
@@ -295,11 +299,21 @@ def _unmasked(handle: Handle, array: Any) -> Any:
     return array.data
 
 
+def _hides_something(array: Any) -> bool:
+    mask = _pickling.packed_mask(array)
+    return mask is not None and any(part.any() for part in bytes_of(mask, "K"))
+
+
 def mask_of(handle: Handle, meta: bytes) -> Any:
     shape, _, order, _ = layout(meta)
     if shape is None or order:
         raise AttributeError(f"{handle.id} is not a masked array")
-    return handle.fetch()._mask
+    import numpy
+
+    array = handle.fetch()
+    mask = array._mask
+    # NumPy may reshape the data and not the mask. The data are refused if anything is hidden.
+    return mask if _hides_something(array) else numpy.ma.nomask
 
 
 def summarize(meta: bytes, nbytes: int) -> str:

@@ -84,6 +84,28 @@ impl Buffer {
     }
 }
 
+/// A part of fetched bytes that shows no more of them, even as a `memoryview`'s `obj`.
+#[pyclass(frozen, module = "moorings._native")]
+pub struct Piece(Borrowed);
+
+#[pymethods]
+impl Piece {
+    #[new]
+    fn new(part: &Bound<PyAny>) -> PyResult<Self> {
+        Borrowed::new(part).map(Self)
+    }
+
+    unsafe fn __getbuffer__(
+        this: Bound<Self>,
+        view: *mut ffi::Py_buffer,
+        flags: c_int,
+    ) -> PyResult<()> {
+        let Borrowed(part) = &this.get().0;
+        // SAFETY: the bytes are borrowed until this object is freed, and are exported read-only.
+        unsafe { export(&this, view, flags, (part.buf_ptr().cast(), part.len_bytes()), true) }
+    }
+}
+
 /// Memory that can be written until it is sealed.
 #[pyclass(frozen, module = "moorings._native")]
 pub struct Draft {

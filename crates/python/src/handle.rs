@@ -14,7 +14,7 @@ use rustc_hash::FxBuildHasher;
 use crate::{
     buffers::Buffer,
     caller,
-    errors::{HandleDropped, Refused, blocking, raise},
+    errors::{HandleDropped, Refused, blocking, raise, runs_handlers},
     exit,
     forks::Found,
 };
@@ -246,22 +246,15 @@ impl Handle {
     }
 
     fn __reduce__<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyTuple>> {
-        if this.get().dropped() {
-            return Err(HandleDropped::new_err(format!(
-                "this handle to {} was dropped before it was pickled; a multiprocessing.Queue \
-                pickles later, so put worker.dumps(handle) on it, or leave the handle undropped",
-                this.get().id()
-            )));
-        }
         let py = this.py();
-        exit::guard_this_thread();
-        let pickling = py.import("moorings._pickling")?;
-        if let Some(reduced) = pickling.call_method1("instead_of_ticket", (this,))?.extract()? {
-            return Ok(reduced);
-        }
-        let (load, worker) = (pickling.getattr("LOAD_HANDLE")?, this.get().0.worker());
-        let ticket = crate::worker::dumps(worker, this, client::Terms::default(), None)?;
-        (load, (ticket, worker.address().as_os_str())).into_pyobject(py)
+        Self::reduce(this).or_else(|error| {
+            // A queue pickles in a thread of its own.
+            if runs_handlers() {
+                return Err(error);
+            }
+            let reduce = py.import("moorings._pools")?.getattr("reduce_unsent")?;
+            reduce.call1((this, error.value(py)))?.extract::<Option<_>>()?.ok_or(error)
+        })
     }
 
     fn __eq__(&self, other: &Self) -> bool {
@@ -284,6 +277,25 @@ pub fn hash_of(id: &str) -> isize {
 }
 
 impl Handle {
+    fn reduce<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyTuple>> {
+        if this.get().dropped() {
+            return Err(HandleDropped::new_err(format!(
+                "this handle to {} was dropped before it was pickled; a multiprocessing.Queue \
+                pickles later, so put worker.dumps(handle) on it, or leave the handle undropped",
+                this.get().id()
+            )));
+        }
+        let py = this.py();
+        exit::guard_this_thread();
+        let pickling = py.import("moorings._pickling")?;
+        if let Some(reduced) = pickling.call_method1("instead_of_ticket", (this,))?.extract()? {
+            return Ok(reduced);
+        }
+        let (load, worker) = (pickling.getattr("LOAD_HANDLE")?, this.get().0.worker());
+        let ticket = crate::worker::dumps(worker, this, client::Terms::default(), None)?;
+        (load, (ticket, worker.address().as_os_str())).into_pyobject(py)
+    }
+
     pub fn unpack<'py>(&self, py: Python<'py>, fetched: Fetched) -> PyResult<Bound<'py, PyAny>> {
         let inner: Vec<_> = fetched.inner.into_iter().map(Self).collect();
         values(py)?.call_method1("unpack", (self.0.meta(), Buffer(fetched.buffer), inner))

@@ -56,7 +56,7 @@ mod _native {
         aio::{AsyncWorker, Bell, Caller, Joined, start_joining},
         awake_seconds,
         body::Collector,
-        buffers::{Buffer, Draft},
+        buffers::{Buffer, Draft, Piece},
         call::Call,
         collective::{Collective, raise_early_interruption, take_part},
         default_address, describe_array, describe_pickle,

@@ -35,6 +35,7 @@ from .. import (
     Worker,
     current_worker,
 )
+from .._comparisons import array_of
 from .._native import shared_handles, ticket_value
 from .._pickling import pickling_module
 from ._retries import PASSING, PASSING_IN_A_LOAD, Retries, is_done
@@ -208,7 +209,7 @@ class LostHandle:
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> Any:
         if dtype is None or numpy.dtype(dtype).kind != "O":
-            return self._loaded().__array__(dtype, copy)
+            return array_of(self._loaded, dtype, copy)
         element = numpy.empty((), object)
         element[()] = self
         return element

@@ -9,3 +9,4 @@
 **Still open.** No fix was tried. A limit that grew with `--memory` would only move the edge. The fix of bug 941 stays, since that bug could run a node out of memory.
 
 **Test.** `test_two_full_hosts_swap_values_that_the_other_partly_has` in `tests/test_set_aside.py` is expected to fail.
+A second reader found that it shows a hang: nothing came in 40 s, and with 700 MiB both messages came in 3 s.

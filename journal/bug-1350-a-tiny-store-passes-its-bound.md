@@ -9,3 +9,4 @@
 **Still open.** No fix was tried. A limit that shrank with the store would make more swaps hang, as in [bug 530](bug-530-two-full-hosts-swap-messages.md).
 
 **Test.** `test_so_it_is_beside_a_tiny_store` in `tests/test_set_aside.py` is expected to fail.
+A second reader found that it passes the bound at the second batch of 14, and levels off at 3.1 times, so timing can hardly hide that.

@@ -17,7 +17,7 @@ The peer's silence on its link would not do as a bound either, since a link can 
 As before, nobody can write a mark during an outage, so one that reaches into the last 3 s of the pause [spares the host](bug-460-pause-of-29-seconds-after-an-outage.md).
 
 **Cost.** A count takes up to five bytes, where it took three. It is no longer the number of renewals, which nothing relied on. That is part of wire version 33.
-The model's checks of membership have up to 2.4 times as many states.
+Nine of the model's ten checks of membership have up to 2.4 times as many states. The tenth, of a founding, has 112 million, and was not counted before.
 
 **Test.** `a_host_survives_no_pause_of_30_seconds_whose_last_renewal_is_read_after_an_outage`, in `crates/protocol/tests/hosts/membership.rs`, fails without the fix, and so does the test after it.
 The one after that, and the test of bug 920, show that a suspension loses no host.

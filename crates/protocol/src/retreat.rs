@@ -32,7 +32,8 @@ pub(crate) struct Contents {
     pub published: BTreeSet<EntryKey>,
 }
 
-/// Lasts from the end of a membership until there are other members, and all have heard of the next.
+/// Lasts from the end of a membership until all the members have heard of the next, unless they have all
+/// joined again like this host.
 #[derive(Clone, Debug)]
 pub(crate) struct Retreat {
     /// The last view of that membership.
@@ -62,6 +63,15 @@ impl Retreat {
             && found.can_follow(&self.view)
             && !own.can_follow(found)
             && (lacks_a_join || !found.can_follow(own))
+    }
+
+    /// Whether each member has joined again since the former view. Their joins can all be lost together.
+    pub fn has_only_returners(&self, view: &View) -> bool {
+        let has_returned = |now: &Profile| {
+            let mut before = profiles(&self.view).chain(self.view.absent.values());
+            before.any(|it| it.store == now.store && it != now)
+        };
+        profiles(view).all(has_returned)
     }
 
     /// The addresses to consult, once a beat.

@@ -99,14 +99,18 @@ fn a_keeper_whose_join_was_lost_comes_back_with_its_store() {
 
 #[test]
 fn so_do_two_that_joined_together() {
-    let mut hosts = Hosts::new(5);
-    let saved = hosts.put(KEEPER);
-    let ticket = hosts.leave_in_ticket(KEEPER, &[saved]);
-    let keepers = Vec::from_iter(hosts.group(saved).keepers.iter().copied().map(index));
-    let backup = join_unheard(&mut hosts, &keepers);
-    go_on_from(&mut hosts, backup, 1);
-    heal(&mut hosts);
-    assert!(hosts.members().len() == 5 && loads(&mut hosts, ticket));
+    for (alone_for, members_left) in [(0, 5), (40, 2)] {
+        let mut hosts = Hosts::new(5);
+        let saved = hosts.put(KEEPER);
+        let ticket = hosts.leave_in_ticket(KEEPER, &[saved]);
+        let keepers = Vec::from_iter(hosts.group(saved).keepers.iter().copied().map(index));
+        let backup = join_unheard(&mut hosts, &keepers);
+        hosts.run(seconds(alone_for));
+        assert_eq!(hosts.members().len(), members_left);
+        go_on_from(&mut hosts, backup, 1);
+        heal(&mut hosts);
+        assert!(hosts.members().len() == 5 && loads(&mut hosts, ticket), "{alone_for}");
+    }
 }
 
 #[test]

@@ -442,5 +442,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1426](bug-1426-a-buffers-object-was-the-whole-value.md) | The pickle manual's class with an out-of-band buffer was fetched with other bytes | fixed |
 | [1427](bug-1427-a-subclass-loses-attributes.md) | Two kinds of array subclass lost attributes that their own pickle keeps | fixed |
 | [1440](bug-1440-cancel-waits-for-other-tickets.md) | `moorings cancel` failed while workers used other open tickets | fixed |
+| [1442](bug-1442-an-emptied-registry-hides-a-lost-name.md) | On an emptied or old registry, `status` and `ls` counted no lost name | fixed |
+| [1443](bug-1443-an-expelled-keeper-cannot-restore.md) | A keeper that had read of its expulsion could not restore | fixed |
 | [1470](bug-1470-a-walls-smaller-side-is-shut-off.md) | Sound hosts on a wall's smaller side were shut off for a while | fixed |
 | [1471](bug-1471-the-last-keeper-starts-no-repair.md) | The last keeper started no repair while it heard few hosts | fixed |

@@ -23,8 +23,7 @@ use crate::words::{
 };
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
-const NAMES_UNREAD: &str =
-    "the registry did not answer, so published names may hold more that is unavailable or lost";
+const NAMES_UNREAD: &str = "the registry did not answer or may lack names, so published names may hold more that is unavailable or lost";
 const IS_LATE: &str = "is alive, but did not answer in time";
 
 #[derive(clap::Args)]

@@ -48,14 +48,24 @@ fn key(digest: Digest) -> String {
     format!("{FOLDER}/{:016x}", u64::from_le_bytes(digest))
 }
 
-/// Files whatever these members have and the registry lacks. Says how many entries that was.
-pub fn restore(registry: &Sealed, inbox: &Inbox, members: &BTreeSet<NodeId>) -> Result<usize> {
+/// Files whatever this host and these members have and the registry lacks. Says how many entries that was.
+pub fn restore(
+    registry: &Sealed,
+    inbox: &Inbox,
+    own: &Entries,
+    members: &BTreeSet<NodeId>,
+) -> Result<usize> {
     let (mut done, mut written) = (BTreeSet::new(), 0);
-    for &node in members {
+    for member in members.iter().copied().map(Some).chain([None]) {
         loop {
-            let question = Question::Annals { except: done.clone() };
-            let page = asking::ask::<Page>(inbox, vec![node], question).given.remove(&node);
-            let page = page.ok_or_else(|| format!("{node} has stopped answering; try again"))?;
+            let page = match member {
+                Some(node) => {
+                    let question = Question::Annals { except: done.clone() };
+                    let page = asking::ask::<Page>(inbox, vec![node], question).given.remove(&node);
+                    page.ok_or_else(|| format!("{node} has stopped answering; try again"))?
+                }
+                None => own.page(&done),
+            };
             if page.is_empty() {
                 break;
             }

@@ -20,6 +20,7 @@ use crate::{
     names::Verdict,
     poller::Source,
     publications::Finding,
+    restore::Recollection,
     spills::DiskEvent,
     survey::Question,
     workers::Attached,
@@ -78,6 +79,8 @@ pub enum Input {
     IsReplaced(WorkerId, mpsc::Sender<bool>),
     /// Gets no reply while the node is not a member.
     Membership(mpsc::Sender<(NodeId, Arc<View>)>),
+    /// Gets a reply only while the node is stalled, and is no member.
+    RecollectOutside(mpsc::Sender<Recollection>),
     /// Gets one reply for each node, as soon as it is known.
     Ask {
         nodes: Vec<NodeId>,

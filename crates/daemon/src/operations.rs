@@ -31,7 +31,7 @@ use crate::{
         AbsentKeeper, BrokenPair, Counts, Expulsion, HolderKind, Holding, HostStatus, Inventory,
         Member, OutOfReach, PAGE, Repair, Restored, Roll, Status, Ticket, Value, Why, page_of,
     },
-    restore::Plan,
+    restore::{Plan, Recollection},
     rounds::Rounds,
     spare_room::{self, Carried, SpareRoom},
     survey::{Cancellation, Question, Share, Topic},
@@ -79,6 +79,11 @@ pub fn perform(
     fn text(answer: impl Serialize) -> String {
         serde_json::to_string(&answer).expect("reports are plain data")
     }
+    if let Operation::Restore { without } = &operation
+        && let Some(own) = inbox.ask(Input::RecollectOutside)
+    {
+        return restore_from_outside(inbox, records, &own, without, commander).map(text);
+    }
     let mut cluster = Cluster::reach(inbox)?;
     commander.check_waits()?;
     match operation {
@@ -105,6 +110,26 @@ pub fn perform(
         Operation::Restore { without } => cluster.restore(records, &without, commander).map(text),
         Operation::Unpublish { name } => cluster.unpublish(name, commander).map(text),
     }
+}
+
+/// For an expelled keeper, which can't join again until the registry has been restored.
+fn restore_from_outside(
+    inbox: &Inbox,
+    records: &Records,
+    own: &Recollection,
+    without: &[String],
+    commander: &Commander,
+) -> Result<Restored> {
+    let seen = own.seen().map_err(|error| refused(error.to_string()))?;
+    let members = seen.view.members.iter().map(|(node, member)| (node, &member.profile));
+    let me = members.chain(&seen.view.absent).find(|(_, profile)| profile.store == seen.store);
+    let (&me, _) = me.ok_or_else(not_a_member)?;
+    commander.check_waits()?;
+    let cluster = Cluster { inbox, me, view: seen.view.clone() };
+    let without = without.iter().map(|node| cluster.parse(node)).collect::<Result<Vec<_>>>()?;
+    Plan::of_an_outsider(me, own, &without)
+        .and_then(|plan| plan.carry_out(&records.for_a_restore()?, inbox, commander))
+        .map_err(|error| refused(error.to_string()))
 }
 
 /// True unless the worker is known to have gone.
@@ -299,13 +324,13 @@ impl<'a> Cluster<'a> {
     }
 
     /// Adds what published names hold. The registry is read only if some group is out of reach, and
-    /// this says whether that has failed.
+    /// this says whether it may have had less than the truth.
     fn add_names<T>(&self, records: &Records, surveyed: &mut Surveyed<T>) -> bool {
         let reach = |group| Reach::of(group, &self.view, &surveyed.missing);
         if self.view.lost.is_empty() && self.view.groups.keys().all(|id| reach(*id).is_none()) {
             return false;
         }
-        let Ok(editions) = publications::editions(records) else { return true };
+        let Ok((editions, are_settled)) = publications::editions(records) else { return true };
         for (name, edition) in &editions {
             for &group in edition.ticket.groups.iter().chain([&edition.body.value.group()]) {
                 match reach(group) {
@@ -316,7 +341,7 @@ impl<'a> Cluster<'a> {
                 }
             }
         }
-        false
+        !are_settled
     }
 
     fn status(&mut self, records: &Records) -> Result<Status> {

@@ -26,7 +26,8 @@ pub struct Status {
     /// The published names that hold such values. Those counts are then only the least that there can be.
     pub unavailable_names: u64,
     pub lost_names: u64,
-    /// The registry did not answer, so what only names hold is missing from all these.
+    /// The registry did not answer, has gone back or has unsettled names, so what only names hold may be
+    /// missing from all these.
     pub names_unread: bool,
     pub hosts: BTreeMap<String, HostStatus>,
     pub absent: BTreeMap<String, AbsentKeeper>,

@@ -67,6 +67,8 @@ pub struct Plan {
     left_out: Vec<NodeId>,
     /// Nodes that the operator says are gone, and that joined after the newest view.
     strangers: Vec<NodeId>,
+    /// The highest number of a claim that this host knows of, if it is no member.
+    outsiders_claim: u64,
 }
 
 impl Plan {
@@ -99,7 +101,25 @@ impl Plan {
         names.retain(|(_, worker)| members.contains_key(&worker.node));
         let left_out = without.iter().copied().filter(|node| members.contains_key(node)).collect();
         let strangers = without.iter().copied().filter(|it| !newest.view.knows_node(*it)).collect();
-        Ok(Self { newest, names, left_out, strangers })
+        Ok(Self { newest, names, left_out, strangers, outsiders_claim: 0 })
+    }
+
+    /// For the expelled keeper `me`, when every member is gone. Nobody is asked, so the names are left
+    /// unsettled, and are mended once it has joined, as they are when any absent keeper comes back.
+    pub fn of_an_outsider(me: NodeId, own: &Recollection, without: &[NodeId]) -> Result<Self> {
+        let (_, newest) = newest_of(&[(me, own.seen()?)].into())?;
+        let left_out = Vec::from_iter(newest.view.members.keys().copied());
+        let unnamed = left_out.iter().copied().filter(|it| *it != me && !without.contains(it));
+        let hosts = listed(&Vec::from_iter(unnamed));
+        if !hosts.is_empty() {
+            return Err(format!(
+                "this host was expelled, and can't ask the members; run this on one of them, or add \
+                 `--without {hosts}` if you know that they are all gone"
+            )
+            .into());
+        }
+        let outsiders_claim = own.past_claims.highest_number();
+        Ok(Self { newest, names: Vec::new(), left_out, strangers: Vec::new(), outsiders_claim })
     }
 
     /// The order matters. No view may be proposed that keeps a host that was left out, and no node
@@ -170,7 +190,7 @@ impl Plan {
             if is_sound || self.left_out.is_empty() { Vouching::Now } else { Vouching::Later };
         let (mut written, forged) = restore_published(vouching)?;
         removed += forged;
-        written += annals::restore(ours, inbox, &asked)?;
+        written += annals::restore(ours, inbox, &records.annals, &asked)?;
         written += self.write_names(records, inbox, &asked, &leases)?;
         for &node in &self.left_out {
             self.check_is_meant(commander)?;
@@ -241,7 +261,8 @@ impl Plan {
         if let Some(node) = asked.iter().find(|node| !answers.contains_key(node)) {
             return Err(format!("{node} has stopped answering; try again").into());
         }
-        let (mut named, mut nameless, mut highest) = (BTreeSet::new(), BTreeSet::new(), 0);
+        let (mut named, mut nameless) = (BTreeSet::new(), BTreeSet::new());
+        let mut highest = self.outsiders_claim;
         for answer in answers.into_values() {
             let is_all_heard = departures.is_some() && answer.departures == departures;
             for (worker, ClaimStatus { renewals, doubts }) in answer.claims {

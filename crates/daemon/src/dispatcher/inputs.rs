@@ -15,6 +15,7 @@ use crate::{
     names::Verdict,
     pacing::Share,
     peers, registry, report,
+    restore::Recollection,
     survey::{self, Question},
 };
 
@@ -99,6 +100,13 @@ impl Dispatcher {
             }
             Input::Membership(reply) => {
                 self.host.node().inspect(|node| _ = reply.send((node.id(), node.view().clone())));
+            }
+            Input::RecollectOutside(reply) => {
+                let Self { host, workers, names, hearings, .. } = &*self;
+                if host.node().is_none() && host.stall().is_some() {
+                    _ = reply.send(Recollection::new(host, workers, names, &hearings.past_claims));
+                    self.is_reply_outdated = true;
+                }
             }
             Input::Ask { nodes, question, reply } => self.ask(&nodes, &question, &reply),
             Input::SoundOut(nodes, reply) => {

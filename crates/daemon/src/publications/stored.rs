@@ -371,10 +371,15 @@ fn check_is_not_outvoted(record: &Record, heard: &Heard) -> Result<()> {
     }
 }
 
-/// What each name means now, for operators.
-pub fn editions(records: &Records) -> Result<Vec<(String, Edition)>> {
+/// What each name means now, for operators, and whether no absent keeper may know better.
+pub fn editions(records: &Records) -> Result<(Vec<(String, Edition)>, bool)> {
+    // Before too, since a restore makes the lease good again.
+    records.check_is_current()?;
+    let are_settled = mending::unsettled(records)?.is_empty();
     let all = list(records)?.into_iter();
-    Ok(all.filter_map(|(name, record)| Some((name, record.current()?.clone()))).collect())
+    records.check_is_current()?;
+    let editions = all.filter_map(|(name, record)| Some((name, record.current()?.clone())));
+    Ok((editions.collect(), are_settled))
 }
 
 pub fn get(records: &Records, name: &str) -> Result<Record> {

@@ -7,7 +7,7 @@
 **Cause.** Those counts went by groups, and the backup kept the group up.
 
 **Fix.** The keeper that describes a group also names the values that it can't read, and that no other keeper that answers may have. They count as unavailable, or as lost once they have been called so. `ls` lists them.
-So a value whose copies are all damaged now counts as lost too. `why`, the lists of published names and the last words of `expel --dead` still go by groups, so look at `status` before calling a host dead.
+So a value whose copies are all damaged now counts as lost too. `why` and the lists of published names followed with [1444](bug-1444-a-damaged-checkpoint-is-not-named.md). The last words of `expel --dead` still go by groups, so look at `status` before calling a host dead.
 
 **Cost.** A new field in a node's answer to a survey, and one more pass over its values.
 

@@ -444,5 +444,6 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1440](bug-1440-cancel-waits-for-other-tickets.md) | `moorings cancel` failed while workers used other open tickets | fixed |
 | [1442](bug-1442-an-emptied-registry-hides-a-lost-name.md) | On an emptied or old registry, `status` and `ls` counted no lost name | fixed |
 | [1443](bug-1443-an-expelled-keeper-cannot-restore.md) | A keeper that had read of its expulsion could not restore | fixed |
+| [1444](bug-1444-a-damaged-checkpoint-is-not-named.md) | A checkpoint that was lost on the spill disks was not among `lost_names`, and `why` called it stored | fixed |
 | [1470](bug-1470-a-walls-smaller-side-is-shut-off.md) | Sound hosts on a wall's smaller side were shut off for a while | fixed |
 | [1471](bug-1471-the-last-keeper-starts-no-repair.md) | The last keeper started no repair while it heard few hosts | fixed |

@@ -582,6 +582,32 @@ def test_status_counts_a_value_of_which_a_keeper_has_only_the_record(tmp_path, d
 
 
 @pytest.mark.slow
+def test_a_checkpoint_with_no_good_copy_is_named_as_lost(spilling, connect, directory):
+    cluster = spilling(2)
+    a, b = map(connect, cluster.nodes)
+    damaged = Saved.put(a, 2 * MB).handle
+    for name in "checkpoint", "replaced":
+        a.publish(name, damaged)
+    push_to_disk(a, b)
+    for node in cluster.nodes:
+        assert disk.damage(node.pid, directory)
+    sound = Saved.put(a, MB).handle
+    a.publish("replaced", sound)
+    with pytest.raises(moorings.ValueLost):
+        damaged.fetch(timeout=20)
+
+    def ask(*words):
+        return command(*words, node=cluster.nodes[0]).stdout
+
+    eventually(lambda: a.stats()["lost"] == 1)
+    assert a.stats()["lost_names"] == 1
+    assert json.loads(ask("ls", "--json"))["lost_names"] == ["checkpoint"]
+    assert "it is lost" in ask("why", damaged.id)
+    assert not json.loads(ask("why", damaged.id, "--json"))["stored"]
+    assert json.loads(ask("why", sound.id, "--json"))["stored"]
+
+
+@pytest.mark.slow
 def test_status_counts_a_value_that_every_backup_lacks_while_its_owner_is_silent(
     spilling, connect, directory
 ):

@@ -313,9 +313,12 @@ pub fn why(target: &Target, value: String) -> Result<()> {
             why.value.iter().chain(&why.saved_again).any(|value| value.holder_count.is_none())
                 || why.out_of_reach.as_ref().is_some_and(|it| it.may_have_more_holders);
         let mut holders = match (why.value, why.out_of_reach) {
-            (Some(value), _) => {
+            (Some(value), out_of_reach) => {
                 let site = value.site.map(|site| format!(", put at {site}")).unwrap_or_default();
                 writeln!(out, "{}: {}, owned by {}{site}", why.id, size(value.nbytes), value.owner)?;
+                if out_of_reach.is_some_and(|it| it.lost) {
+                    writeln!(out, "it is lost: no host that keeps it has a good copy")?;
+                }
                 if value.id != why.id {
                     writeln!(out, "it has been saved again as {}", value.id)?;
                 }

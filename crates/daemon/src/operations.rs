@@ -150,6 +150,8 @@ struct Surveyed<T> {
     /// ...with one that may return, or else with none.
     unavailable: Held,
     lost: Held,
+    /// For each published ticket, its values that some keeper can't give.
+    tickets_without_bytes: BTreeMap<TicketId, BTreeSet<ValueId>>,
     /// If not, a keeper may not have known yet that it is an owner.
     is_of_one_view: bool,
 }
@@ -309,7 +311,12 @@ impl<'a> Cluster<'a> {
         rest.extend(lacking.into_keys());
         let (undescribed, unavailable) =
             rest.into_iter().partition(|value| self.has_late_keeper(*value, &missing));
+        let mut tickets_without_bytes = BTreeMap::<_, BTreeSet<_>>::new();
+        for &(value, ticket) in shares.values().flat_map(|share| &share.tickets_without_bytes) {
+            tickets_without_bytes.entry(ticket).or_default().insert(value);
+        }
         Surveyed {
+            tickets_without_bytes,
             findings: shares.into_iter().map(|(node, share)| (node, share.findings)).collect(),
             missing,
             undescribed: Held::of(undescribed),
@@ -323,15 +330,31 @@ impl<'a> Cluster<'a> {
         self.view.group_of(value).is_some_and(|g| g.keepers.iter().any(|k| is_late(missing, *k)))
     }
 
-    /// Adds what published names hold. The registry is read only if some group is out of reach, and
+    /// Adds what published names hold. The registry is read only if something is out of reach, and
     /// this says whether it may have had less than the truth.
     fn add_names<T>(&self, records: &Records, surveyed: &mut Surveyed<T>) -> bool {
         let reach = |group| Reach::of(group, &self.view, &surveyed.missing);
-        if self.view.lost.is_empty() && self.view.groups.keys().all(|id| reach(*id).is_none()) {
+        let is_held_out = |value: &ValueId| {
+            let all = [&surveyed.undescribed, &surveyed.unavailable, &surveyed.lost];
+            all.iter().any(|held| held.values.contains(value))
+        };
+        if !surveyed.tickets_without_bytes.values().flatten().any(is_held_out)
+            && self.view.lost.is_empty()
+            && self.view.groups.keys().all(|id| reach(*id).is_none())
+        {
             return false;
         }
         let Ok((editions, are_settled)) = publications::editions(records) else { return true };
         for (name, edition) in &editions {
+            for value in
+                surveyed.tickets_without_bytes.get(&edition.ticket.id).into_iter().flatten()
+            {
+                for held in
+                    [&mut surveyed.undescribed, &mut surveyed.unavailable, &mut surveyed.lost]
+                {
+                    held.names.extend(held.values.contains(value).then(|| name.clone()));
+                }
+            }
             for &group in edition.ticket.groups.iter().chain([&edition.body.value.group()]) {
                 match reach(group) {
                     Some(Reach::Undescribed) => surveyed.undescribed.add_name(name, edition, group),
@@ -565,7 +588,7 @@ impl<'a> Cluster<'a> {
         let may_keep = |view: &View, node| {
             !view.knows_group(id.group()) || view.group_of(id).is_some_and(|g| g.names(node))
         };
-        let Surveyed { findings, missing, is_of_one_view, .. } =
+        let Surveyed { findings, missing, is_of_one_view, lost: spoiled, .. } =
             self.survey::<Option<Value>>(Topic::Listing(id), may_keep)?;
         let mut why = Why {
             id: self.whole_id(id),
@@ -581,6 +604,15 @@ impl<'a> Cluster<'a> {
 
         if let Some(mut value) = findings.into_values().flatten().next() {
             self.complete_holders(id, &mut value, &missing);
+            if spoiled.values.contains(&id) {
+                why.stored = false;
+                why.out_of_reach = Some(OutOfReach {
+                    lost: true,
+                    keepers: keepers.iter().map(NodeId::to_string).collect(),
+                    holders: value.holders.clone(),
+                    may_have_more_holders: value.holder_count.is_none(),
+                });
+            }
             why.value = Some(value);
         } else if self.has_late_keeper(id, &missing) {
             let hosts = names(&missing, false).join(", ");

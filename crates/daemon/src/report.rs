@@ -319,10 +319,10 @@ pub struct Why {
     pub saved_again: Vec<Value>,
 }
 
-/// What is known of a value that no keeper can describe.
+/// What is known of a value that no keeper can describe, or that is lost.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct OutOfReach {
-    /// Its keepers have all died. Otherwise it is unavailable until one of them answers.
+    /// Its keepers have all died, or have no good copy. Otherwise it is unavailable until one of them answers.
     pub lost: bool,
     pub keepers: Vec<String>,
     /// Those on the hosts that answered.

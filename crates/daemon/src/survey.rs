@@ -103,8 +103,11 @@ pub struct Share<T> {
     /// The values that are held on this node, and that nobody describes. Only for a status and an
     /// inventory's first page.
     pub out_of_reach: Vec<ValueId>,
-    /// Likewise those that it keeps and can't give, each with whether it is lost.
+    /// Likewise those that it keeps and can't give, each with whether it is lost. A listing has its
+    /// value here if that is lost.
     pub without_bytes: Vec<(ValueId, bool)>,
+    /// The published tickets that hold those.
+    pub tickets_without_bytes: Vec<(ValueId, TicketId)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -218,8 +221,15 @@ impl Survey<'_> {
             Topic::Status | Topic::Inventory { .. } => {
                 (self.part.held_out_of_reach(), self.part.without_bytes())
             }
+            Topic::Listing(value) if self.part.has_lost(*value) => (vec![], vec![(*value, true)]),
             _ => Default::default(),
         };
+        let mut tickets_without_bytes = Vec::new();
+        if !without_bytes.is_empty() && !matches!(topic, Topic::Listing(_)) {
+            let lacked = BTreeSet::from_iter(without_bytes.iter().map(|(value, _)| *value));
+            let entries = self.node.published_entries().map(|(value, id, _)| (value, id));
+            tickets_without_bytes.extend(entries.filter(|(value, _)| lacked.contains(value)));
+        }
         let findings = match *topic {
             Topic::Status => serde_json::to_value(self.status(traffic)),
             Topic::Inventory { limit } => serde_json::to_value(self.inventory(limit)),
@@ -241,7 +251,14 @@ impl Survey<'_> {
             }
         };
         let findings = findings?;
-        serde_json::to_vec(&Share { view, is_whole, findings, out_of_reach, without_bytes })
+        serde_json::to_vec(&Share {
+            view,
+            is_whole,
+            findings,
+            out_of_reach,
+            without_bytes,
+            tickets_without_bytes,
+        })
     }
 
     fn status(&self, traffic: Traffic) -> HostStatus {

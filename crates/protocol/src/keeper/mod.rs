@@ -859,6 +859,12 @@ impl Keeper {
             .map(|(value, stored)| (*value, stored.bytes == Bytes::Lost))
     }
 
+    /// Whether [`Self::unreadable_in`] gives this value as lost.
+    pub fn has_lost(&self, value: ValueId) -> bool {
+        let stored = self.replicas.get(&value.group()).and_then(|it| it.values.get(&value));
+        stored.is_some_and(|stored| stored.bytes == Bytes::Lost)
+    }
+
     /// Only the owner knows.
     pub fn is_lacked_by_a_backup(&self, value: ValueId) -> bool {
         let role = self.replicas.get(&value.group()).map(|replica| &replica.role);

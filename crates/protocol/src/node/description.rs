@@ -104,6 +104,12 @@ impl Description<'_> {
         kept.flat_map(|(id, _)| self.node.keeper.unreadable_in(*id)).collect()
     }
 
+    /// Whether [`Self::without_bytes`] gives this value as lost.
+    pub fn has_lost(self, value: ValueId) -> bool {
+        self.view.group_of(value).is_some_and(|group| group.keepers.contains(&self.node.id()))
+            && self.node.keeper.has_lost(value)
+    }
+
     fn group_ids(self) -> impl Iterator<Item = GroupId> {
         self.view.groups.keys().copied().filter(move |id| self.describes(*id))
     }

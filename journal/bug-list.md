@@ -435,12 +435,15 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1370](bug-1370-members-that-differ-in-long-tuples.md) | A relayed class is another if its set's members differ only in long tuples | fixed |
 | [1371](bug-1371-one-set-literal-in-two-methods.md) | A relayed class is another if two of its methods have the same set literal | fixed |
 | [1400](bug-1400-a-refused-change-was-made.md) | A `publish` or `unpublish` that raised `Refused` or `KeyboardInterrupt` had changed the name | **part given up** |
+| [1420](bug-1420-a-released-result-comes-back-lost.md) | A Dask result that was released on its way became a lasting `LostHandle` | fixed |
 | [1421](bug-1421-a-queue-loses-an-item.md) | A `multiprocessing.Queue` threw an item away if its handle could not be pickled | fixed |
 | [1422](bug-1422-array-equal-hides-an-error.md) | `numpy.array_equal` said False of a handle whose fetch failed | fixed |
 | [1423](bug-1423-a-mask-of-another-shape.md) | `numpy.ma.cov` of two handles gave wrong numbers | fixed |
 | [1424](bug-1424-an-empty-fortran-expression.md) | Fortran refuses an empty expression | **given up** |
+| [1425](bug-1425-a-result-ends-with-the-users-worker.md) | Closing a worker of one's own voided a finished Dask result | **partly open** |
 | [1426](bug-1426-a-buffers-object-was-the-whole-value.md) | The pickle manual's class with an out-of-band buffer was fetched with other bytes | fixed |
 | [1427](bug-1427-a-subclass-loses-attributes.md) | Two kinds of array subclass lost attributes that their own pickle keeps | fixed |
+| [1428](bug-1428-a-task-shares-what-it-scatters.md) | A handle that a task scattered and then dropped was dropped for Dask too | fixed |
 | [1440](bug-1440-cancel-waits-for-other-tickets.md) | `moorings cancel` failed while workers used other open tickets | fixed |
 | [1442](bug-1442-an-emptied-registry-hides-a-lost-name.md) | On an emptied or old registry, `status` and `ls` counted no lost name | fixed |
 | [1443](bug-1443-an-expelled-keeper-cannot-restore.md) | A keeper that had read of its expulsion could not restore | fixed |

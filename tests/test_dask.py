@@ -693,6 +693,116 @@ def test_closing_a_worker_of_ones_own_takes_no_handle_from_dask(client, a):
     assert future.result(SECONDS)
 
 
+class Uncopied:
+    def __deepcopy__(self, _memo):
+        raise SystemExit("it has no handle, and so needs no copy")
+
+
+def as_it_is(handle):
+    return handle, lambda result: result
+
+
+def in_an_object(handle):
+    return [Uncopied(), Opaque({"sst": handle})], lambda result: result[1].handle["sst"]
+
+
+def after_a_lock(handle):
+    return (threading.Lock(), handle), lambda result: result[1]
+
+
+def in_a_closure(handle):
+    return lambda: handle, lambda result: result()
+
+
+@pytest.mark.parametrize(
+    "pack",
+    [
+        as_it_is,
+        in_an_object,
+        after_a_lock,
+        pytest.param(
+            in_a_closure,
+            marks=pytest.mark.xfail(strict=True, reason="bug 1425", raises=moorings.HandleDropped),
+        ),
+    ],
+)
+def test_a_result_outlives_the_worker_that_put_it(cluster, a, pack):
+    def connect_and_make():
+        get_worker().users = moorings.connect()
+        return pack(pass_on(make(1)))[0]
+
+    def close_and_check(result):
+        get_worker().users.close()
+        return is_right(pack(None)[1](result), 1)
+
+    with dask_on(cluster) as client:
+        made = client.submit(connect_and_make, workers=["left"])
+        assert client.submit(close_and_check, made, workers=["left"]).result(SECONDS)
+        del made
+        await_empty(a)
+
+
+@pytest.mark.parametrize("way", ["scatter", "gather"])
+def test_a_task_may_drop_what_it_has_scattered_or_gathered(client, a, way):
+    def drive(argument):
+        with distributed.worker_client() as inner:
+            if way == "scatter":
+                with argument:
+                    (future,) = inner.scatter([argument])
+            else:
+                future = inner.submit(make, 1, workers=["left"])
+                inner.gather([future])[0].drop()
+            return inner.submit(is_right, future, 1, workers=["left"]).result(SECONDS)
+
+    assert client.submit(drive, make(1), workers=["left"]).result(SECONDS)
+
+
+class Gate:
+    """Whoever unpickles it waits until its directory has the file `open`."""
+
+    def __init__(self, directory):
+        self.directory = directory
+
+    def __reduce__(self):
+        return pass_gate, (self.directory,)
+
+
+def pass_gate(directory):
+    (directory / "reached").touch()
+    eventually((directory / "open").exists, SECONDS)
+    return Gate(directory)
+
+
+def test_a_result_that_is_released_on_its_way_and_made_again_is_right(client, a, tmp_path):
+    def produce():
+        # Dask unpickles so large a message away from its event loop.
+        return Gate(tmp_path), pass_on(make(1)), np.zeros(32 * MB, np.uint8)
+
+    def check(result):
+        return is_right(result[1], 1)
+
+    def submit():
+        made = client.submit(produce, key="made", workers=["left"])
+        return made, client.submit(check, made, key="checked", workers=["right"])
+
+    def state(dask_worker):
+        return getattr(dask_worker.state.tasks.get("made"), "state", None)
+
+    def state_on(name):
+        address = address_of(client, name)
+        return client.run(state, workers=[address])[address]
+
+    futures = submit()
+    eventually((tmp_path / "reached").exists, SECONDS)
+    del futures
+    eventually(lambda: (state_on("left"), state_on("right")) == (None, "cancelled"), SECONDS)
+    time.sleep(2 * SETTLE_SECONDS)
+    made, checked = submit()
+    eventually(lambda: state_on("right") == "flight", SECONDS)
+    (tmp_path / "open").touch()
+    assert checked.result(SECONDS) and check(made.result(SECONDS))
+
+
 def test_a_published_dataset_holds_its_handles_for_every_reader(client, a):
     client.publish_dataset(sst=make(1), both={"u": [make(2)], "v": Opaque(pass_on(make(3)))})
     for _ in range(2):

@@ -13,6 +13,7 @@ from __future__ import annotations
 
 import contextlib
 import copy
+import functools
 import gc
 import logging
 import threading
@@ -24,7 +25,17 @@ from tornado.ioloop import PeriodicCallback
 
 from .. import Error, Handle, PeerGone, Refused, Worker, current_worker
 from .._worker import _current_worker
-from . import _exceptions, _expressions, _pickles, _requests, _runs, _shuffles, _spills, _threads
+from . import (
+    _exceptions,
+    _expressions,
+    _pickles,
+    _requests,
+    _runs,
+    _shuffles,
+    _spills,
+    _stored,
+    _threads,
+)
 from ._pickles import Anchor, LostHandle, own_worker
 
 __all__ = ["LostHandle", "attach"]
@@ -63,6 +74,7 @@ def install(address: str) -> None:
     _requests.install()
     _shuffles.install()
     _spills.install()
+    _stored.install()
     _threads.install()
 
 
@@ -109,6 +121,8 @@ class OnWorker(WorkerPlugin):
         install(_current_worker(self.address).address)
         self.worker = worker
         worker.handlers[FIND_MAILBOX] = self.find_mailbox
+        # Its handler, for data that has been sent, stays the plain method.
+        worker.update_data = functools.partial(_stored.scatter, worker)
         self.handlers = _requests.Handlers(worker)
         self.answers = _runs.WorkersAnswers(self.handlers, self)
         worker._deque_handler.emit = lambda record: worker.logs.append(without_frames(record))
@@ -131,6 +145,7 @@ class OnWorker(WorkerPlugin):
     def teardown(self, worker: Any) -> None:
         self.ticker.stop()
         self.handlers.restore()
+        vars(worker).pop("update_data", None)
         self.answers.unread.clear()
         self.unanchored.clear()
         _spills.forget_if_closing(worker)
@@ -139,7 +154,7 @@ class OnWorker(WorkerPlugin):
 
     def hold(self, key: Any) -> None:
         anchors = []
-        found = _pickles.Search(self.worker.data[key])
+        found = _pickles.Search(result := self.worker.data[key])
         if found.lost:
             self.unanchored.setdefault(key, []).extend(found.lost)
         for handle in {each.id: each for each in found.handles}.values():
@@ -157,6 +172,10 @@ class OnWorker(WorkerPlugin):
                 self.tell_scheduler(key)
             except PeerGone:
                 self.worker.loop.add_callback(self.find_mailbox)
+        if found.handles or not found.is_complete:
+            adopted = _stored.adopted(result, self.unanchored.get(key, []))
+            if adopted is not result:
+                self.worker.data[key] = adopted
 
     def tell_scheduler(self, key: Any) -> None:
         if handles := [anchor.handle for anchor in self.results[key] if anchor.worker.alive]:

@@ -32,6 +32,7 @@ from .. import (
     Error,
     Handle,
     HandleDropped,
+    HandleExpired,
     Worker,
     current_worker,
 )
@@ -54,6 +55,7 @@ class Request(NamedTuple):
     """The open ones that have been made for it."""
     reasons: list[str]
     """Why it must be made again, once all of its answer has been read."""
+    began: float
 
 
 # The one that this task is making. Whatever else is sent is an answer, or nobody waits for it.
@@ -73,6 +75,9 @@ reduce_in_shard: ContextVar[Callable[[Handle], Any] | None] = ContextVar("shard"
 
 # The key, in the header of a serialized value, of tickets that between them give all its handles.
 TICKETS = "moorings-tickets"
+
+# When each ticket in an answer to `get_data` was first found to have expired.
+_expired_since: dict[bytes, float] = {}
 
 # Dask's own worker for each node that it has been given, the latest last.
 _own_workers: dict[str, Worker | None] = {}
@@ -446,9 +451,22 @@ def share(handle: Handle | LostHandle) -> None:
 
 def load_or_ask_again(ticket: bytes) -> Any:
     """For the receiver of an answer, as `in_an_answer` is for its sender."""
-    if id(loaded := load_or_lose(ticket)) in LostHandle.passing:
+    if id(loaded := load_or_lose(ticket)) in LostHandle.passing or is_outdated(loaded, ticket):
         ask_again(f"{type(loaded.error).__name__}: {loaded.error}")
     return loaded
+
+
+def is_outdated(loaded: Any, ticket: bytes) -> bool:
+    """Whether Dask may have released a result while it was on its way here.
+
+    If its task has been submitted again, Dask would take the old result for a copy of the new one.
+    The reason lasts only if the ticket was sent when it was already known to have expired.
+    """
+    if not isinstance(loaded, LostHandle) or not isinstance(loaded.error, HandleExpired):
+        return False
+    if not (asking := request.get()) or asking.op != "get_data":
+        return False
+    return _expired_since.setdefault(ticket, time.monotonic()) >= asking.began
 
 
 def serialize(value: object, context: Any = None) -> Any:

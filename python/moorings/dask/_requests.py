@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import contextlib
 import inspect
+import time
 from typing import Any
 
 import dask.config
@@ -74,7 +75,7 @@ def send_to_scheduler(self: Client, msg: Any) -> None:
 
 
 async def send_recv(comm: Any, **request: Any) -> Any:
-    asking = _pickles.Request(request.get("op"), [], [])
+    asking = _pickles.Request(request.get("op"), [], [], time.monotonic())
     earlier = _pickles.request.set(asking)
     try:
         answer = await plain_send_recv(comm, **request)

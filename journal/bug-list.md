@@ -450,3 +450,5 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1444](bug-1444-a-damaged-checkpoint-is-not-named.md) | A checkpoint that was lost on the spill disks was not among `lost_names`, and `why` called it stored | fixed |
 | [1470](bug-1470-a-walls-smaller-side-is-shut-off.md) | Sound hosts on a wall's smaller side were shut off for a while | fixed |
 | [1471](bug-1471-the-last-keeper-starts-no-repair.md) | The last keeper started no repair while it heard few hosts | fixed |
+| [1533](bug-1533-a-class-with-a-masked-array-is-another.md) | A class that used a masked array was another once it had been relayed | **partly open** |
+| [1534](bug-1534-an-enumeration-with-a-masked-array-is-two.md) | On a Dask worker, a function's enumeration that used a masked array was two | fixed |

@@ -221,6 +221,44 @@ def test_cloudpickles_copy_serves_though_its_sets_members_differ_only_in_long_pa
     assert is_the_copy_that_cloudpickle_brought(code)
 
 
+@pytest.mark.parametrize("dtype", ["f8", "f4", "f2", "i1", "u8", "c8", "?"])
+@pytest.mark.parametrize("mask", ["[0, 1]", "np.ma.nomask"])
+def test_cloudpickles_copy_serves_though_it_has_a_masked_array(dtype, mask):
+    code = f"import numpy as np\nclass Key: DEPTH = np.ma.array([1, 2], {dtype!r}, mask={mask})"
+    assert is_the_copy_that_cloudpickle_brought(code)
+
+
+def test_cloudpickles_enumeration_serves_though_it_uses_a_masked_array():
+    code = """import numpy as np
+def make(depths):
+    class Coast(enum.Enum):
+        EAST = 0
+        def depth(self):
+            return depths[self.value]
+    return Coast
+coast = make(np.ma.array([1.0, 2], mask=[0, 1]))
+out = dump(coast.EAST), cloudpickle.dumps(coast.EAST)"""
+    stored, task = elsewhere(code)
+    assert pickle.loads(task) is pickle.loads(stored)
+
+
+@pytest.mark.parametrize("change", ["[0] = np.ma.masked", ".fill_value = 7", ".harden_mask()"])
+def test_but_a_change_to_that_array_makes_another_edition(change):
+    code = f"""import numpy as np
+class Key: DEPTH = np.ma.array([1.0, 2], mask=[0, 1])
+first = dump(Key)
+Key.DEPTH{change}
+out = first, dump(Key)"""
+    first, second = map(pickle.loads, elsewhere(code))
+    assert first is not second
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1533")
+def test_cloudpickles_copy_serves_though_it_has_a_strided_array_in_fortran_order():
+    code = "import numpy as np\nclass Key: DEPTH = np.ones((4, 6), order='F')[1:-1, 1:-1]"
+    assert is_the_copy_that_cloudpickle_brought(code)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1026")
 def test_cloudpickles_copy_serves_though_nothing_gives_its_set_an_order():
     assert is_the_copy_that_cloudpickle_brought(f"{RING}class Key: ALL = set(points)")

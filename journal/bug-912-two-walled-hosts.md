@@ -21,9 +21,9 @@ We tried having each node ask every member in turn for a dial-back. Owners kept 
 That discarded good copies and lost a checkpoint with one rack (bug [1160](bug-1160-a-wall-puts-both-copies-in-one-rack.md)), shut off a larger side for good ([1161](bug-1161-a-larger-side-is-shut-off.md)), and stopped drains ([1162](bug-1162-no-drain-onto-a-walled-side.md)). Either half of the rule can empty a rack, so both were undone.
 `test_two_hosts_behind_one_firewall_do_not_vouch_for_each_other` is expected to fail.
 
-**Still open.** A long message, such as the inventory of a thousand values, jams a link across such a wall. An owner whose links to most members are jammed is like the smaller side of a partition, and replaces no keeper that is only silent.
-If that keeper has died, and the owner dies too before [anyone says so](bug-1471-the-last-keeper-starts-no-repair.md), **values are lost**. Having such an owner add a keeper, and replace none, is untried: its steps would race with the take-over by a live backup.
-`test_so_does_one_whose_backup_is_not_known_to_be_dead` is expected to fail.
+**Third fix.** A long message, such as the inventory of a thousand values, jams a link across such a wall. An owner whose links to most members are jammed is like the smaller side of a partition, and started no repair beside a keeper that had died until somebody said so.
+It now starts one if no other keeper could: each has been expelled, or is unheard and has stopped renewing its lease. While it hears few hosts it only adds a keeper, and takes no unheard member's place, so the larger side of a real partition keeps its copy.
+That can leave a group with a keeper too many until the cut heals or the silent one is expelled. `test_so_does_one_whose_backup_is_not_known_to_be_dead` shows it.
 
 **Cost.** One more kind of request, in wire version 33. Each report of a crawl costs two handshakes and 10 kB. A survey costs a handshake with every member, at most once in 5 s, and each that is walled off is tried again every few seconds.
 A host that is paused, or too busy to answer a survey in 1 s, counts as slow until it does, so a repair may leave it.

@@ -34,6 +34,8 @@ pub struct Health {
     pub stranded: BTreeSet<NodeId>,
     /// Most members don't answer this node, or say that it doesn't answer them.
     pub is_isolated: bool,
+    /// While it is, those of the unheard that have stopped renewing their leases too.
+    pub lapsed: BTreeSet<NodeId>,
 }
 
 /// What the registry has shown of the members' leases.
@@ -158,7 +160,9 @@ impl Reach {
             }
         }
         self.strandings = strandings;
-        self.health = Health { unheard, silent, stranded, is_isolated };
+        let is_told = |_: &&NodeId| is_isolated && *are_current;
+        let lapsed = unheard.intersection(lapsed).filter(is_told).copied().collect();
+        self.health = Health { unheard, silent, stranded, is_isolated, lapsed };
     }
 
     /// What a peer last said is out of date once it has stopped answering itself.

@@ -146,7 +146,8 @@ impl<'a> Repair<'a> {
             if group.newcomer.is_some() && fit.iter().any(is_untold) {
                 return None;
             }
-            let surplus = self.surplus_keeper(group, situation).map(Step::Drop);
+            let surplus = self.surplus_keeper(group, situation);
+            let surplus = surplus.filter(|keeper| self.may_remove(keeper)).map(Step::Drop);
             return surplus.or_else(|| self.step_to_span_racks(group, situation));
         }
 
@@ -157,6 +158,7 @@ impl<'a> Repair<'a> {
         if newcomer.is_some() && (is_whole || self.cx.has(Flaw::PromoteEarly)) {
             let replacing = self
                 .least_fit(group, situation)
+                .filter(|keeper| self.may_remove(keeper))
                 .filter(|_| may_replace && group.keepers.len() >= view.copies);
             // The newcomer may have confirmed a copy that it had not read, and that is damaged too.
             let is_safe = replacing.is_none() || !situation.has_unreadable_values;
@@ -290,16 +292,28 @@ impl<'a> Repair<'a> {
         self.candidate_where(group, situation, |node| !situation.full.contains_key(&node))
     }
 
+    /// Whether no other keeper could repair the group: each has been expelled, or lacks the registry.
+    fn is_last_keeper(&self, group: &Group) -> bool {
+        let can_act = |k: &NodeId| self.cx.is_member(*k) && !self.health.lapsed.contains(k);
+        let mut others = group.keepers.iter().filter(|keeper| **keeper != self.cx.me());
+        self.cx.view().copies > 1 && !others.any(can_act)
+    }
+
+    /// A node that hears few others takes no unheard member's place: that may be on the larger side.
+    fn may_remove(&self, keeper: &NodeId) -> bool {
+        let is_unheard = self.cx.is_member(*keeper) && self.health.unheard.contains(keeper);
+        !(self.health.is_isolated && is_unheard)
+    }
+
     /// A node that hears few others is more likely at fault than they are, so it starts no repair, unless
-    /// it is the last keeper: nobody else could, and the newcomer takes a place that is free.
+    /// it is the last keeper.
     fn candidate_where(
         &mut self,
         group: &Group,
         situation: &Situation,
         is_allowed: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        let is_last_keeper = group.keepers.len() == 1 && self.cx.view().copies > 1;
-        if self.health.is_isolated && !is_last_keeper {
+        if self.health.is_isolated && !self.is_last_keeper(group) {
             return None;
         }
         let (me, fit) = (self.cx.me(), self.fit_keepers(group, situation));
@@ -377,6 +391,23 @@ mod tests {
         assert_eq!(step(&cx), None);
         cx.change([Change::Dead(B)]);
         assert_eq!(step(&cx), Some(Step::Recruit(Some(D))));
+    }
+
+    #[test]
+    fn an_isolated_owner_adds_a_keeper_beside_a_lapsed_one_and_replaces_it_only_once_expelled() {
+        let (unheard, lapsed) = ([B, C].into(), [B].into());
+        let health = Health { unheard, lapsed, is_isolated: true, ..Health::default() };
+        let ready =
+            Situation { is_newcomer_ready: true, informed: vec![D], ..Situation::default() };
+        let mut cx = context(A);
+        let step = |cx: &Context| Repair::new(cx, &health).step_as_owner(&cx.group(), &ready);
+        for expected in [Step::Recruit(Some(D)), Step::Promote { replacing: None }] {
+            assert_eq!(step(&cx), Some(expected.clone()));
+            cx.step(expected);
+        }
+        assert_eq!(step(&cx), None);
+        cx.change([Change::Expel(B)]);
+        assert_eq!(step(&cx), Some(Step::Drop(B)));
     }
 
     #[test]

@@ -1,4 +1,4 @@
-# Bug 856: `flags[i] = handle` stored true for a NumPy scalar that is false
+# Bug 856: `flags[i] = handle` stores true for a NumPy scalar that is false
 
 **How it showed.** With a handle to `mask.any()`, or to an array of shape `(1,)`, `flags[i] = handle` stored true where the fetched value gave false.
 
@@ -8,15 +8,13 @@
 
 **Tried, and undone.** `bool` answered for any array of one element, and for a NumPy scalar, which was marked in its handle. That mended these cases. But a tester found that a program's own `if handle:` or `if message.body:` then silently took the other branch for `put(x.sum())` with a sum of zero. That is a wrong answer too, and likelier than this one. The fix had also changed [a test that was not wrong](test-changes.md#an-array-of-one-element-that-had-to-be-true).
 
-**Fix.** NumPy makes the same call of the handle as `if handle:` does, but from another instruction. So when the running instruction assigns to an item or a slice, `bool` and `str` go by the value.
-`bool` gives its truth, and `str` its text. An array of any other size than one, or a value that is no text where one is wanted, raises `Refused`. Nothing is remembered, and `if handle:` is as it was.
+A second attempt had `bool` and `str` go by the value only while the running instruction assigns to an item or a slice. That mended `flags[i] = handle`, and caused [bug 1530](bug-1530-a-filter-throws-handles-away.md), which is worse. It was undone too.
 
-**Cost.** Such an assignment fetches, and so can wait or raise. That goes for any container in native code that asks for the truth or the text of what is assigned. A list, a dict and an array of objects do not.
-Every other `bool` or `str` of a handle looks at the running instruction.
+**Cost.** None, since nothing of the attempts is left.
 
-**Given up: a wrong answer.** Through a call, such as `flags.fill(handle)` or `operator.setitem`, a handle still counts as true unless its value is an array of no dimensions, and is stored in a text array as it prints. Pass `handle.fetch()`.
-Take `f(handle)`, with a handle to `np.False_`, where `f` is `flags.fill` or `bool`. The frame, its instruction and the call of the handle are the same. The one needs false or an error, and the other true, as the reference says.
+**Given up: a wrong answer.** Unless its value is an array of no dimensions, a handle is stored as true in one element of a Boolean array, and as it prints in one of a text array. Assign `handle.fetch()`.
+NumPy makes the same call of the handle as `if handle:` or `print(handle)` does, and no other. For a handle to `np.False_` or `False`, the one needs false or an error, and the other true, as the reference says. No answer serves both.
 
-**Test.** In `tests/test_numpy.py`, the false cases of `test_a_handle_to_a_numpy_scalar_or_one_element_sets_a_flag_as_that_does`, and the three tests after it, fail without the fix. `test_a_handle_to_a_numpy_scalar_fills_flags_as_that_does` is expected to fail.
+**Test.** In `tests/test_numpy.py`, the false cases of `test_a_handle_to_a_numpy_scalar_or_one_element_sets_a_flag_as_that_does`, and `test_no_other_handle_is_misread_as_one_element`, are expected to fail.
 
-**Attacked.** This was of the first fix, before it was undone. A tester reran the case, and saw four cases of its test fail without the fix. Five kinds of handle to one element went 27 ways through Moorings, asyncio, a process pool and Dask, and nothing asked for their truth. No saved promise or line of the API speaks of it, but a program's own `if handle:` or `if message.body:` now silently takes the other branch for a NumPy zero. The old test was not wrong for the rule of its day, and the new ones are as strict for the new rule.
+**Attacked.** This was before the fix was undone. A tester reran the case, and saw four cases of its test fail without the fix. Five kinds of handle to one element went 27 ways through Moorings, asyncio, a process pool and Dask, and nothing asked for their truth. No saved promise or line of the API speaks of it, but a program's own `if handle:` or `if message.body:` now silently takes the other branch for a NumPy zero. The old test was not wrong for the rule of its day, and the new ones are as strict for the new rule.

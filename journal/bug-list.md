@@ -350,7 +350,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [853](bug-853-the-search-stops-the-loop.md) | The search of compressed data stopped the event loop, and inert containers were refused | **partly open** |
 | [854](bug-854-a-closed-shuffle-keeps-its-handles.md) | A cancelled peer-to-peer rechunk kept its values in the Dask workers | fixed |
 | [855](bug-855-a-shard-is-read-twice.md) | An output of a peer-to-peer rechunk could not be computed twice | fixed |
-| [856](bug-856-a-handle-to-a-numpy-scalar-is-true.md) | `flags[i] = handle` stored true for a NumPy scalar that is false | **part given up** |
+| [856](bug-856-a-handle-to-a-numpy-scalar-is-true.md) | `flags[i] = handle` stores true for a NumPy scalar that is false | **given up** |
 | [860](bug-860-a-late-write-is-tidied-away.md) | A late write that was tidied away left the holder refused, and never told | fixed |
 | [861](bug-861-an-old-name-record.md) | One name's old record cost a live worker its name for good | **partly open** |
 | [862](bug-862-a-name-goes-back-to-a-worker-that-lost-it.md) | A worker that was told it was replaced got the name's messages for seconds | fixed |
@@ -450,5 +450,13 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1444](bug-1444-a-damaged-checkpoint-is-not-named.md) | A checkpoint that was lost on the spill disks was not among `lost_names`, and `why` called it stored | fixed |
 | [1470](bug-1470-a-walls-smaller-side-is-shut-off.md) | Sound hosts on a wall's smaller side were shut off for a while | fixed |
 | [1471](bug-1471-the-last-keeper-starts-no-repair.md) | The last keeper started no repair while it heard few hosts | fixed |
+| [1530](bug-1530-a-filter-throws-handles-away.md) | `handles[:] = filter(None, handles)` threw handles away | fixed |
 | [1533](bug-1533-a-class-with-a-masked-array-is-another.md) | A class that used a masked array was another once it had been relayed | **partly open** |
 | [1534](bug-1534-an-enumeration-with-a-masked-array-is-two.md) | On a Dask worker, a function's enumeration that used a masked array was two | fixed |
+| [1550](bug-1550-a-reshaped-draft.md) | A draft that was reshaped in place was sealed with its old shape | fixed |
+| [1551](bug-1551-views-of-a-discarded-array.md) | A big-endian subclass came with views of another array | fixed |
+| [1552](bug-1552-array-equal-hides-other-errors.md) | `numpy.array_equal` still says False of some things that it could not read | **part given up** |
+| [1553](bug-1553-an-interrupted-cancel.md) | A `cancel` that Ctrl-C stops has ended its ticket | **given up** |
+| [1554](bug-1554-an-interrupted-take-over.md) | A take-over that Ctrl-C stops can leave the name with nobody | **given up** |
+| [1555](bug-1555-a-managers-queue.md) | A manager's queue lost an item whose handle could not be pickled | fixed |
+| [1560](bug-1560-padding-waits-its-turn.md) | A host with a queue of fetches took sound peers for walled off | fixed |

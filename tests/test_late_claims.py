@@ -10,6 +10,7 @@ import pytest
 
 import moorings
 from support import SETTLE_SECONDS, eventually
+from test_late_news import interrupt  # noqa: F401
 from test_old_registry import restore
 from test_registry_tampering import Intruder
 from test_restore_races import SEAL_BYTES, Gate
@@ -328,3 +329,37 @@ def test_a_name_is_free_once_it_is_given_back_unanswered_and_its_holder_told(sta
         eventually(lambda: holder.name is None)
         assert gate.unanswered
         eventually(lambda: is_free(node))
+
+
+class Stop(Gate):
+    """Holds up the requests about the name, from when its holder has heard that it was replaced."""
+
+    def __init__(self, disk, holder):
+        self.holder = holder
+        super().__init__(disk)
+
+    def carry(self, source, sink, has_requests):
+        with contextlib.suppress(OSError), source:
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            while data := source.recv(1 << 16):
+                if has_requests and KEY.encode() in data:
+                    time.sleep(0.2)
+                    if self.holder.name is None:
+                        self.reached.set()
+                        self.opened.wait()
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.Refused, reason="bug 1554")
+def test_a_take_over_that_is_interrupted_once_announced_is_undone(start, connect, etcd, interrupt):  # noqa: F811
+    disk = Intruder(etcd)
+    cluster = start(2, registry=disk.url)
+    holder = connect(cluster.nodes[0], "member")
+    with contextlib.closing(Stop(disk, holder)) as gate, ThreadPoolExecutor() as pool:
+        node = gate.add_node(cluster)
+        with gate.holding() as reached, pytest.raises(KeyboardInterrupt):
+            pool.submit(lambda: reached.wait(20) and interrupt())
+            moorings.connect(node.address, name="member", replace=True)
+        time.sleep(3)
+        holder.publish("state", 1)

@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -186,17 +187,33 @@ def test_a_change_whose_worker_is_closed_does_not_say_that_it_was_refused(day_1,
         worker.unpublish("other")
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.NotFound, reason="bug 1400")
-def test_a_change_that_is_interrupted_after_its_commit_is_undone(day_1, gate, request):
-    def interrupt(*_):
-        raise KeyboardInterrupt
+@pytest.fixture
+def interrupt():
+    """Any thread may call it, to raise `KeyboardInterrupt` in the main one."""
+    before = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    yield lambda: signal.raise_signal(signal.SIGUSR1)
+    signal.signal(signal.SIGUSR1, before)
 
+
+@pytest.mark.xfail(strict=True, raises=moorings.NotFound, reason="bug 1400")
+def test_a_change_that_is_interrupted_after_its_commit_is_undone(day_1, gate, interrupt):
     other, _, worker = day_1
-    before = signal.signal(signal.SIGUSR1, interrupt)
-    request.addfinalizer(lambda: signal.signal(signal.SIGUSR1, before))
     with ThreadPoolExecutor() as pool, gate.holding(*UNPUBLISHING) as reached:
-        pool.submit(lambda: reached.wait(20) and signal.raise_signal(signal.SIGUSR1))
+        pool.submit(lambda: reached.wait(20) and interrupt())
         with pytest.raises(KeyboardInterrupt):
             worker.unpublish("state")
     time.sleep(3)
     assert other.lookup("state") == "day 1"
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 1553")
+def test_a_cancel_that_is_interrupted_is_undone(start, connect, interrupt):
+    first, second = start(2, carry_limit=1).nodes
+    worker = connect(first)
+    with worker.put(b"tide") as handle:
+        ticket = worker.dumps(handle)
+    with paused(second.pid), pytest.raises(KeyboardInterrupt):
+        threading.Timer(2, interrupt).start()
+        worker.cancel(ticket)
+    time.sleep(1)
+    assert worker.loads(ticket).fetch() == b"tide"

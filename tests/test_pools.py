@@ -348,3 +348,17 @@ def test_a_queue_loses_no_item_whose_handle_cannot_be_pickled(start, connect, ca
             for use in lambda it: it.fetch(), lambda it: np.array_equal(it, [1]), pickle.dumps:
                 with pytest.raises(getattr(moorings, cause)):
                     use(passed_on)
+
+
+def test_nor_does_a_managers_queue(start, connect, monkeypatch):
+    maker, managers, _ = start(3, carry_limit=1).nodes
+    monkeypatch.setenv("MOORINGS_NODE", managers.address)
+    handle = connect(maker).put(np.ones(SIZE))
+    with multiprocessing.get_context("spawn").Manager() as manager:
+        items = manager.Queue()
+        items.put(("day 1", handle))
+        managers.kill()
+        day, passed_on = items.get()
+    assert day == "day 1"
+    with pytest.raises(moorings.Expelled):
+        passed_on.fetch()

@@ -3,12 +3,13 @@
 import re
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import moorings
 from faults import paused
-from network import isolated, shell
+from network import Hosts, isolated, shell
 from support import MOORINGS, command, eventually
 from test_unnoticed_rollbacks import WrongAnswer, demand
 from toolchain import need
@@ -367,6 +368,26 @@ def test_the_smaller_side_of_a_wall_stays_fit_for_repairs(start, connect, tmp_pa
         time.sleep(1)
         seconds_shut_off += "could dial it back" in map(last_verdict, (one, other))
     assert seconds_shut_off <= 3
+
+
+@isolated
+def test_a_host_with_a_queue_of_fetches_takes_no_sound_peer_for_walled_off(tmp_path):
+    """The first three stop being able to dial, so the last tries every member."""
+    need("nft")
+    hosts = Hosts(tmp_path, count=5, flags=["--copies=1", "--carry-limit=1"])
+    maker, reader = hosts.workers[3:]
+    kept = [maker.put(bytes(4_000_000)) for _ in range(100)]
+    maker.send(reader.id, kept)
+    handles = reader.recv(timeout=10).body
+    time.sleep(3)
+    shell("tc -n h3 qdisc add dev eth0 root tbf rate 200mbit burst 256kb latency 20ms")
+    chain = "add table ip t; add chain ip t c { type filter hook output priority 0; }"
+    with ThreadPoolExecutor(64) as pool:
+        sizes = pool.map(lambda handle: len(handle.fetch(timeout=90)), handles)
+        for n in range(3):
+            shell(f"ip netns exec h{n} nft '{chain}; add rule ip t c oif eth0 {OPENS} drop'")
+        assert set(sizes) == {4_000_000}
+    assert "could dial it back" not in (tmp_path / "4.log").read_text()
 
 
 @isolated

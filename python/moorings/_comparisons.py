@@ -32,15 +32,20 @@ def would_hide_an_error() -> bool:
     return _comparison() is not None
 
 
+def _depth(nest: Any) -> int:
+    return 1 + _depth(nest[0]) if isinstance(nest, list | tuple) and nest else 0
+
+
 def raising(error: Exception, shape: tuple[int, ...] | None) -> Any:
-    """Where the value's shape is not known, it has the other operand's."""
+    """Where the value's shape is not known, it has what the other operand has in its place."""
     import numpy
 
     frame: Any = _comparison()
-    for name in "a1", "a2":
+    operands = frame.f_locals["a1"], frame.f_locals["a2"]
+    for own, other in operands, operands[::-1]:
         if shape is None:
             with contextlib.suppress(Exception):
-                shape = numpy.shape(frame.f_locals[name])
+                shape = numpy.shape(other)[_depth(own) :]
     return numpy.broadcast_to(numpy.array(Incomparable(error)), shape or ())
 
 

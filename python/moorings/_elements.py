@@ -2,8 +2,6 @@
 
 Where NumPy wants one element, as in a list or in `flags[i] = handle`, it calls those on the handle
 itself. A handle has no `__int__` or `__float__`, since pandas would then take it for a scalar.
-
-Any other handle answers for its value only if the running instruction is such an assignment.
 """
 
 from typing import Any

@@ -127,12 +127,19 @@ def reduce_masked(value: Any) -> Any:
 
 def with_attributes_of(original: Any, array: Any) -> Any:
     """A subclass need not pass its attributes on to its views and copies."""
+    import numpy
+
+    def is_a_view(attribute: Any) -> bool:
+        return isinstance(attribute, numpy.ndarray) and numpy.may_share_memory(attribute, original)
+
     state: Any = object.__getstate__(original)
     named, in_slots = state if isinstance(state, tuple) else (state, {})
     for name, attribute in (named or {}).items():
-        vars(array)[name] = attribute
+        if name not in vars(array) or not is_a_view(attribute):
+            vars(array)[name] = attribute
     for name, attribute in in_slots.items():
-        object.__setattr__(array, name, attribute)
+        if not hasattr(array, name) or not is_a_view(attribute):
+            object.__setattr__(array, name, attribute)
     return array
 
 

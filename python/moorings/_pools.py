@@ -156,14 +156,23 @@ class UnsentHandle(UnloadedHandle):
         pass
 
 
+def _would_lose_an_item() -> bool:
+    """Whether a queue, or a manager that may have one, is pickling what it can't pickle again."""
+    frame: Any = sys._getframe(1)
+    while caller := frame.f_back:
+        if caller.f_code.co_qualname == "Queue._feed":
+            # An executor's queue fails the task's future instead.
+            on_error = getattr(caller.f_locals.get("onerror"), "__qualname__", None)
+            return on_error == "Queue._on_queue_feeder_error"
+        if caller.f_code.co_qualname == "Server.serve_client":
+            return bool(frame.f_code.co_qualname == "_ConnectionBase.send")
+        frame = caller
+    return False
+
+
 def reduce_unsent(handle: Handle | UnloadedHandle, error: BaseException) -> Any:
-    """None unless a queue would only print the error, and go on to its next item."""
-    frame: Any = sys._getframe().f_back
-    while frame and frame.f_code.co_qualname != "Queue._feed":
-        frame = frame.f_back
-    # An executor's queue fails the task's future instead.
-    on_error = frame and getattr(frame.f_locals.get("onerror"), "__qualname__", None)
-    if on_error != "Queue._on_queue_feeder_error" or not isinstance(error, Error):
+    """None if the error can be raised."""
+    if not isinstance(error, Error) or not _would_lose_an_item():
         return None
     reason = type(error)(f"the queue's sender could not pickle this handle: {error}")
     return UnsentHandle, (handle.id, hash(handle), reason)

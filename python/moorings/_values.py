@@ -273,18 +273,6 @@ def as_element(handle: Handle, meta: bytes, kind: type) -> Any:
     return _elements.convert(handle, kind) if layout(meta).shape == () else None
 
 
-def as_assigned(handle: Handle, meta: bytes, kind: type) -> Any:
-    """For `array[i] = handle`, if its value is no array of no dimensions."""
-    shape = layout(meta).shape
-    if shape is None:
-        value = handle.fetch()
-        if kind is bool or isinstance(value, str):
-            return value
-    elif kind is bool and set(shape) == {1}:
-        return _unmasked(handle, handle.fetch())
-    raise Refused(f"no {kind.__name__} can stand for {handle.id}; assign handle.fetch()")
-
-
 def _unmasked(handle: Handle, array: Any) -> Any:
     """NumPy would look for a mask on the handle, and so compute with what lies under it."""
     import numpy

@@ -284,8 +284,17 @@ class _Unsealed:
         self._memory = memory
         self._to = to
         self._array = array
-        # An empty array does not show its order.
-        self._meta = _values.describe(array.shape, array.dtype, order == "F" and array.ndim > 1)
+        self._order, self._nbytes = order, array.nbytes
+
+    @property
+    def _meta(self) -> bytes:
+        """The array's shape and dtype may have been changed in place."""
+        array, flags = self._array, self._array.flags
+        if not flags.forc or array.nbytes != self._nbytes or _values.holds_handles(array.dtype):
+            raise Refused("this draft's array no longer describes its memory; use put")
+        # An empty array, a row or a column does not show its order.
+        is_fortran = flags.f_contiguous and (self._order == "F" or not flags.c_contiguous)
+        return _values.describe(array.shape, array.dtype, is_fortran and array.ndim > 1)
 
     @property
     def array(self) -> NDArray[Any]:

@@ -88,35 +88,6 @@ pub fn is_called_from(py: Python, line: Line) -> bool {
         .is_some_and(|frame| instruction_of(&frame).is_ok_and(|at| at == instruction))
 }
 
-/// Whether the running native code was called by `container[i] = item`. This runs no Python either.
-#[allow(unsafe_code)]
-pub fn is_setting_an_item(py: Python) -> PyResult<bool> {
-    // SAFETY: as in `line_above`.
-    let running = unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) };
-    let Some(mut frame) = running else { return Ok(false) };
-    let module = frame.getattr(intern!(py, "f_globals"))?.get_item(intern!(py, "__name__"));
-    // Dask's stand-in for a handle passes its caller's question on.
-    if module.is_ok_and(|name| name.extract().is_ok_and(|it: &str| it == "moorings.dask._pickles"))
-    {
-        frame = frame.getattr(intern!(py, "f_back"))?;
-    }
-    if frame.is_none() {
-        return Ok(false);
-    }
-    let code = code_of(&frame).getattr(intern!(py, "co_code"))?;
-    item_setters(py)?.contains(code.get_item(instruction_of(&frame)?)?)
-}
-
-/// The numbers of those instructions, which differ between releases of Python.
-pub fn item_setters(py: Python<'_>) -> PyResult<&Bound<'_, PyList>> {
-    static SETTERS: Found<PyList> = Found::new();
-    SETTERS.by(py, || {
-        let numbers = py.import("opcode")?.getattr("opmap")?;
-        let known = ["STORE_SUBSCR", "STORE_SLICE"].map(|name| numbers.get_item(name).ok());
-        PyList::new(py, Vec::from_iter(known.into_iter().flatten()))
-    })
-}
-
 /// The frame that has called the unpickler which is at work, if Python has.
 pub struct Caller<'py>(Option<Bound<'py, PyAny>>);
 

@@ -13,7 +13,6 @@ use rustc_hash::FxBuildHasher;
 
 use crate::{
     buffers::Buffer,
-    caller,
     errors::{HandleDropped, Refused, blocking, raise, runs_handlers},
     exit,
     forks::Found,
@@ -25,7 +24,7 @@ use crate::{
 /// leaves. Handles to the same value are equal. `copy.copy` makes another, with a life of its own.
 ///
 /// A handle to an array of no dimensions gives its element to `bool`, `str` and `complex`, as that
-/// array would. Any other is true, except that `flags[i] = handle` goes by its value.
+/// array would. Any other is true.
 ///
 /// `pickle.dumps` makes an open ticket, as `Worker.dumps` does: the value stays alive until the
 /// first `pickle.loads`, so don't pickle a handle that nobody will load.
@@ -144,11 +143,11 @@ impl Handle {
     }
 
     fn __bool__(this: &Bound<Self>) -> PyResult<bool> {
-        element_or_assigned::<PyBool>(this)?.map_or(Ok(true), |element| element.is_truthy())
+        element::<PyBool>(this)?.map_or(Ok(true), |element| element.is_truthy())
     }
 
     fn __str__<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyString>> {
-        element_or_assigned::<PyString>(this)?.map_or_else(|| this.repr(), |element| element.str())
+        element::<PyString>(this)?.map_or_else(|| this.repr(), |element| element.str())
     }
 
     // No `__int__` or `__float__`: pandas takes whatever has one for a scalar (bug 560).
@@ -321,18 +320,6 @@ fn element<'py, T: PyTypeInfo>(handle: &Bound<'py, Handle>) -> PyResult<Option<B
     }
     let element = values(py)?.call_method1("as_element", (handle, meta, py.get_type::<T>()))?;
     Ok(Some(element).filter(|element| !element.is_none()))
-}
-
-/// The same, but any value answers in `flags[i] = handle`, where it can't be the handle that is meant.
-fn element_or_assigned<'py, T: PyTypeInfo>(
-    handle: &Bound<'py, Handle>,
-) -> PyResult<Option<Bound<'py, PyAny>>> {
-    let (py, element) = (handle.py(), element::<T>(handle)?);
-    if element.is_some() || !caller::is_setting_an_item(py)? {
-        return Ok(element);
-    }
-    let arguments = (handle, handle.get().0.meta(), py.get_type::<T>());
-    values(py)?.call_method1("as_assigned", arguments).map(Some)
 }
 
 fn not_a_number() -> PyErr {

@@ -75,7 +75,6 @@ mod _native {
         errors::find_classes(module.py());
         caller::find_classes(module.py());
         caller::tag_callers_from_now_on(module.py())?;
-        caller::item_setters(module.py())?;
         forks::watch(module.py())?;
         module.add("VERSION", env!("CARGO_PKG_VERSION"))
     }

@@ -239,8 +239,10 @@ impl Pool {
     ) -> io::Result<(Connection, Reply)> {
         let turns = &self.turns[lane as usize];
         let count = if self.path.through().is_some() { TURNS_ON_A_DETOUR } else { 1 };
-        let turn = turns.clone().acquire_many_owned(count).await.map_err(io::Error::other)?;
         let mut needs_dial = request.needs_new_connection();
+        // Such a request tries the network, so it must not wait behind this node's own pulls.
+        let count = if needs_dial { 0 } else { count };
+        let turn = turns.clone().acquire_many_owned(count).await.map_err(io::Error::other)?;
         loop {
             // After a dial that a reversal has overtaken, the latest in the pool is new too.
             let may_be_pooled = !std::mem::take(&mut needs_dial);

@@ -1,0 +1,13 @@
+# Bug 1550: a draft that was reshaped in place was sealed with its old shape
+
+**How it showed.** After `draft.array.shape = 3, 2`, or a change of its dtype or its fields' names, readers got the old ones, and so other numbers.
+
+**Found by.** A tester of the clients suspected it, and another showed it.
+
+**Cause.** The array was described at `create`.
+
+**Fix.** It is described at `seal`, which refuses an array that no longer lies over the draft's bytes in C or Fortran order.
+
+**Cost.** None.
+
+**Test.** `test_a_draft_is_sealed_as_its_array_is_by_then` in `tests/test_numpy.py`.

@@ -1,0 +1,15 @@
+# Bug 1552: `numpy.array_equal` still says False of some things that it could not read
+
+**How it showed.** A list of handles to NumPy scalars, lists or arrays of no dimensions was unequal to its values. So was a lazy xarray object after its node's restart.
+
+**Found by.** A tester of the fix of [bug 1422](bug-1422-array-equal-hides-an-error.md). It is what is left of that bug.
+
+**Cause.** A handle of unknown shape was given the whole shape of the other operand, even inside a list. In the other two cases the error is raised by NumPy itself ([bug 421](bug-421-list-of-scalar-handles.md)), or passes through xarray's code.
+
+**Fix.** In a list, it is given the shape of the other operand's elements.
+
+**Given up.** The other two, by argument. NumPy catches every `Exception` there, and its dispatch looks neither into a list nor into a `DataArray`. No handle is called where NumPy raises. Under xarray, an array of elements that raise would be cached as the object's data. Only replacing NumPy's function would do. Compare fetched values, or use xarray's `equals`.
+
+**Cost.** None.
+
+**Test.** The last case of bug 1422's test. `test_nor_does_it_if_the_error_is_not_raised_by_a_handle` in `tests/test_numpy.py` is expected to fail.

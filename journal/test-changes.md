@@ -934,3 +934,8 @@ They are now given a copy. Nothing else in the test has changed.
 
 A bridge with no address of its own takes the lowest of its ports', which are random. So adding a host could change it, and cut the earlier hosts from whatever listens on the bridge, such as etcd, until they asked for it again.
 The bridges of `tests/network.py` and `tests/test_detours.py` now have fixed addresses, as the audit's has. No limit, timing, load or seed has changed.
+
+## Keepers that joined together
+
+Since the fix of [bug 1540](bug-1540-a-keeper-retreats-onto-a-rival.md) they don't retreat. `so_do_two_that_joined_together` and `test_so_do_two_come_back_whose_workers_have_saved_values_since` make the same demands in the same time, and are expected to fail, under bug 1150.
+A new test runs the second with one keeper. This is the author's note, and not a second reader's.

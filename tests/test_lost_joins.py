@@ -14,7 +14,7 @@ from test_late_news import disk, gate  # noqa: F401
 from test_old_registry import go_back, listed, restore, stalls
 from test_registry_tampering import Intruder
 from test_restore_races import Gate, declare_dead, expect_state
-from test_unnoticed_rollbacks import cut_off, demand
+from test_unnoticed_rollbacks import WrongAnswer, cut_off, demand
 
 # ruff: noqa: F811
 pytestmark = pytest.mark.slow
@@ -118,11 +118,21 @@ def test_nor_one_that_was_cut_off_as_it_joined(start, connect, tmp_path):
 
 
 @isolated
+def test_so_does_one_come_back_whose_worker_has_saved_a_value_since(start, connect, tmp_path):
+    expect_back_though_values_were_saved(1, start, connect, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 1150")
+@isolated
 def test_so_do_two_come_back_whose_workers_have_saved_values_since(start, connect, tmp_path):
+    expect_back_though_values_were_saved(2, start, connect, tmp_path)
+
+
+def expect_back_though_values_were_saved(count, start, connect, tmp_path):
     with Etcd(tmp_path / "etcd", 1) as etcd:
         disk = Intruder(etcd.clients[0])
         gate = Gate(disk)
-        cluster = start(2, registry=disk.url)
+        cluster = start(count, registry=disk.url, copies=count)
         keepers = list(cluster.nodes)
         connect(keepers[0]).publish("state", "day 1")
         home, other, third = members = [gate.add_node(cluster) for _ in range(3)]
@@ -141,7 +151,9 @@ def test_so_do_two_come_back_whose_workers_have_saved_values_since(start, connec
         restore(home)
         command("expel", third.id, node=other)
         shell("nft delete table inet cut")
-        eventually(lambda: len(reader.stats()["hosts"]) == 5, 30)
+        with contextlib.suppress(AssertionError):
+            eventually(lambda: len(reader.stats()["hosts"]) == 3 + count, 30)
+        demand(len(reader.stats()["hosts"]) == 3 + count, "the keepers can't come back")
         expect_state(reader, "day 1")
         with pytest.raises(moorings.Expelled):
             lost.fetch(timeout=10)

@@ -886,10 +886,7 @@ impl Host {
         self.install(me, &view);
         let has_heard =
             |peer| self.links.get(peer).is_some_and(|l| l.peer_has_view(self.first_view));
-        self.retreat.take_if(|retreat| {
-            !retreat.has_only_returners(&view)
-                && view.members.keys().all(|peer| *peer == me || has_heard(peer))
-        });
+        self.retreat.take_if(|_| view.members.keys().any(has_heard));
         self.orders.retain(|order| match order {
             Change::Expel(node) => view.members.contains_key(node),
             Change::Dead(node) => view.profile_of(*node).is_some(),

@@ -6,8 +6,9 @@
 //!
 //! Invariants:
 //!
-//! - It retreats only once the members have left its history for good: each that it has been with has
-//!   testified to a view of the other one.
+//! - It retreats only once it is alone in its history for good: every other host of its own view and of its
+//!   former one, absent keepers too, has testified to a view of the other history. That the registry's
+//!   view has expelled one shows nothing, since that view may be a rival's.
 //! - It gives up no ticket, and undoes no change to a name. All else that it has saved in the lost views was
 //!   held by their workers, which are expelled.
 //! - It comes back with a record of every value that it had. One that it has freed meanwhile, though the
@@ -32,8 +33,7 @@ pub(crate) struct Contents {
     pub published: BTreeSet<EntryKey>,
 }
 
-/// Lasts from the end of a membership until all the members have heard of the next, unless they have all
-/// joined again like this host.
+/// Lasts from the end of a membership until a member has heard of the next.
 #[derive(Clone, Debug)]
 pub(crate) struct Retreat {
     /// The last view of that membership.
@@ -65,15 +65,6 @@ impl Retreat {
             && (lacks_a_join || !found.can_follow(own))
     }
 
-    /// Whether each member has joined again since the former view. Their joins can all be lost together.
-    pub fn has_only_returners(&self, view: &View) -> bool {
-        let has_returned = |now: &Profile| {
-            let mut before = profiles(&self.view).chain(self.view.absent.values());
-            before.any(|it| it.store == now.store && it != now)
-        };
-        profiles(view).all(has_returned)
-    }
-
     /// The addresses to consult, once a beat.
     pub fn consult(&mut self, now: Time, beat: Duration, own: &View, found: &View) -> Vec<String> {
         if self.asked_at.is_some_and(|at| now < at + beat) {
@@ -81,7 +72,7 @@ impl Retreat {
         }
         self.asked_at = Some(now);
         let unsure =
-            self.witnesses(own, found).into_iter().filter(|it| !self.has_gone_on(it, own, found));
+            self.witnesses(own).into_values().filter(|it| !self.has_gone_on(it, own, found));
         unsure.map(|profile| profile.address.clone()).collect()
     }
 
@@ -92,8 +83,9 @@ impl Retreat {
     }
 
     pub fn have_members_gone_on(&self, own: &View, found: &View) -> bool {
-        let witnesses = self.witnesses(own, found);
-        !witnesses.is_empty() && witnesses.iter().all(|it| self.has_gone_on(it, own, found))
+        let witnesses = self.witnesses(own);
+        profiles(found).any(|it| witnesses.contains_key(&it.store))
+            && witnesses.values().all(|it| self.has_gone_on(it, own, found))
     }
 
     /// Whether a store that `now` has this can stand for the former one in the view that was `found`.
@@ -116,11 +108,10 @@ impl Retreat {
             && !now.tickets.iter().any(|(value, _)| found.lost.contains(&value.group()))
     }
 
-    /// The members of the other history that this host has been with, under whichever ids.
-    fn witnesses<'a>(&self, own: &View, found: &'a View) -> Vec<&'a Profile> {
-        let known =
-            BTreeSet::from_iter(profiles(own).chain(profiles(&self.view)).map(|it| it.store));
-        profiles(found).filter(|profile| known.contains(&profile.store)).collect()
+    /// The other hosts that this one has been with, by their stores.
+    fn witnesses<'a>(&'a self, own: &'a View) -> BTreeMap<u64, &'a Profile> {
+        let named = [&self.view, own].map(|view| profiles(view).chain(view.absent.values()));
+        named.into_iter().flatten().filter(|it| !self.is_own(it)).map(|it| (it.store, it)).collect()
     }
 
     fn former(&self) -> &Profile {
@@ -144,4 +135,50 @@ impl Hash for Retreat {
 
 fn profiles(view: &View) -> impl Iterator<Item = &Profile> {
     view.members.values().map(|member| &member.profile)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::*;
+
+    /// `B` retreats, and had a value of `GROUP` with a published ticket.
+    fn retreat() -> Retreat {
+        let value = handle(1).value;
+        let tickets = BTreeSet::from([(value, TICKET)]);
+        let kept = Contents { values: [(value, 100)].into(), published: tickets.clone(), tickets };
+        Retreat::new(context(B).view().clone(), B, kept)
+    }
+
+    fn replaced_in(view: &View) -> View {
+        let mut view = view.clone();
+        view.groups.get_mut(&GROUP).unwrap().keepers = vec![A, C];
+        view
+    }
+
+    #[test]
+    fn a_keeper_is_not_counted_on_for_a_group_that_it_has_handed_on() {
+        let retreat = retreat();
+        let (kept, handed_on) = (&*retreat.view, &replaced_in(&retreat.view));
+        assert!(retreat.loses_nothing(&retreat.kept, kept, kept));
+        assert!(!retreat.loses_nothing(&retreat.kept, handed_on, kept));
+        assert!(retreat.loses_nothing(&retreat.kept, handed_on, handed_on));
+    }
+
+    #[test]
+    fn nor_for_a_published_ticket_that_it_has_ended() {
+        let retreat = retreat();
+        let ended = Contents { values: retreat.kept.values.clone(), ..Contents::default() };
+        assert!(!retreat.loses_nothing(&ended, &retreat.view, &retreat.view));
+        assert!(retreat.loses_nothing(&ended, &retreat.view, &replaced_in(&retreat.view)));
+    }
+
+    #[test]
+    fn a_ticket_that_came_with_a_repair_is_kept_while_its_group_is_down() {
+        let retreat = Retreat { kept: Contents::default(), ..retreat() };
+        let (now, mut found) = (self::retreat().kept, replaced_in(&retreat.view));
+        assert!(retreat.loses_nothing(&now, &retreat.view, &found));
+        found.groups.get_mut(&GROUP).unwrap().owner = None;
+        assert!(!retreat.loses_nothing(&now, &retreat.view, &found));
+    }
 }

@@ -97,7 +97,9 @@ fn a_keeper_whose_join_was_lost_comes_back_with_its_store() {
     }
 }
 
+/// Bug 1150. Each waits for the other, since neither knows whether that can retreat too.
 #[test]
+#[should_panic(expected = "they are shut out")]
 fn so_do_two_that_joined_together() {
     for (alone_for, members_left) in [(0, 5), (40, 2)] {
         let mut hosts = Hosts::new(5);
@@ -109,7 +111,7 @@ fn so_do_two_that_joined_together() {
         assert_eq!(hosts.members().len(), members_left);
         go_on_from(&mut hosts, backup, 1);
         heal(&mut hosts);
-        assert!(hosts.members().len() == 5 && loads(&mut hosts, ticket), "{alone_for}");
+        assert!(hosts.members().len() == 5 && loads(&mut hosts, ticket), "they are shut out");
     }
 }
 
@@ -179,6 +181,47 @@ fn a_keeper_stays_with_its_views_while_a_member_may_have_them() {
         heal(&mut hosts);
         assert!(is_shut_out(&hosts) && hosts.all[KEEPER].expulsions == 1);
     }
+}
+
+/// Bug 1540. One host has missed a view, and builds on a backup. The other has that view, or the join too.
+#[test]
+fn a_keeper_does_not_follow_one_host_that_has_expelled_the_rest() {
+    for has_heard in [true, false] {
+        let (mut hosts, ..) = with_a_keeper();
+        let rival = 1;
+        [0, KEEPER].into_iter().for_each(|other| hosts.cut(rival, other));
+        hosts.all[0].host.order(Change::Expel(node(KEEPER)));
+        hosts.pause_for([KEEPER], seconds(2));
+        let backup = hosts.store.clone();
+        let (from, to) = (hosts.store.view.clone(), hosts.view().after([]).into());
+        hosts.store.serve(&RegistryRequest::SwapView { from, to });
+        hosts.pause_for([KEEPER, rival], seconds(2));
+        hosts.paused.insert(rival);
+        if !has_heard {
+            hosts.cut(0, KEEPER);
+            hosts.cut_from_registry.insert(0);
+        }
+        hosts.run(seconds(10));
+        let (_, saved) = put_on_keeper(&mut hosts);
+        hosts.paused.remove(&rival);
+        go_on_from(&mut hosts, backup, 0);
+        hosts.run(seconds(40));
+        assert_eq!(hosts.members(), [2]);
+        heal(&mut hosts);
+        assert!(is_shut_out(&hosts) && hosts.has_copy(KEEPER, saved.value), "{has_heard}");
+    }
+}
+
+/// Bug 1540. The second keeper can't retreat, so an operator may yet choose their side.
+#[test]
+fn a_keeper_does_not_leave_another_that_joined_with_it() {
+    let mut hosts = Hosts::with(4, &Settings { copies: 1, ..Settings::default() });
+    [KEEPER, 3].into_iter().for_each(|keeper| _ = hosts.put(keeper));
+    let backup = join_unheard(&mut hosts, &[KEEPER, 3]);
+    save_on_keeper(&mut hosts);
+    go_on_from(&mut hosts, backup, 1);
+    heal(&mut hosts);
+    assert!(hosts.all[3].host.stall().is_some() && hosts.all[3].expulsions == 1);
 }
 
 #[test]

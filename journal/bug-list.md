@@ -454,6 +454,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1533](bug-1533-a-class-with-a-masked-array-is-another.md) | A class that used a masked array was another once it had been relayed | **partly open** |
 | [1534](bug-1534-an-enumeration-with-a-masked-array-is-two.md) | On a Dask worker, a function's enumeration that used a masked array was two | fixed |
 | [1540](bug-1540-a-keeper-retreats-onto-a-rival.md) | A keeper retreated from the members' history onto one cut-off host's | fixed |
+| [1541](bug-1541-an-outsider-restores-beside-a-member.md) | An expelled keeper restored beside a live member that it had never heard of | **part given up** |
 | [1550](bug-1550-a-reshaped-draft.md) | A draft that was reshaped in place was sealed with its old shape | fixed |
 | [1551](bug-1551-views-of-a-discarded-array.md) | A big-endian subclass came with views of another array | fixed |
 | [1552](bug-1552-array-equal-hides-other-errors.md) | `numpy.array_equal` still says False of some things that it could not read | **part given up** |

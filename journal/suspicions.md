@@ -146,6 +146,10 @@ In a throwaway build where this one check only printed, it printed once. n11 had
 The oracle is unchanged, so this seed still fails, also in the `--damage` run of [CONTRIBUTING.md](../CONTRIBUTING.md), and is not in `failed_seeds.txt`.
 An exact check would count a newcomer's copy that went bad after it had sent its `Synced`, unless the owner had its `Lacks` when it asked for the step.
 
+Seed 101625, with the same options, fails the same check for the same cause: "went from 1 good copies to 0". The newcomer, n5, says `Synced` at 30.701, which is true. At 30.741 its copy goes bad, and the owner, n6, finds that its own is bad too.
+At 30.744 the step lands that replaces the expelled n7, which has the only good copy. So here, unlike in 100842, the value is lost, as it would have been if the same two copies had gone bad 4 ms later.
+The replay does not show when the owner's request left for the registry, and the seed was not run on past that check. It still fails too.
+
 ## Not settled
 
 Testers had no time for these. Each comes from reading, unless it says otherwise.

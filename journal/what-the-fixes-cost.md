@@ -174,6 +174,7 @@ On Python 3.13 it stays traced once its process has made eight million such load
 - A node on another machine joins only once no member says that the host with its address answers, which takes up to 5 s from when that fell silent. It is as long for an absent keeper, which each member dials while it is consulted. A member's answer has one more field ([864](bug-864-a-namesake-strikes-a-host-that-answers.md)).
 - While a group is out of reach or lost, `status` and `ls` read the registry three times more ([1442](bug-1442-an-emptied-registry-hides-a-lost-name.md)).
 - A node's answer to a survey has one more field, in wire version 33. While a published value has no good copy, `status` and `ls` read the registry ([1444](bug-1444-a-damaged-checkpoint-is-not-named.md)).
+- A restore on an expelled keeper takes 4 s longer, and a stalled member dials each absent keeper once a second, in wire version 33 ([1541](bug-1541-an-outsider-restores-beside-a-member.md)).
 - An interrupted `restore --without` must be given again ([740](bug-740-a-failed-command-strikes-later.md)).
 - A node gives its token when it dials, in wire version 33. One that has a lost node's id is turned away by a member until that has read of its join ([951](bug-951-a-reused-node-id-drops-messages.md)).
 - A replaced edition keeps its memory while all the keepers of its unconfirmed successor are away ([250](bug-250-old-edition-ends-before-the-new-is-confirmed.md)).

@@ -12,7 +12,7 @@ from support import command, eventually
 from test_old_registry import disk, go_back, restore, stalls  # noqa: F401
 from test_registry_tampering import Intruder
 from test_restore_races import declare_dead, expect_state
-from test_unnoticed_rollbacks import cut_off
+from test_unnoticed_rollbacks import WrongAnswer, cut_off, demand
 
 # ruff: noqa: F811
 pytestmark = pytest.mark.slow
@@ -64,6 +64,46 @@ def test_an_expelled_keeper_restores_when_no_member_is_left(start, connect, tmp_
         eventually(lambda: names() == ["state"], 30, names)
         reader.publish("state", "day 3", timeout=30)
         expect_state(connect(member), "day 3")
+
+
+def restore_beside_a_newcomer(start, connect, tmp_path, is_paused):
+    """The keeper has never heard of the only member that is left."""
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        disk = Intruder(etcd.clients[0])
+        cluster = start(2, registry=disk.url, copies=1)
+        member, keeper = cluster.nodes
+        gone = member.id
+        connect(keeper).publish("state", "day 1")
+        strand(keeper, member)
+        with paused(keeper.pid):
+            newcomer = cluster.add_node()
+            reader = connect(newcomer)
+            reader.publish("theirs", "day 2")
+            member.kill()
+            disk.empty()
+            shell("nft delete table inet cut")
+            eventually(lambda: stalls(newcomer), 20)
+        with paused(newcomer.pid) if is_paused else contextlib.nullcontext():
+            eventually(lambda: stalls(keeper), 20)
+            attempt = command("restore", "--without", gone, node=keeper, check=False)
+        demand(attempt.returncode, "the keeper has begun a history of its own")
+        assert "is running" in attempt.stderr
+        restore(newcomer, without=[gone])
+        eventually(lambda: keeper.log.read_text().count("joined cluster") == 2, 20)
+        declare_dead(gone, newcomer)
+        expect_state(reader, "day 1")
+        assert reader.lookup("theirs", timeout=20) == "day 2"
+
+
+@isolated
+def test_but_not_beside_a_member_that_it_has_never_heard_of(start, connect, tmp_path):
+    restore_beside_a_newcomer(start, connect, tmp_path, is_paused=False)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 1541")
+@isolated
+def test_nor_beside_one_that_is_paused(start, connect, tmp_path):
+    restore_beside_a_newcomer(start, connect, tmp_path, is_paused=True)
 
 
 @pytest.mark.parametrize("damage", ["empty", "old"])

@@ -81,6 +81,8 @@ pub enum Input {
     Membership(mpsc::Sender<(NodeId, Arc<View>)>),
     /// Gets a reply only while the node is stalled, and is no member.
     RecollectOutside(mpsc::Sender<Recollection>),
+    /// Gets a reply from the next stalled member that hails this host.
+    AwaitHail(mpsc::Sender<NodeId>),
     /// Gets one reply for each node, as soon as it is known.
     Ask {
         nodes: Vec<NodeId>,

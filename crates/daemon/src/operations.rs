@@ -4,7 +4,7 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     str::FromStr,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -56,6 +56,8 @@ const COMMON_VIEWS_TRIED: u32 = 8;
 /// then has. The command waits 15 s.
 const FALL_SILENT_WITHIN: Duration = Duration::from_secs(6);
 const EXPEL_WITHIN: Duration = Duration::from_secs(10);
+/// Long enough for several hails of a stalled member.
+const LISTEN_FOR_MEMBERS: Duration = Duration::from_secs(4);
 
 type Result<T> = std::result::Result<T, Failure>;
 
@@ -127,9 +129,17 @@ fn restore_from_outside(
     commander.check_waits()?;
     let cluster = Cluster { inbox, me, view: seen.view.clone() };
     let without = without.iter().map(|node| cluster.parse(node)).collect::<Result<Vec<_>>>()?;
-    Plan::of_an_outsider(me, own, &without)
-        .and_then(|plan| plan.carry_out(&records.for_a_restore()?, inbox, commander))
-        .map_err(|error| refused(error.to_string()))
+    let plan = Plan::of_an_outsider(me, own, &without).map_err(|why| refused(why.to_string()))?;
+    // This host knows nothing of those that have joined since it last read the registry.
+    let (reply, hail) = mpsc::channel();
+    inbox.send(Input::AwaitHail(reply));
+    if let Ok(member) = hail.recv_timeout(LISTEN_FOR_MEMBERS) {
+        return Err(refused(format!(
+            "{member} is running, and is a member; run this on that host"
+        )));
+    }
+    let records = records.for_a_restore().map_err(|why| refused(why.to_string()))?;
+    plan.carry_out(&records, inbox, commander).map_err(|error| refused(error.to_string()))
 }
 
 /// True unless the worker is known to have gone.

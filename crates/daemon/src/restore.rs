@@ -114,7 +114,7 @@ impl Plan {
         if !hosts.is_empty() {
             return Err(format!(
                 "this host was expelled, and can't ask the members; run this on one of them, or add \
-                 `--without {hosts}` if you know that they are all gone"
+                 `--without {hosts}` if you know that they are all gone, as is any host that has joined since"
             )
             .into());
         }

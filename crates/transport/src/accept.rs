@@ -114,6 +114,7 @@ async fn admit(
         Purpose::Consult => {
             tokio::spawn(question::testify(shared, session.into_channel()));
         }
+        Purpose::Hail => (shared.on_event)(Event::Hailed { by: greeting.from }),
         Purpose::Probe => {}
         Purpose::DialBack => {
             tokio::spawn(dial_back::answer(shared, membership, session.into_channel(), greeting));

@@ -63,6 +63,8 @@ pub enum Purpose {
     DialBack,
     /// Like `Bulk`, but it is the acceptor that pulls.
     Reversed(Lane),
+    /// Only to show the node, whoever it is, that the dialer is running and is a member.
+    Hail,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -256,7 +258,9 @@ pub async fn accept(
         session.flush().await?;
         let greeting: Greeting = session.receive().await?;
         let membership = match greeting.purpose {
-            Purpose::Consult => Some(Arc::new(Membership::new(greeting.cluster, greeting.to))),
+            Purpose::Consult | Purpose::Hail => {
+                Some(Arc::new(Membership::new(greeting.cluster, greeting.to)))
+            }
             _ => shared.membership(),
         };
         let verdict = match &membership {

@@ -141,6 +141,10 @@ pub enum Event {
     },
     /// Some node is consulting this one.
     Testify(Answerer),
+    /// See [`Transport::hail`].
+    Hailed {
+        by: NodeId,
+    },
     Consulted {
         address: String,
         outcome: Consulted,
@@ -445,6 +449,12 @@ impl Transport {
             let outcome = question::consult(&shared, address.clone()).await;
             (shared.on_event)(Event::Consulted { address, outcome });
         });
+    }
+
+    /// Tells whichever node listens there that the member `me` is running. Nothing comes back.
+    pub fn hail(&self, me: NodeId, address: String) {
+        let shared = self.shared.clone();
+        self.shared.long_runtime.spawn(async move { question::hail(&shared, me, address).await });
     }
 
     /// The peers that are not reached directly, each with the member that forwards for it.

@@ -86,6 +86,11 @@ pub async fn consult(shared: &Shared, address: String) -> Consulted {
     }
 }
 
+pub async fn hail(shared: &Shared, me: NodeId, address: String) {
+    let (caller, anybody) = (Membership::new(ClusterId(0), me), Peer { node: NodeId(0), address });
+    _ = handshake::dial_through(None, shared, &caller, &anybody, Purpose::Hail).await;
+}
+
 pub async fn testify(shared: Arc<Shared>, mut channel: Channel) -> io::Result<()> {
     let (answerer, answer) = oneshot::channel();
     (shared.on_event)(Event::Testify(Answerer(answerer)));

@@ -19,6 +19,8 @@ use crate::{
     survey::{self, Question},
 };
 
+/// At least. A stalled member hails when it has read the registry, which is about once a second.
+const HAIL_GAP: Duration = Duration::from_millis(500);
 /// How long a node that is stopping tries to leave the cluster properly.
 const LEAVE_WITHIN: Duration = Duration::from_secs(1);
 
@@ -108,6 +110,7 @@ impl Dispatcher {
                     self.is_reply_outdated = true;
                 }
             }
+            Input::AwaitHail(reply) => self.awaiting_hail.push(reply),
             Input::Ask { nodes, question, reply } => self.ask(&nodes, &question, &reply),
             Input::SoundOut(nodes, reply) => {
                 _ = reply.send(nodes.into_iter().map(|node| self.host.sound_out(node)).collect());
@@ -151,6 +154,9 @@ impl Dispatcher {
             transport::Event::Testify(answer) => {
                 answer
                     .send(postcard::to_stdvec(&self.host.testify()).expect("a view is plain data"));
+            }
+            transport::Event::Hailed { by } => {
+                self.awaiting_hail.drain(..).for_each(|reply| _ = reply.send(by));
             }
             transport::Event::Consulted { address, outcome } => {
                 if let Some(view) = &self.view {
@@ -209,6 +215,7 @@ impl Dispatcher {
         self.host.note_running(boottime());
         self.host.handle_registry(reply);
         registry::log_stall(stalled, self.host.stall());
+        self.hail_absent_keepers();
         self.address_book.note(&self.host);
         self.names.on_registry_reply(&self.host);
         self.publish(|names, means| names.on_registry_reply(means));
@@ -227,6 +234,16 @@ impl Dispatcher {
         }
         if !replace(&mut self.is_outnumbered, advice.is_some()) {
             advice.inspect(|advice| warn!("{advice}"));
+        }
+    }
+
+    /// One that has never heard of this member could otherwise restore the registry without it.
+    fn hail_absent_keepers(&mut self) {
+        let is_due = self.host.stall().is_some() && self.next_hail <= self.now;
+        let Some(node) = self.host.node().filter(|_| is_due) else { return };
+        self.next_hail = self.now + HAIL_GAP;
+        for keeper in node.view().absent.values() {
+            self.transport.hail(node.id(), keeper.address.clone());
         }
     }
 

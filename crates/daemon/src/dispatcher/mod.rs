@@ -73,6 +73,9 @@ pub struct Dispatcher {
     is_reply_outdated: bool,
     /// The renewals when a reply was last dropped for that. One for each, so that restores can't starve the lease.
     renewals_at_drop: Option<u64>,
+    /// The restores that listen for a member's hail.
+    awaiting_hail: Vec<mpsc::Sender<NodeId>>,
+    next_hail: Time,
     questions: Questions,
     steering: Steering,
     dial_backs: DialBacks,
@@ -120,6 +123,8 @@ impl Dispatcher {
             renewing: Vec::new(),
             is_reply_outdated: false,
             renewals_at_drop: None,
+            awaiting_hail: Vec::new(),
+            next_hail: Time::ZERO,
             view: None,
             now: awake_time(),
             behind_at_read: Duration::ZERO,

@@ -23,7 +23,7 @@ An earlier try counted each such look for 1.25 s, which put off every expulsion 
 The test of 540 met one more case: after four outages of 3.2 s, a pause of 30 s was survived. So was one with a single outage that was long, or late in it. The time between two looks counted for 3 s at most, and a failure set the count back to 20.5 s, so the lease was not marked in time.
 The mark now also goes by how long the watcher has run without seeing a renewal, failed requests included. It must have seen 2 s of sound silence, so that hosts don't all mark each other after an outage.
 An earlier mark is safe: it ends only a host whose own clock shows a pause of 30 s, and says no more than that a peer ran meanwhile. Nobody can write a mark during an outage, so one that lasts until 2 or 3 s before the pause ends still spares the host.
-A last renewal that is first read after the outage set that wait back, which was [bug 863](bug-863-a-pause-that-begins-with-a-long-outage.md).
+A last renewal that is first read after the outage sets that wait back, which is [bug 863](bug-863-a-pause-that-begins-with-a-long-outage.md).
 
 **Cost.** A silent host is expelled later by up to 3 s for each failure of the registry that comes before 2 s of sound time have passed. It is expelled up to 1.75 s later if the registry hangs then. Its lease is marked as early as it used to be, or earlier.
 

@@ -8,7 +8,7 @@
 
 **Fix.** That fix is undone. A wrong expulsion frees values, and bug 863 is only a late one.
 
-**Cost.** Bug 863 was open again, until it was mended in another way.
+**Cost.** Bug 863 is open again.
 
 **Test.** `a_job_that_is_suspended_as_one_hosts_outage_ends_loses_no_host`, in `crates/protocol/tests/hosts/membership.rs`, fails without the fix.
 

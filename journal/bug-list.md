@@ -354,7 +354,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [860](bug-860-a-late-write-is-tidied-away.md) | A late write that was tidied away left the holder refused, and never told | fixed |
 | [861](bug-861-an-old-name-record.md) | One name's old record cost a live worker its name for good | **partly open** |
 | [862](bug-862-a-name-goes-back-to-a-worker-that-lost-it.md) | A worker that was told it was replaced got the name's messages for seconds | fixed |
-| [863](bug-863-a-pause-that-begins-with-a-long-outage.md) | A host survived a pause of 45 s that began with a long outage | fixed |
+| [863](bug-863-a-pause-that-begins-with-a-long-outage.md) | A host survived a pause of 45 s that began with a long outage | **given up** |
 | [864](bug-864-a-namesake-strikes-a-host-that-answers.md) | A namesake struck a member that answered its peers, but lacked the registry | **part given up** |
 | [870](bug-870-a-lost-nodes-id-is-given-out-again.md) | A node that is given the id of one from a lost view is not heard | fixed |
 | [890](bug-890-a-late-handles-ticket-outlives-its-worker.md) | Data that is scattered to a host whose node is away leaves a ticket if that Dask worker ends | **open** |
@@ -462,3 +462,6 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1554](bug-1554-an-interrupted-take-over.md) | A take-over that Ctrl-C stops can leave the name with nobody | **given up** |
 | [1555](bug-1555-a-managers-queue.md) | A manager's queue lost an item whose handle could not be pickled | fixed |
 | [1560](bug-1560-padding-waits-its-turn.md) | A host with a queue of fetches took sound peers for walled off | fixed |
+| [1570](bug-1570-a-newcomers-first-renewal.md) | A suspension expelled a host whose first renewal had been late | fixed |
+| [1561](bug-1561-a-busy-owner-sees-no-wall.md) | A repair stayed behind a wall while its owner's workers were fetching | fixed |
+| [1562](bug-1562-a-busy-owner-acquits-a-lossy-host.md) | A repair stayed with a lossy host while its owner's workers were fetching | fixed |

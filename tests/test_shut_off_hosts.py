@@ -390,6 +390,46 @@ def test_a_host_with_a_queue_of_fetches_takes_no_sound_peer_for_walled_off(tmp_p
     assert "could dial it back" not in (tmp_path / "4.log").read_text()
 
 
+@pytest.mark.parametrize("fault", ["wall", "loss"])
+@isolated
+def test_a_repair_moves_on_though_its_owner_has_a_queue_of_fetches(start, connect, tmp_path, fault):
+    if fault == "loss":
+        shell("ip link set lo mtu 1500 gso_max_segs 1")
+    cluster = start(2, carry_limit=1)
+    first, second = cluster.nodes
+    busy = connect(second)
+    kept = [busy.put(value) for value in VALUES * 20]
+    sound = [cluster.add_node() for _ in range(2)]
+    maker, other = map(connect, sound)
+    maker.put(VALUES[0], to=other.id)
+    time.sleep(1)
+    maker.send(busy.id, [maker.put(bytes(4_000_000), to=other.id) for _ in range(50)])
+    wanted = busy.recv(timeout=10).body
+    if fault == "loss":
+        add_afflicted(cluster, LOSSY)
+        time.sleep(3)
+    else:
+        raise_wall([cluster.add_node() for _ in range(6)])
+    shell("tc qdisc add dev lo root handle 1: htb")
+    for n, node in enumerate(sound, 1):
+        ends = f"match ip src {node.host} match ip dst {second.host}"
+        shell(f"""
+            tc class add dev lo parent 1: classid 1:{n} htb rate 30mbit quantum 60000
+            tc qdisc add dev lo parent 1:{n} bfifo limit 150000
+            tc filter add dev lo parent 1: protocol ip u32 {ends} flowid 1:{n}
+        """)
+    with ThreadPoolExecutor(len(wanted)) as pool:
+        for handle in wanted:
+            pool.submit(handle.fetch, timeout=60)
+        time.sleep(0.5)
+        try:
+            bury(first, sound[0])
+            eventually(lambda: other.stats()["under_replicated"] == 0, 20)
+        finally:
+            shell("tc qdisc del dev lo root")
+    assert [handle.fetch() for handle in kept] == VALUES * 20
+
+
 @isolated
 def test_a_cut_with_a_way_round_shuts_nobody_off(start, connect, tmp_path):
     *far, third, near = nodes = start(4).nodes

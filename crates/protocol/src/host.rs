@@ -315,7 +315,7 @@ impl Host {
         self.membership.renewals()
     }
 
-    /// A peer has renewed its lease with this count. The registry can't lose that without stalling this host too.
+    /// A peer has renewed its lease so often. The registry can't lose that without stalling this host too.
     pub fn note_renewals(&mut self, peer: NodeId, count: u64) {
         self.membership.note_renewals(peer, count);
     }

@@ -26,9 +26,6 @@ use crate::{
 
 /// A member's lease only ever grows: it is renewed, lapsed or missed with ever higher counts, and then revoked,
 /// and then expelled.
-///
-/// A node's count grows by at least one for each millisecond between two of its renewals. So a peer that
-/// reads one late can tell how old it is at least.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Lease {
     Renewed(u64),
@@ -66,7 +63,7 @@ impl PartialOrd for Lease {
 }
 
 impl Lease {
-    /// The count of a node with this lease, or with none.
+    /// How often a node with this lease, or with none, has renewed.
     pub(crate) fn count(lease: Option<&Self>) -> u64 {
         match lease {
             Some(Self::Renewed(count) | Self::Missed(count) | Self::Lapsed(count)) => *count,
@@ -258,8 +255,6 @@ pub(crate) struct Membership {
     renewals: u64,
     /// The last renewal asked for. None is asked for twice, since one that had no answer may yet land.
     attempted: u64,
-    /// When that was, in milliseconds of a clock that goes on in a pause.
-    attempted_at_ms: Option<u64>,
     /// What was wrong with the last read. It becomes the stall if the next read agrees.
     doubt: Option<Stall>,
     stall: Option<Stall>,
@@ -299,7 +294,6 @@ impl Membership {
             told: BTreeMap::new(),
             renewals: 0,
             attempted: 0,
-            attempted_at_ms: None,
             doubt: None,
             stall: None,
             stopped: false,
@@ -646,7 +640,7 @@ impl Membership {
         let renewals = Lease::count(lease.as_ref());
         (self.me, self.rejoin, self.believed_read) = (Some(me), None, self.round_began);
         if !matches!(lease, Some(Lease::Lapsed(count)) if self.pauses.awaits_verdict(now, count)) {
-            self.count_on_from(renewals);
+            self.attempted = self.attempted.max(renewals) + 1;
             let has_lapsed =
                 matches!(lease, Some(Lease::Missed(_))) && self.pauses.may_have_overslept();
             let to = Some(if has_lapsed { Lease::Lapsed } else { Lease::Renewed }(self.attempted));
@@ -655,13 +649,6 @@ impl Membership {
         self.note_drain(&self.view.clone());
         self.watch_leases(now, me);
         Ok(Some(Finding::View { me, view: self.view.clone() }))
-    }
-
-    fn count_on_from(&mut self, count: u64) {
-        let now_ms = self.pauses.clock().map(|clock| clock.as_millis() as u64);
-        let last_ms = std::mem::replace(&mut self.attempted_at_ms, now_ms);
-        let passed_ms = now_ms.zip(last_ms).map_or(0, |(now, last)| now.saturating_sub(last));
-        self.attempted = self.attempted.max(count) + passed_ms.max(1);
     }
 
     fn accept(&mut self, view: Option<Arc<View>>) -> Result<(), Mismatch> {
@@ -683,7 +670,7 @@ impl Membership {
         }
         self.rejoin.iter_mut().for_each(|rejoin| rejoin.observe(now, &self.view, &self.leases));
         if was_member {
-            (self.renewals, self.attempted, self.attempted_at_ms) = (0, 0, None);
+            (self.renewals, self.attempted) = (0, 0);
             self.profile.token = self.profile.token.wrapping_add(1);
             self.hurry();
             return Some(Finding::Expelled);

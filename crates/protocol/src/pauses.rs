@@ -59,11 +59,6 @@ impl Pauses {
         self.woke.take_if(|(at, _)| *at + self.counts_for < clock);
     }
 
-    /// The clock that goes on in a pause, as of the last [`Self::note_running`].
-    pub fn clock(&self) -> Option<Duration> {
-        self.ran_at
-    }
-
     pub fn has_overslept(&self) -> bool {
         self.woke.is_some_and(|(_, was_renewing)| was_renewing)
     }

@@ -30,7 +30,7 @@ struct Watch {
     still: Duration,
     /// The part of that which was no outage, and so counts towards an expulsion.
     blamed: Duration,
-    /// How long the judge has run, at least, since it last moved, with all of any outage.
+    /// How long the judge has run without seeing it move, with all of any outage.
     awaited: Duration,
 }
 
@@ -98,10 +98,7 @@ impl<K: Copy + Ord> Silence<K> {
                     let blame = self.blame(seen, step, follows_failure);
                     (key, Watch { counter, still: still + step, blamed: blamed + blame, awaited })
                 }
-                seen => {
-                    let awaited = seen.map_or(Duration::ZERO, |seen| self.least_age(seen, counter));
-                    (key, Watch { counter, awaited, ..Watch::default() })
-                }
+                _ => (key, Watch { counter, ..Watch::default() }),
             })
             .collect();
     }
@@ -110,7 +107,7 @@ impl<K: Copy + Ord> Silence<K> {
     pub(crate) fn note_try(&mut self, now: Time) {
         let step = now.saturating_sub(replace(&mut self.tried_at, now)).min(self.longest_step);
         for seen in self.watched.values_mut() {
-            seen.awaited = seen.awaited.saturating_add(step);
+            seen.awaited = seen.awaited.saturating_add(step).min(self.limit);
         }
     }
 
@@ -199,14 +196,6 @@ impl<K: Copy + Ord> Silence<K> {
             left if self.has_registry => step.min(left.max(self.beat * 5 / 4)),
             _ => step,
         }
-    }
-
-    /// A renewal that is first read after an outage may be from before it. Its [count](crate::Lease) bounds
-    /// how long after the last one it came. Its node may have run on for another beat.
-    fn least_age(&self, last: &Watch, counter: u64) -> Duration {
-        let passed_ms = counter.checked_sub(last.counter).filter(|_| self.has_registry);
-        let passed = passed_ms.map_or(Duration::MAX, Duration::from_millis);
-        last.awaited.saturating_sub(passed).saturating_sub(self.beat)
     }
 
     fn time_left(&self, seen: &Watch) -> Duration {

@@ -240,8 +240,7 @@ impl Pool {
         let turns = &self.turns[lane as usize];
         let count = if self.path.through().is_some() { TURNS_ON_A_DETOUR } else { 1 };
         let mut needs_dial = request.needs_new_connection();
-        // Such a request tries the network, so it must not wait behind this node's own pulls.
-        let count = if needs_dial { 0 } else { count };
+        let count = if request.needs_turn() { count } else { 0 };
         let turn = turns.clone().acquire_many_owned(count).await.map_err(io::Error::other)?;
         loop {
             // After a dial that a reversal has overtaken, the latest in the pool is new too.

@@ -27,6 +27,11 @@ impl Request {
             && !matches!(self.route, Route::Slab(_))
     }
 
+    /// One that tries the way to a peer must not wait behind this node's own pulls from it.
+    pub fn needs_turn(&self) -> bool {
+        !matches!(self.route, Route::Padding | Route::TimeZeros { .. })
+    }
+
     /// One that is older than a firewall says nothing of the others that a repair needs.
     pub fn needs_new_connection(&self) -> bool {
         matches!(self.route, Route::Padding)

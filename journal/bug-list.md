@@ -451,6 +451,8 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1470](bug-1470-a-walls-smaller-side-is-shut-off.md) | Sound hosts on a wall's smaller side were shut off for a while | fixed |
 | [1471](bug-1471-the-last-keeper-starts-no-repair.md) | The last keeper started no repair while it heard few hosts | fixed |
 | [1530](bug-1530-a-filter-throws-handles-away.md) | `handles[:] = filter(None, handles)` threw handles away | fixed |
+| [1531](bug-1531-a-failed-load-loses-the-orders.md) | A relayed class is another if its first load failed | **partly open** |
+| [1532](bug-1532-a-cache-reorders-a-set.md) | A cache that is not pickled makes a second class | **partly open** |
 | [1533](bug-1533-a-class-with-a-masked-array-is-another.md) | A class that used a masked array was another once it had been relayed | **partly open** |
 | [1534](bug-1534-an-enumeration-with-a-masked-array-is-two.md) | On a Dask worker, a function's enumeration that used a masked array was two | fixed |
 | [1540](bug-1540-a-keeper-retreats-onto-a-rival.md) | A keeper retreated from the members' history onto one cut-off host's | fixed |
@@ -465,3 +467,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1570](bug-1570-a-newcomers-first-renewal.md) | A suspension expelled a host whose first renewal had been late | fixed |
 | [1561](bug-1561-a-busy-owner-sees-no-wall.md) | A repair stayed behind a wall while its owner's workers were fetching | fixed |
 | [1562](bug-1562-a-busy-owner-acquits-a-lossy-host.md) | A repair stayed with a lossy host while its owner's workers were fetching | fixed |
+| [1590](bug-1590-a-settled-fill-value.md) | Two editions that differ in a settled fill value count as one | **open** |

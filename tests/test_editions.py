@@ -262,3 +262,122 @@ def test_cloudpickles_copy_serves_though_it_has_a_strided_array_in_fortran_order
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1026")
 def test_cloudpickles_copy_serves_though_nothing_gives_its_set_an_order():
     assert is_the_copy_that_cloudpickle_brought(f"{RING}class Key: ALL = set(points)")
+
+
+FIELD = """import numpy as np
+DEPTH = np.ma.array([1, 2], mask=[0, 1])
+class Cell:
+    def depth(self):
+        return DEPTH
+"""
+ARRAYS = {
+    "masked": "pass",
+    "no mask": "DEPTH = np.ma.array([1.0, 2])",
+    "a default that does not fit": "DEPTH = DEPTH.astype('f4'); DEPTH.filled()",
+    "hard and swapped": "DEPTH = np.ma.array([1, 2], '>i2', mask=[0, 1], hard_mask=True)",
+    "a table": "DEPTH = np.ma.zeros(2, 'f4,i1')",
+    "strided": "DEPTH = np.ones((4, 6), order='F')[1:-1, 1:-1]",
+    "strided times": "DEPTH = np.ones((4, 6), 'm8[s]', order='F')[1:-1, 1:-1]",
+    "strided and masked": "DEPTH = np.ma.masked_less(np.eye(5), 1).T[1:-1, 1:]",
+    "one mask for two": "Cell.salt = np.ma.array([3, 4], mask=DEPTH.mask)",
+}
+
+
+@pytest.mark.parametrize("name", ARRAYS)
+def test_a_class_is_the_same_after_two_relays_whatever_arrays_it_uses(name):
+    relayed = straight = elsewhere(f"{FIELD}{ARRAYS[name]}\nout = dump([DEPTH, Cell])")
+    for _ in range(2):
+        relayed = elsewhere("out = dump(pickle.loads(data))", relayed)
+    assert pickle.loads(straight)[1] is pickle.loads(relayed)[1]
+
+
+def test_a_read_only_masked_array_beside_a_class_arrives_writable_in_a_message():
+    code = "DEPTH.flags.writeable = DEPTH._mask.flags.writeable = False; out = dump([DEPTH, Cell])"
+    depth, _ = pickle.loads(elsewhere(FIELD + code))
+    depth[1] = 5
+    assert depth.tolist() == [1, 5]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1590")
+def test_a_fill_value_that_numpy_has_settled_makes_another_edition():
+    code = """Cell.halves = lambda: (DEPTH / 2).filled().tolist()
+out = []
+for _ in range(2):
+    out.append((dump(Cell), Cell.halves()))
+    DEPTH.fill_value"""
+    sent, halves = zip(*elsewhere(FIELD + code), strict=True)
+    assert [cell.halves() for cell in list(map(pickle.loads, sent))] == list(halves)
+
+
+def is_the_same_once_caches_have_grown(methods):
+    code = f"""class Stencil:
+    def __init__(self, first):
+        self.cache, self.weights = {{}}, (first,) * 27
+    {methods}
+class Key:
+    ALL = {{Stencil(n) for n in range(20)}}
+first = dump(Key)
+for stencil in Key.ALL:
+    stencil.cache.update((n, n * stencil.weights[0]) for n in range(20))
+out = first, dump(Key)"""
+    first, second = elsewhere(code)
+    return pickle.loads(first) is pickle.loads(second)
+
+
+@pytest.mark.parametrize(
+    "method",
+    [
+        "__getstate__ = lambda self: {'weights': self.weights}",
+        "__getstate__ = lambda self: {**vars(self), 'cache': {}}",
+        "__reduce__ = lambda self: (object.__new__, (Stencil,), {'weights': self.weights})",
+    ],
+)
+def test_a_cache_that_is_not_pickled_makes_no_edition(method):
+    assert is_the_same_once_caches_have_grown(method)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1532")
+def test_nor_does_a_small_one_in_members_without_a_repr():
+    code = """class Stencil:
+    def __getstate__(self):
+        return {"number": self.number}
+class Key:
+    ALL = {Stencil(), Stencil()}
+for number, stencil in enumerate(Key.ALL):
+    stencil.cache, stencil.number = 0, number
+first = dump(Key)
+for stencil in Key.ALL:
+    stencil.cache = 1 - stencil.number
+out = first, dump(Key)"""
+    first, second = elsewhere(code)
+    assert pickle.loads(first) is pickle.loads(second)
+
+
+def is_the_same_after_a_failed_load(code):
+    fails = "class Late: __reduce__ = lambda self: (eval, ('__import__(\"sys\").is_ready',))"
+    straight, failing = elsewhere(f"{POINT}{fails}\n{code}\nout = dump(key), dump([sent, Late()])")
+    relay = """try:
+    pickle.loads(data)
+except AttributeError:
+    sys.is_ready = True
+else:
+    sys.exit("it did not fail")
+sent = pickle.loads(data)[0]
+out = dump(sent if isinstance(sent, type) else type(sent.pop()))"""
+    return pickle.loads(straight) is pickle.loads(elsewhere(relay, failing))
+
+
+def test_a_relayed_class_is_the_same_though_its_first_load_failed_later_on():
+    assert is_the_same_after_a_failed_load("class Key: ALL = set(points)\nkey = sent = Key")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1531")
+def test_and_so_it_is_if_that_load_began_with_the_set_itself():
+    assert is_the_same_after_a_failed_load(f"{RING}key = Point; sent = Point.ALL = set(points)")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1533")
+def test_a_relayed_class_is_the_same_though_it_uses_a_masked_array_of_objects():
+    straight = elsewhere(f"{FIELD}DEPTH = np.ma.array([None, 1])\nout = dump(Cell)")
+    relayed = elsewhere("out = dump(pickle.loads(data))", straight)
+    assert pickle.loads(straight) is pickle.loads(relayed)

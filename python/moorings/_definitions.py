@@ -80,35 +80,44 @@ class Copied:
         self.function = function
 
 
+class Chosen:
+    """Stands for the orders of a class's sets."""
+
+    def __init__(self, orders: list[list[Any]]) -> None:
+        self.orders = orders
+
+    def among(self, written: dict[int, Any]) -> list[list[Any]]:
+        """Those that only mention what has been written, and so change no load."""
+        return [order for order in self.orders if all(id(each) in written for each in order)]
+
+
 class Pickler(cloudpickle.Pickler):
     def __init__(self, file: Any, buffer_callback: Any, collector: Collector) -> None:
         self.persistent_id = collector.persistent_id
-        is_value = buffer_callback is not None
-        self.reduce_array = _pickling.reduce_array if is_value else _pickling.reduce_faithfully
+        self.is_value = buffer_callback is not None
         self.is_script = not _notebook.is_interactive()
         self.copies: dict[Any, Copied] = {}
         self.file = file
-        self.orders: list[tuple[list[type], list[list[Any]]]] = []
+        self.orders: list[tuple[list[type], Chosen]] = []
         """For each class, a list that `fill_if_new` will put it in, and its sets' orders."""
         super().__init__(file, 5, buffer_callback)
 
     def dump(self, value: Any) -> None:
-        """The orders come last, and only mention what has been written. So they change no load."""
+        """The orders come again at the end, as a class may be filled in before its sets are."""
         super().dump(value)
         if not self.orders:
             return
         written = self.memo.copy()
-        orders = [
-            (filled, [order for order in chosen if all(id(each) in written for each in order)])
-            for filled, chosen in self.orders
-        ]
+        orders = [(filled, chosen.among(written)) for filled, chosen in self.orders]
         self.file.seek(-len(pickle.STOP), io.SEEK_CUR)
         self.file.write(pickle.POP)
         super().dump(_pickling.Reduced((with_orders, (value, orders))))
 
     def reducer_override(self, value: Any) -> Any:
-        if (reduced := self.reduce_array(value)) is not NotImplemented:
+        if (reduced := _pickling.reduce_exactly(value, self.is_value)) is not NotImplemented:
             return reduced
+        if type(value) is Chosen:
+            return list, (value.among(self.memo.copy()),)
         if type(value) is Copied:
             return self.reduce_definition(value.function)
         if self.is_scripts_own(value):
@@ -156,9 +165,10 @@ class Pickler(cloudpickle.Pickler):
         editions.add(edition(digest, handles))
         making = name, digest, handles, make, arguments
         filled: list[type] = []
-        if orders := taken.sets[0].orders():
-            self.orders.append((filled, orders))
-        return own_or_new, making, (fill, state, filled), None, None, fill_if_new
+        chosen = Chosen(orders) if (orders := taken.sets[0].orders()) else None
+        if chosen:
+            self.orders.append((filled, chosen))
+        return own_or_new, making, (fill, state, filled, chosen), None, None, fill_if_new
 
 
 class Digest(cloudpickle.Pickler):
@@ -610,12 +620,14 @@ def own_or_new(
     return cls
 
 
-def fill_if_new(cls: type, definition: tuple[Callable[..., object], Any, list[type]]) -> None:
-    fill, state, filled = definition
+def fill_if_new(cls: type, definition: tuple[Callable[..., object], Any, list[type], Any]) -> None:
+    fill, state, filled, chosen = definition
     with _making:
         if cls in _unfilled:
             fill(cls, state)
             filled.append(cls)
+            if chosen:  # The load may fail before its end, and the next will fill nothing in.
+                _orders[cls] = filling(cls), Orders(chosen)
             _unfilled.discard(cls)
 
 

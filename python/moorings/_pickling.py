@@ -194,6 +194,37 @@ def reduce_array(value: Any) -> Any:
     return value.copy("F" if in_fortran_order(value) else "C").__reduce_ex__(5)
 
 
+def reduce_exactly(value: Any, is_value: bool) -> Any:
+    """For a pickle with definitions, whose copies must have the digests of their originals."""
+    if is_plainly_masked(value):
+        data, mask, fill_value, is_hard = masked_parts(value)
+        if not is_value:
+            data, mask = writable(data), writable(mask)
+        return masked_exactly, (data, mask, fill_value, is_hard)
+    if is_value:
+        return reduce_array(value)
+    if type(value) is array_type() and not value.dtype.hasobject:
+        if not value.flags.forc and in_fortran_order(value):  # NumPy would send it in C order.
+            value = value.copy("F")
+            reduced = reduce_faithfully(value)
+            return value.__reduce_ex__(5) if reduced is NotImplemented else reduced
+    return reduce_faithfully(value)
+
+
+def writable(array: Any) -> Any:
+    if type(array) is not array_type() or array.flags.writeable:
+        return array
+    return array.copy("F" if in_fortran_order(array) else "C")
+
+
+def masked_exactly(data: Any, mask: Any, fill_value: Any, is_hard: bool) -> Any:
+    """NumPy casts a fill value that it is given, but not a default that it has invented."""
+    array = masked(data, mask, fill_value, is_hard)
+    if fill_value is not None and array._fill_value is not None:
+        array._fill_value = writable(fill_value)
+    return array
+
+
 class BodyPickler(Pickler):
     reducer_override = staticmethod(reduce_faithfully)
 

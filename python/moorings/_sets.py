@@ -19,6 +19,7 @@ from ._signals import Suppress
 SCALARS = {type(None), type(...), bool, int, float, complex, str, bytes}
 CONTAINERS = set, frozenset, list, tuple, dict
 SETS_HOOKS = "__reduce_ex__", "__reduce__", "__iter__"
+STATES_HOOKS = "__reduce_ex__", "__reduce__", "__getstate__"
 MOST_ELEMENTS_SHOWN = 16
 
 
@@ -110,7 +111,7 @@ class Sets:
         """Tries to give the same order in a copy that plain cloudpickle made, and was told none."""
         bulky: list[bytes] = []
         with Suppress(Exception):
-            state: Any = object.__getstate__(member)
+            state: Any = object.__getstate__(member) if pickles_all_it_has(member) else None
             for attributes in filter(None, state if type(state) is tuple else [state]):
                 bulky += map(self._constants_in, filter(is_bulky, attributes.values()))
         return sort_key(member), bulky
@@ -123,6 +124,13 @@ class Sets:
                 digests.sort()
             self._bulky[id(container)] = container, hashlib.sha256(b"".join(digests)).digest()
         return self._bulky[id(container)][1]
+
+
+def pickles_all_it_has(member: Any) -> bool:
+    """What a pickle leaves out, such as a cache, may change while the class stays the same."""
+    cls = type(member)
+    is_plain = all(getattr(cls, hook) is getattr(object, hook) for hook in STATES_HOOKS)
+    return is_plain and cls not in copyreg.dispatch_table
 
 
 def reduce_as_set(value: Any) -> Any:

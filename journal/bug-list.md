@@ -468,3 +468,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1561](bug-1561-a-busy-owner-sees-no-wall.md) | A repair stayed behind a wall while its owner's workers were fetching | fixed |
 | [1562](bug-1562-a-busy-owner-acquits-a-lossy-host.md) | A repair stayed with a lossy host while its owner's workers were fetching | fixed |
 | [1590](bug-1590-a-settled-fill-value.md) | Two editions that differ in a settled fill value count as one | **open** |
+| [1556](bug-1556-a-load-that-races-its-expulsion.md) | A `loads` raised `Expelled`, and had spent its ticket | fixed |

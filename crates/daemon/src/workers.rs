@@ -205,7 +205,7 @@ impl Workers {
     pub fn expel_all(&mut self) {
         self.lease = Time::ZERO;
         for session in self.sessions.values_mut().filter(|session| session.is_member()) {
-            session.shared.expel();
+            session.shared.expel_unheard();
             session.end_membership();
             session.keep_only_arrays();
             self.tally.expelled += 1;

@@ -150,7 +150,18 @@ impl Ring {
 
     /// Appends all that has been written to `out`, and says how much that was.
     pub fn read(&self, read: &mut u64, out: &mut Vec<u8>) -> Result<usize, Corrupt> {
+        self.read_up_to(u64::MAX, read, out)
+    }
+
+    /// The same, as far as a position.
+    pub fn read_up_to(
+        &self,
+        end: u64,
+        read: &mut u64,
+        out: &mut Vec<u8>,
+    ) -> Result<usize, Corrupt> {
         let len = distance(*read, self.writer.written.load(Acquire))?;
+        let len = if end == u64::MAX { len } else { len.min(distance(*read, end)?) };
         if len == 0 {
             return Ok(0);
         }

@@ -20,6 +20,9 @@ use crate::{
     sync::{AtomicU64, fence},
 };
 
+/// The worker is expelled, and whichever side comes first will say how many of its requests count.
+const UNDECIDED: u64 = u64::MAX;
+
 /// Read on every use of a handle and seldom written, so it has a cache line to itself.
 #[cfg_attr(test, derive(Default))]
 #[repr(C, align(64))]
@@ -34,10 +37,18 @@ struct Standing {
     /// Zero, or the end of a long pause. The worker writes these two only while it is zero, and the
     /// node only clears it.
     woke_boottime_ns: AtomicU64,
-    /// Zero, or one more than the bytes of requests that the node had read when it expelled.
+    /// Zero, [`UNDECIDED`], or one more than the bytes of requests that count though it was expelled.
     expelled: AtomicU64,
     /// For those who wait for a delivery or a notice, whichever comes first.
     news: Signal,
+}
+
+impl Standing {
+    /// Lets so many bytes of requests count, unless the other side has decided. Gives `expelled`.
+    fn decide(&self, written: u64) -> u64 {
+        let mark = written.saturating_add(1);
+        self.expelled.compare_exchange(UNDECIDED, mark, SeqCst, SeqCst).err().unwrap_or(mark)
+    }
 }
 
 #[cfg_attr(test, derive(Default))]
@@ -72,6 +83,8 @@ impl Layout {
 pub struct NodeSession {
     shared: Arc<Shared<Layout>>,
     read: u64,
+    /// Where the next read must stop, since the worker has been told that no more counts.
+    last_look: Option<u64>,
     written: [u64; 2],
     stalled: [bool; 2],
     corrupt: bool,
@@ -96,6 +109,7 @@ impl NodeSession {
             Self {
                 shared,
                 read: 0,
+                last_look: None,
                 written: [0; 2],
                 stalled: [false; 2],
                 corrupt: false,
@@ -110,7 +124,8 @@ impl NodeSession {
         if self.corrupt {
             return Err(Corrupt);
         }
-        let len = self.shared.requests.read(&mut self.read, out)?;
+        let end = self.last_look.take().unwrap_or(u64::MAX);
+        let len = self.shared.requests.read_up_to(end, &mut self.read, out)?;
         if len > 0 {
             self.shared.requests.reader.signal.notify();
         }
@@ -211,7 +226,17 @@ impl NodeSession {
     }
 
     /// Makes every call of the worker fail from now on, including those that are waiting.
-    pub fn expel(&self) {
+    /// The next read gives exactly the requests that the worker takes to have counted.
+    pub fn expel(&mut self) {
+        self.shared.standing.expelled.store(UNDECIDED, SeqCst);
+        fence(SeqCst);
+        let written = self.shared.requests.writer.written.load(Acquire);
+        self.last_look = Some(self.shared.standing.decide(written).saturating_sub(1));
+        self.shared.wake_worker();
+    }
+
+    /// The same for a node that will heed no more of its requests.
+    pub fn expel_unheard(&self) {
         self.shared.standing.expelled.store(self.read + 1, SeqCst);
         self.shared.wake_worker();
     }
@@ -360,10 +385,15 @@ impl Outlet {
         Ok(len)
     }
 
-    /// Whether the node may ignore the last write, because it had not read it before expelling.
+    /// Whether the node ignores the last write, because it came after the expulsion.
     /// It raises the flag before its last look, so a write that finds the flag down does count.
     pub fn was_cut_off(&self) -> bool {
-        (1..=self.written).contains(&self.session.shared.standing.expelled.load(Acquire))
+        let standing = &self.session.shared.standing;
+        let mark = match standing.expelled.load(Acquire) {
+            UNDECIDED => standing.decide(self.written),
+            mark => mark,
+        };
+        (1..=self.written).contains(&mark)
     }
 
     /// For a load that is final, though the request that says so has found no room.

@@ -144,9 +144,41 @@ fn a_worker_can_tell_whether_its_last_write_beat_its_expulsion() {
 }
 
 #[test]
+fn the_nodes_last_look_gets_what_the_worker_takes_to_have_counted() {
+    let (_bell, mut node, mut worker, _) = session();
+    worker.requests.write(b"in time", true).unwrap();
+    node.expel();
+    assert!(!worker.requests.was_cut_off());
+    worker.requests.write(b"!", true).unwrap();
+    assert!(worker.requests.was_cut_off());
+    let mut read = Vec::new();
+    node.read_requests(&mut read).unwrap();
+    assert_eq!(read, b"in time");
+}
+
+#[test]
+fn so_it_does_when_the_writes_race_the_expulsion() {
+    for round in 0..2000 {
+        let (_bell, mut node, WorkerEnds { mut requests, .. }, _file) = session();
+        let writer = thread::spawn(move || {
+            let counts = |_: &u32| requests.write(b"x", false) == Ok(1) && !requests.was_cut_off();
+            (0..1000).take_while(counts).count()
+        });
+        let mut read = Vec::new();
+        while read.len() < round % 7 {
+            node.read_requests(&mut read).unwrap();
+            thread::yield_now();
+        }
+        node.expel();
+        node.read_requests(&mut read).unwrap();
+        assert_eq!(writer.join().unwrap(), read.len());
+    }
+}
+
+#[test]
 fn a_pin_that_the_node_finds_untaken_after_expelling_is_never_taken() {
     for round in 0..2000 {
-        let (_bell, node, WorkerEnds { session, .. }, _file) = session();
+        let (_bell, mut node, WorkerEnds { session, .. }, _file) = session();
         let taker = thread::spawn(move || (1..).take_while(|&pin| session.take_pin(pin)).count());
         while node.last_taken_in_slot_of(1) < round % 7 {
             thread::yield_now();

@@ -49,7 +49,7 @@ impl Outbox {
     /// A load that is kept stays so even if this process dies before the ring has room.
     pub fn settle(&mut self, load: CallId, is_kept: bool) -> Result<()> {
         self.push(&Request::Settle { load, is_kept }, true)?;
-        if is_kept && !self.is_empty() {
+        if is_kept && !self.is_empty() && !self.was_cut_off() {
             self.has_kept_loads = true;
             self.outlet.note_kept_load(load.0);
         }

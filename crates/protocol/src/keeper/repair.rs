@@ -402,7 +402,7 @@ mod tests {
         let mut cx = context(A);
         let step = |cx: &Context| Repair::new(cx, &health).step_as_owner(&cx.group(), &ready);
         for expected in [Step::Recruit(Some(D)), Step::Promote { replacing: None }] {
-            assert_eq!(step(&cx), Some(expected.clone()));
+            assert_eq!(step(&cx), Some(expected));
             cx.step(expected);
         }
         assert_eq!(step(&cx), None);

@@ -1,0 +1,13 @@
+# Bug 1556: a `loads` raised `Expelled`, and had spent its ticket
+
+**How it showed.** A worker woke from a long pause with a load under way, and made it final just as its node expelled it. The call raised, the ticket was spent, and the value was freed. A debugger's pauses showed it every time. With signals alone, one ticket was lost in 960 expulsions; that one was not traced.
+
+**Found by.** A tester of the core suspected it, and another showed it. It is what was left of [bug 35](bug-035-failed-load-spends-ticket.md).
+
+**Cause.** The node marked how far it had read, and then read once more. The worker took a write beyond the mark for one that was ignored, though that last look could heed it. A `send` had the same check, and so could raise and yet arrive.
+
+**Fix.** The node raises its flag as undecided. Whichever side then comes first sets the mark to all that has been written, by a compare-and-swap, and the last look reads exactly that far. Neither waits for the other.
+
+**Cost.** The flag has one more state, in version 20 of what a worker and its node share.
+
+**Test.** `the_nodes_last_look_gets_what_the_worker_takes_to_have_counted` and the one after it, in `crates/shm/tests/session.rs`.

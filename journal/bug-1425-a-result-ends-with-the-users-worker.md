@@ -6,12 +6,17 @@
 
 **Cause.** Dask stores the very object that a task returns, and gives that to the tasks beside it. The fix of [bug 55](bug-055-dask-and-the-users-worker.md) held the value for pickles only.
 
-**Fix.** If a result has handles of any Moorings worker but Dask's, the Dask worker stores a copy with handles of its own. Arrays are not copied. Nor are the items of lists, tuples and dicts that have no handle in them.
+**Fix.** If a result is a handle of any Moorings worker but Dask's, or has one with only plain tuples around it, the Dask worker stores a handle of its own in its place. Nothing else is copied.
 
-**Cost.** A result with handles, or one that can't be pickled, is searched once more, and each such handle takes one more load. An object with such a handle in it is deep-copied, so it is no longer the one that the task returned, as after a spill.
-A carried handle in a result is stored as a listed one.
+**Cost.** Each such handle takes one more load, and its tuples are made anew. A carried one is stored as a listed one.
 
 **Test.** `test_a_result_outlives_the_worker_that_put_it` in `tests/test_dask.py`.
 
-**Still open.** A handle in a closure, a class, a DataFrame or another object that `copy.deepcopy` does not copy throughout remains the task's own. So does one that a fault kept from being handed over when the task ended.
-It raises `HandleDropped` once its worker is closed. The test's case `in_a_closure` is expected to fail. We have not tried to move a `Handle` object from one worker to another in place, which would need no copy.
+**An attempt that failed.** We first stored a deep copy of any result with such handles. That mended lists, dicts and plain objects, but caused bugs [1600](bug-1600-a-copied-result-is-finalized.md), [1601](bug-1601-a-copied-result-splits-a-dict.md), [1602](bug-1602-a-copied-result-loses-its-file.md) and [1603](bug-1603-storing-a-result-takes-quadratic-time.md).
+Those lost files and gave wrong answers silently, with no worker closed, whereas this bug raises an error. So we undid it. Even a list or a dict can't be copied safely, since something else may refer to it.
+
+**Still open.** A handle in a list, a dict, a closure or any other object remains the task's own. So does one that a fault kept from being handed over when the task ended.
+It raises `HandleDropped` once its worker is closed. The test's cases `in_an_object` and `in_a_closure` are expected to fail.
+
+We had no time to try moving a `Handle` object from one worker to another in place. It is not a small change: the object is immutable, and threads use it without a lock.
+Nor is it plainly right. The user may still have that very object, which would then outlive the `close` that is promised to drop it.

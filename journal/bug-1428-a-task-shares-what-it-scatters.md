@@ -6,9 +6,10 @@
 
 **Cause.** In a task, Dask's client writes and reads the worker's store directly. Nothing is pickled or sent, so the task and the store had one `Handle` object.
 
-**Fix.** Both short cuts give the receiver handles of its own, as a connection in threads does since [bug 56](bug-056-dask-in-threads.md).
+**Fix.** Both short cuts give the receiver a handle of its own, if it is the value itself or has only plain tuples around it. Any other stays one object, which neither side can drop.
+The first fix made a deep copy, which caused [bug 1607](bug-1607-what-a-task-scatters-is-finalized.md).
 
-**Cost.** What a task scatters or gathers is searched for handles, and copied if it has any, except for its arrays. Two more of Dask's methods are wrapped.
-What is given up of bug 56 applies here too: `drop` does nothing to a handle in something that can't be copied.
+**Cost.** What a task scatters or gathers is searched for handles. Two more of Dask's methods are wrapped.
+What is given up of [bug 56](bug-056-dask-in-threads.md) applies to a handle in a list, a dict or an object: `drop` does nothing to it, and it lasts until nobody refers to it.
 
-**Test.** `test_a_task_may_drop_what_it_has_scattered_or_gathered` in `tests/test_dask.py`.
+**Test.** `test_a_task_may_drop_what_it_has_scattered_or_gathered` and `test_dask_keeps_a_handle_that_a_task_drops_inside_an_object` in `tests/test_dask.py`.

@@ -468,4 +468,9 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1561](bug-1561-a-busy-owner-sees-no-wall.md) | A repair stayed behind a wall while its owner's workers were fetching | fixed |
 | [1562](bug-1562-a-busy-owner-acquits-a-lossy-host.md) | A repair stayed with a lossy host while its owner's workers were fetching | fixed |
 | [1590](bug-1590-a-settled-fill-value.md) | Two editions that differ in a settled fill value count as one | **open** |
+| [1600](bug-1600-a-copied-result-is-finalized.md) | The copy of a Dask result outlived the original's clean-up | fixed |
+| [1601](bug-1601-a-copied-result-splits-a-dict.md) | The copy of a Dask result split a dict that its parts shared | fixed |
+| [1602](bug-1602-a-copied-result-loses-its-file.md) | The copy of a Dask result lost what `deepcopy` does not keep | fixed |
+| [1603](bug-1603-storing-a-result-takes-quadratic-time.md) | Storing a Dask result took quadratic time | fixed |
+| [1607](bug-1607-what-a-task-scatters-is-finalized.md) | The copy of what a task scattered or gathered outlived the original's clean-up | fixed |
 | [1556](bug-1556-a-load-that-races-its-expulsion.md) | A `loads` raised `Expelled`, and had spent its ticket | fixed |

@@ -285,7 +285,7 @@ The documents at f7ed91f promise these too.
   - **Broken** in a known case by bugs [30](bug-030-fortran-argument-forms.md) and [429](bug-429-fortran-forms.md): Fortran refuses some empty sections, and a pointer that is undefined. Otherwise held. Spot: a Fortran section with gaps. Not C.
 - **P111.** With `moorings.dask`, a task's arguments live until Dask forgets the task, and its result until Dask releases it. A handle that could not be passed on never gives another value's bytes. [dask]
   - **Broken** in a known case by bug [1120](bug-1120-a-scripts-class-keeps-its-handles.md): a handle in a script's class outlives the task. No wrong bytes are known. Otherwise held. The spot check of P91.
-  - Also **broken** in a known case by bug [1425](bug-1425-a-result-ends-with-the-users-worker.md): a handle in a result that can't be copied ends with the worker that put it.
+  - Also **broken** in a known case by bug [1425](bug-1425-a-result-ends-with-the-users-worker.md): a handle inside a result's list, dict or object ends with the worker that put it.
 - **P112.** With `moorings.mpi`, a message keeps its values until it is received or its receiver is gone. A send to a rank that has gone raises `PeerGone`. [mpi]
   - **Held**. Spot: three ranks.
 - **P113.** What is selected from the lazy object of `moorings.xarray.store` equals that selection of the original. Its handles are dropped when it is garbage. [xarray]

@@ -9,12 +9,14 @@ import os
 import pickle
 import signal
 import sys
+import tempfile
 import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from queue import Queue
+from types import SimpleNamespace
 
 import dask
 import dask.array
@@ -714,16 +716,18 @@ def in_a_closure(handle):
     return lambda: handle, lambda result: result()
 
 
+ENDS_WITH_ITS_WORKER = pytest.mark.xfail(
+    strict=True, reason="bug 1425", raises=moorings.HandleDropped
+)
+
+
 @pytest.mark.parametrize(
     "pack",
     [
         as_it_is,
-        in_an_object,
         after_a_lock,
-        pytest.param(
-            in_a_closure,
-            marks=pytest.mark.xfail(strict=True, reason="bug 1425", raises=moorings.HandleDropped),
-        ),
+        pytest.param(in_an_object, marks=ENDS_WITH_ITS_WORKER),
+        pytest.param(in_a_closure, marks=ENDS_WITH_ITS_WORKER),
     ],
 )
 def test_a_result_outlives_the_worker_that_put_it(cluster, a, pack):
@@ -755,6 +759,98 @@ def test_a_task_may_drop_what_it_has_scattered_or_gathered(client, a, way):
             return inner.submit(is_right, future, 1, workers=["left"]).result(SECONDS)
 
     assert client.submit(drive, make(1), workers=["left"]).result(SECONDS)
+
+
+@pytest.mark.parametrize("way", ["scatter", "gather"])
+def test_dask_keeps_a_handle_that_a_task_drops_inside_an_object(client, a, way):
+    def check(boxed):
+        return is_right(boxed.handle, 1)
+
+    def drive():
+        with distributed.worker_client() as inner:
+            if way == "scatter":
+                (future,) = inner.scatter([boxed := Opaque(make(1))], hash=False)
+            else:
+                future = inner.submit(lambda: Opaque(make(1)), workers=["left"])
+                boxed = future.result(SECONDS)
+            boxed.handle.drop()
+            return inner.submit(check, future, workers=["left"]).result(SECONDS)
+
+    assert client.submit(drive, workers=["left"]).result(SECONDS)
+
+
+def with_a_directory():
+    return SimpleNamespace(sst=make(1), directory=tempfile.TemporaryDirectory())
+
+
+def has_its_directory(run):
+    gc.collect()
+    return os.path.isdir(run.directory.name)
+
+
+def beside(client, produce, use):
+    made = client.submit(produce, workers=["left"])
+    wait(made, SECONDS)
+    return client.submit(use, made, workers=["left"]).result(SECONDS)
+
+
+def test_a_result_is_not_finalized_while_dask_has_it(client):
+    assert beside(client, with_a_directory, has_its_directory)
+
+
+@pytest.mark.parametrize("way", ["scatter", "gather"])
+def test_nor_is_what_a_task_has_scattered_or_gathered(client, way):
+    def is_stored(key):
+        return key in get_worker().data
+
+    def drive():
+        with distributed.worker_client() as inner:
+            if way == "scatter":
+                (future,) = inner.scatter([with_a_directory()], hash=False)
+                return inner.submit(has_its_directory, future, workers=["left"]).result(SECONDS)
+            future = inner.submit(with_a_directory, workers=["left"])
+            (run,), key = inner.gather([future]), future.key
+            future.release()
+            eventually(lambda: not is_stored(key), SECONDS)
+            return has_its_directory(run)
+
+    assert client.submit(drive, workers=["left"]).result(SECONDS)
+
+
+def test_the_parts_of_a_result_still_share_a_dict(client):
+    def produce():
+        settings = {"dt": 1}
+        return SimpleNamespace(sst=make(1), settings=settings), SimpleNamespace(settings=settings)
+
+    assert beside(client, produce, lambda parts: parts[0].settings is parts[1].settings)
+
+
+def test_a_memory_map_in_a_result_still_writes_to_its_file(client, tmp_path):
+    def produce():
+        return SimpleNamespace(sst=make(1), out=np.memmap(tmp_path / "out", "f8", "w+", shape=10))
+
+    def write(run):
+        run.out[:] = 1
+        run.out.flush()
+
+    beside(client, produce, write)
+    assert np.fromfile(tmp_path / "out").sum() == 10
+
+
+class Grid:
+    visits = 0
+
+    def __reduce__(self):
+        self.visits += 1
+        return Grid, ()
+
+
+def test_what_the_items_of_a_result_share_is_not_searched_for_each(client):
+    def produce():
+        grid = Grid()
+        return make(1), [Opaque(grid) for _ in range(1000)]
+
+    assert beside(client, produce, lambda result: result[1][0].handle.visits) < 10
 
 
 class Gate:

@@ -1,20 +1,25 @@
-"""What a Dask worker stores has handles of its own, which Dask's Moorings worker holds.
+"""What a Dask worker stores has handles of its own, where that needs no copy of a user's object.
 
 Dask pickles nothing between a task and its worker's store. A task's own handle would end there when
 the task dropped it, or when the user closed the worker that it belongs to.
+
+Only tuples are made anew. Anything else may be shared, or have a finalizer that a copy outlives.
 """
 
 from __future__ import annotations
 
 import contextlib
+import copy
+import operator
+from collections.abc import Callable
+from types import SimpleNamespace
 from typing import Any
 
 from distributed import Client
-from distributed.protocol.serialize import ToPickle
 
 from .. import Error, Handle
-from ._pickles import Anchor, LostHandle, Search, own_worker
-from ._threads import copied, with_own_handles
+from ._pickles import Anchor, LateHandle, LostHandle, own_worker, share
+from ._threads import SearchThrough, another
 
 _plain_gather: Any = Client._gather
 
@@ -25,67 +30,76 @@ def install() -> None:
 
 async def gather(self: Client, *arguments: Any, **options: Any) -> Any:
     """In a task, Dask takes what it can straight from the worker's store."""
-    gathered = await _plain_gather(self, *arguments, **options)
-    return as_if_sent(gathered) if options.get("local_worker") else gathered
+    if worker := options.get("local_worker"):
+        options["local_worker"] = SimpleNamespace(data=Lender(worker.data))
+    return await _plain_gather(self, *arguments, **options)
+
+
+class Lender:
+    """A worker's store, as a task reads it."""
+
+    def __init__(self, data: Any) -> None:
+        self.data = data
+
+    def __contains__(self, key: object) -> bool:
+        return key in self.data
+
+    def __getitem__(self, key: object) -> Any:
+        return lent(self.data[key])
 
 
 def scatter(worker: Any, data: dict[Any, object], **options: Any) -> Any:
     """In a task, Dask puts the data straight into the worker's store."""
-    own = {key: as_if_sent(value) for key, value in data.items()}
+    own = {key: lent(value) for key, value in data.items()}
     return type(worker).update_data(worker, own, **options)
 
 
-def as_if_sent(value: object) -> Any:
-    return with_own_handles(ToPickle(value)).data
+def lent(value: object) -> Any:
+    """The value for a second user. Neither can drop a handle that they both have."""
+    own: list[Any] = []
+
+    def for_receiver(handle: Any) -> Any:
+        own.append(another(handle) if type(handle) is Handle else copy.copy(handle))
+        return own[-1]
+
+    value = replaced(value, for_receiver)
+    new, found = set(map(id, own)), SearchThrough(value)
+    for handle in found.handles + found.lost:
+        if id(handle) not in new:
+            share(handle)
+    return value
 
 
 def adopted(result: object, unanchored: list[Handle | LostHandle]) -> object:
-    """A task's result, or a copy of it if it has handles of the user's workers.
-
-    A handle that can't be handed over stays as it is.
-    """
-    parts = Parts(result)
+    """A task's result, with Dask's handles for the user's. One that can't be handed over stays."""
     failed = set(map(id, unanchored))
-    own: dict[int, Any] = {}
-    for handle in {id(each): each for each in parts.handles if id(each) not in failed}.values():
-        with contextlib.suppress(Error):
-            if not handle.dropped and handle.holder != own_worker().id:
-                anchor = Anchor.of(handle)
-                own[id(handle)] = own_worker().loads(anchor.ticket)
-    if not own:
-        return result
-    kept = {id(each): each for each in (*parts.handles, *parts.arrays, *parts.kept)}
-    return copied(result, kept | own)
+
+    def for_dask(handle: Any) -> Any:
+        if type(handle) is Handle and id(handle) not in failed:
+            with contextlib.suppress(Error):
+                if not handle.dropped and handle.holder != own_worker().id:
+                    anchor = Anchor.of(handle)
+                    return own_worker().loads(anchor.ticket)
+        return handle
+
+    return replaced(result, for_dask)
 
 
-class Parts(Search):
-    """Sorts the objects in plain collections into those that need a copy, and those to be kept."""
-
-    def __init__(self, value: object) -> None:
-        self.kept: list[Any] = []
-        self.seen: dict[int, Any] = {}
-        super().__init__(value)
-
-    def reducer_override(self, value: Any) -> Any:
-        if value is tuple or type(value) is Handle:
-            return super().reducer_override(value)
-        if id(value) not in self.seen:
-            inside = Visit(value)
-            self.seen |= inside.objects
-            if inside.is_complete and inside.handles:
-                self.handles += inside.handles
-                self.arrays += inside.arrays
-            else:
-                self.kept += inside.objects.values()
-        return tuple, ()
+def replaced(value: object, replace: Callable[[Any], Any]) -> Any:
+    """Replaces a handle that is the value itself, or that has only plain tuples around it."""
+    try:
+        return _replaced(value, replace, {})
+    except RecursionError:
+        return value
 
 
-class Visit(Search):
-    def __init__(self, value: object) -> None:
-        self.objects: dict[int, Any] = {}
-        super().__init__(value)
-
-    def reducer_override(self, value: Any) -> Any:
-        if type(value) is not Handle:
-            self.objects[id(value)] = value
-        return super().reducer_override(value)
+def _replaced(part: Any, replace: Callable[[Any], Any], done: dict[int, Any]) -> Any:
+    if type(part) not in (tuple, Handle, LateHandle):
+        return part
+    if id(part) not in done:
+        if type(part) is tuple:
+            items = tuple([_replaced(item, replace, done) for item in part])
+            done[id(part)] = part if all(map(operator.is_, items, part)) else items
+        else:
+            done[id(part)] = replace(part)
+    return done[id(part)]

@@ -472,5 +472,6 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1601](bug-1601-a-copied-result-splits-a-dict.md) | The copy of a Dask result split a dict that its parts shared | fixed |
 | [1602](bug-1602-a-copied-result-loses-its-file.md) | The copy of a Dask result lost what `deepcopy` does not keep | fixed |
 | [1603](bug-1603-storing-a-result-takes-quadratic-time.md) | Storing a Dask result took quadratic time | fixed |
+| [1604](bug-1604-a-big-endian-masked-array.md) | On a Dask worker, an enumeration that uses a big-endian masked array is two | **open** |
 | [1607](bug-1607-what-a-task-scatters-is-finalized.md) | The copy of what a task scattered or gathered outlived the original's clean-up | fixed |
 | [1556](bug-1556-a-load-that-races-its-expulsion.md) | A `loads` raised `Expelled`, and had spent its ticket | fixed |

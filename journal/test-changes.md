@@ -939,3 +939,7 @@ The bridges of `tests/network.py` and `tests/test_detours.py` now have fixed add
 
 Since the fix of [bug 1540](bug-1540-a-keeper-retreats-onto-a-rival.md) they don't retreat. `so_do_two_that_joined_together` and `test_so_do_two_come_back_whose_workers_have_saved_values_since` make the same demands in the same time, and are expected to fail, under bug 1150.
 A new test runs the second with one keeper. This is the author's note, and not a second reader's.
+
+## A result's copy
+
+The deep copy that mended [bug 1425](bug-1425-a-result-ends-with-the-users-worker.md) for objects is undone. The case `in_an_object` of `test_a_result_outlives_the_worker_that_put_it` makes the same demands, and is expected to fail. This is the author's note, and not a second reader's.

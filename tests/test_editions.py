@@ -298,6 +298,21 @@ def test_a_read_only_masked_array_beside_a_class_arrives_writable_in_a_message()
     assert depth.tolist() == [1, 5]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1604")
+def test_cloudpickles_copy_serves_though_it_has_a_big_endian_masked_array():
+    code = "import numpy as np\nclass Key: DEPTH = np.ma.array([1, 2], '>f4', mask=[0, 1])"
+    assert is_the_copy_that_cloudpickle_brought(code)
+
+
+def test_another_byte_order_makes_another_edition():
+    code = """import numpy as np
+class Key: DEPTH = np.ma.array([1, 2], ">f4", mask=[0, 1])
+first = dump(Key)
+Key.DEPTH = Key.DEPTH.astype("<f4")
+out = first, dump(Key)"""
+    assert [pickle.loads(each).DEPTH.dtype.str for each in elsewhere(code)] == [">f4", "<f4"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1590")
 def test_a_fill_value_that_numpy_has_settled_makes_another_edition():
     code = """Cell.halves = lambda: (DEPTH / 2).filled().tolist()

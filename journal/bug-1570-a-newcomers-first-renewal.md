@@ -9,3 +9,5 @@
 **Fix.** The attempt was undone.
 
 **Cost.** Bug 863 is back.
+
+**Test.** `a_suspension_spares_a_newcomer_whose_first_renewal_was_late`, in `crates/protocol/tests/hosts/membership.rs`, fails with the attempt put back.

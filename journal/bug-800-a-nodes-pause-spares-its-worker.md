@@ -18,7 +18,7 @@ If 29.75 s are left, it expels the worker. Otherwise it asks all its peers once,
 
 **Cost.** A heartbeat is now a time, in version 19 of what a worker and its node say. There is one more question in wire version 32. A node asks it only after a stop, while a worker stays silent, and of at most 16 peers a second.
 The second fix makes that version 20, and the answer a list in wire version 33. After a pause of 30 s a worker's calls wait until its node runs, even if that still has its lease.
-If the node was stopped for under 30 s of it, they also wait for every peer's answer, or a second. A call with a shorter `timeout` raises `Unavailable`.
+If the node was stopped for under 30 s of it, they also wait for every peer's answer, or a second. A call with a shorter `timeout` raises `Unavailable`, or a fetch `Timeout`, even in a job that was suspended ([bug 1572](bug-1572-a-short-fetch-after-a-suspension.md)).
 
 **Given up** where no other host runs on. Say that a worker stops at 0 s, all the nodes at 12 s, and that these go on at 22 s and the worker at 35 s. That is a pause of 35 s, which must not be survived.
 It is also a job that is suspended, and whose processes [stop and go on within 26 s of each other](../docs/cluster.md#when-a-job-is-suspended), which must lose nothing. The error stays on the side of the living worker.

@@ -7,7 +7,7 @@
 **Cause.** The first look after the outage found that the count had moved, and took the renewal for a new one.
 
 **Given up,** after two attempts. The first took such a renewal to be as old as the look before the outage. That expelled hosts of a suspended job ([bug 920](bug-920-a-suspension-after-an-outage-expels.md)), which is worse, so it was undone.
-The second let a lease's count grow by the millisecond, so that a renewal which is read late shows its least age. That mended the case, also on real nodes. But it too expelled hosts of a suspended job (bugs [1570](bug-1570-a-newcomers-first-renewal.md) and 1571), and was undone.
+The second let a lease's count grow by the millisecond, so that a renewal which is read late shows its least age. That mended the case, also on real nodes. But it too expelled hosts of a suspended job (bugs [1570](bug-1570-a-newcomers-first-renewal.md) and [1571](bug-1571-a-suspension-just-after-a-cut.md)), and was undone.
 The peer's silence on its link would not do as a bound, since a link can be idle or cut.
 
 **Test.** `a_host_survives_no_pause_of_30_seconds_whose_last_renewal_is_read_after_an_outage`, in `crates/protocol/tests/hosts/membership.rs`, is expected to fail.

@@ -465,6 +465,8 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1555](bug-1555-a-managers-queue.md) | A manager's queue lost an item whose handle could not be pickled | fixed |
 | [1560](bug-1560-padding-waits-its-turn.md) | A host with a queue of fetches took sound peers for walled off | fixed |
 | [1570](bug-1570-a-newcomers-first-renewal.md) | A suspension expelled a host whose first renewal had been late | fixed |
+| [1571](bug-1571-a-suspension-just-after-a-cut.md) | A suspension expels a host that had just lost the registry | **given up** |
+| [1572](bug-1572-a-short-fetch-after-a-suspension.md) | A short fetch times out after a suspension, while another host is still stopped | **open** |
 | [1561](bug-1561-a-busy-owner-sees-no-wall.md) | A repair stayed behind a wall while its owner's workers were fetching | fixed |
 | [1562](bug-1562-a-busy-owner-acquits-a-lossy-host.md) | A repair stayed with a lossy host while its owner's workers were fetching | fixed |
 | [1590](bug-1590-a-settled-fill-value.md) | Two editions that differ in a settled fill value count as one | **open** |
@@ -475,3 +477,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1604](bug-1604-a-big-endian-masked-array.md) | On a Dask worker, an enumeration that uses a big-endian masked array is two | **open** |
 | [1607](bug-1607-what-a-task-scatters-is-finalized.md) | The copy of what a task scattered or gathered outlived the original's clean-up | fixed |
 | [1556](bug-1556-a-load-that-races-its-expulsion.md) | A `loads` raised `Expelled`, and had spent its ticket | fixed |
+| [1620](bug-1620-a-suspension-does-not-break-a-watch.md) | Peers that had been suspended too said that they had watched a host throughout | fixed |

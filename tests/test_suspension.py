@@ -326,3 +326,33 @@ def test_a_worker_is_expelled_though_its_lone_node_was_stopped_for_part_of_its_p
             time.sleep(1)
         if worker.communicate("\n")[0] != "expelled\n":
             pytest.fail("a pause of over the limit is survived")
+
+
+HASTY = """
+    import sys, moorings
+    handle = moorings.connect(sys.argv[1]).put(bytes(100_000))
+    print("ready")
+    input()
+    try:
+        print(len(handle.fetch(timeout=0.25)))
+    except moorings.Timeout:
+        print("timeout")
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1572")
+def test_a_short_fetch_does_not_wait_for_a_host_that_is_still_suspended(start):
+    own, other = start(2, expel_after=9, copies=1).nodes
+    with script(HASTY, own.address) as worker, contextlib.ExitStack() as rest:
+        assert worker.stdout.readline() == "ready\n"
+        with paused(worker.pid):
+            time.sleep(5)
+            rest.enter_context(paused(other.pid))
+            with paused(own.pid):
+                time.sleep(4.5)
+            # So the fetch is the first thing that it does.
+            print(file=worker.stdin, flush=True)
+        result = worker.stdout.readline()
+    assert result in ("100000\n", "timeout\n")
+    if result == "timeout\n":
+        pytest.fail("the fetch times out")

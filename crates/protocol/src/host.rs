@@ -356,7 +356,7 @@ impl Host {
     /// Gives a clock that goes on while the process is paused, as that of [`Self::tick`] need not. Call it
     /// every [`Settings::heartbeat`], and before each reply of the registry.
     pub fn note_running(&mut self, clock: Duration) {
-        self.membership.pauses.note_running(clock);
+        self.membership.note_running(clock);
     }
 
     /// Sets the time, and does what is due. Call it before and after each burst of inputs.

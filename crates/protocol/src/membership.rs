@@ -12,6 +12,7 @@ use std::{
     cmp::Ordering,
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
@@ -336,6 +337,11 @@ impl Membership {
             stopped: self.stopped,
             ..fresh
         };
+    }
+
+    pub fn note_running(&mut self, clock: Duration) {
+        let gap = self.pauses.note_running(clock);
+        self.silence.note_gap(gap);
     }
 
     /// Starts the next round as soon as this one ends.

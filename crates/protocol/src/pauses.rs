@@ -50,13 +50,16 @@ impl Pauses {
         (self.renewed_at, self.lapse) = (self.ran_at, None);
     }
 
-    pub fn note_running(&mut self, clock: Duration) {
+    /// Gives the time since the last call.
+    pub fn note_running(&mut self, clock: Duration) -> Duration {
+        let gap = clock.saturating_sub(self.ran_at.unwrap_or(clock));
         if let Some((began, renewed)) = self.ran_at.replace(clock).zip(self.renewed_at)
             && began + self.too_long <= clock
         {
             self.woke = Some((clock, began <= renewed + self.begins_within));
         }
         self.woke.take_if(|(at, _)| *at + self.counts_for < clock);
+        gap
     }
 
     pub fn has_overslept(&self) -> bool {

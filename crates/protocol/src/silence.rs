@@ -111,6 +111,13 @@ impl<K: Copy + Ord> Silence<K> {
         }
     }
 
+    /// The judge has not run for so long. The time of its looks leaves a stop out, and so can't show one.
+    pub(crate) fn note_gap(&mut self, gap: Duration) {
+        if gap > self.longest_step {
+            self.unbroken = self.unbroken.and(Some(Duration::ZERO));
+        }
+    }
+
     /// Counts time that the looks left out, since the judge was paused.
     pub fn add(&mut self, key: K, time: Duration) {
         if let Some(seen) = self.watched.get_mut(&key) {

@@ -241,6 +241,86 @@ fn a_job_that_is_suspended_as_one_hosts_outage_ends_loses_no_host() {
     }
 }
 
+/// Bug 1570.
+#[test]
+fn a_suspension_spares_a_newcomer_whose_first_renewal_was_late() {
+    let mut hosts = Hosts::new(2);
+    let mut newcomer = Station::new(3, &Settings::default());
+    newcomer.tick(hosts.now);
+    while hosts.members() != [1, 2, 3] {
+        let reply = hosts.store.serve(newcomer.request.as_ref().unwrap());
+        newcomer.reply(reply);
+    }
+    hosts.all.push(newcomer);
+    hosts.cut_from_registry.insert(2);
+    hosts.run(seconds(22));
+    assert!(!hosts.store.leases.contains_key(&node(2)));
+    hosts.cut_from_registry.clear();
+    hosts.run(seconds(2));
+    assert!(hosts.has_lease(2));
+
+    hosts.pause_for([2], seconds(12));
+    hosts.pause_for(0..3, seconds(23));
+    hosts.run(seconds(5));
+    assert!(hosts.all.iter().all(|it| it.expulsions == 0), "a suspended host is expelled");
+}
+
+/// Host 1 lacks the registry for `cut`, and is then the first of a job to be suspended.
+fn suspend_unevenly(cut: Duration, skew: Duration) {
+    for offset in (0..5).map(|steps| STEP * 8 * steps) {
+        let mut hosts = Hosts::new(3);
+        hosts.run(offset);
+        hosts.cut_from_registry.insert(1);
+        hosts.run(cut);
+        hosts.cut_from_registry.clear();
+        hosts.pause_for([1], skew);
+        // All stop for 12 s, which only the clock that goes on in a pause shows.
+        hosts.all.iter_mut().for_each(|it| it.host.note_running(hosts.now + seconds(12)));
+        hosts.run(seconds(5));
+        assert!(hosts.all.iter().all(|it| it.expulsions == 0), "a suspended host is expelled");
+    }
+}
+
+#[test]
+fn a_suspension_spares_a_host_that_stops_25_seconds_early_or_22_if_it_had_lost_the_registry() {
+    suspend_unevenly(Duration::ZERO, seconds(25));
+    (0..10).for_each(|steps| suspend_unevenly(STEP * 16 * steps, seconds(22)));
+}
+
+/// Bug 1620.
+#[test]
+fn a_suspension_spares_a_host_whose_cut_and_early_stop_come_to_29_seconds() {
+    for cut in [5, 10] {
+        suspend_unevenly(seconds(cut), seconds(29 - cut));
+    }
+}
+
+/// Bug 1571.
+#[test]
+#[should_panic(expected = "a suspended host is expelled")]
+fn a_suspension_spares_a_host_that_had_just_lost_the_registry() {
+    suspend_unevenly(Duration::from_millis(2800), Duration::from_millis(25_500));
+}
+
+#[test]
+fn a_host_survives_no_pause_of_30_seconds_that_begins_just_after_it_lost_the_registry() {
+    let mut survived = Vec::new();
+    for (cut, outage) in (0..8).flat_map(|n| [0, 1, 10].map(|outage| (STEP * 20 * n, outage))) {
+        let mut hosts = Hosts::new(3);
+        hosts.cut_from_registry.insert(1);
+        hosts.run(cut);
+        hosts.cut_from_registry.clear();
+        hosts.pause_for([1], seconds(10));
+        hosts.registry_is_down = true;
+        hosts.pause_for([1], seconds(outage));
+        hosts.registry_is_down = false;
+        hosts.pause_for([1], seconds(20 - outage));
+        hosts.run(seconds(5));
+        survived.extend((hosts.all[1].expulsions == 0).then_some((cut, outage)));
+    }
+    assert_eq!(survived, [], "the pause is survived");
+}
+
 /// Bug 863.
 #[test]
 #[should_panic(expected = "the pause is survived")]

@@ -8,7 +8,8 @@
 
 **Fix.** The orders of the sets that have been written by then also come with the class's attributes, and are noted as it is filled in.
 
-**Still open.** If the pickle begins with the set itself, the class is filled in before the set's members are there. Their order still comes only at the end. Untried: to fill the class in again on the second load, which could overwrite what another thread has changed in it.
+**Given up.** If the pickle begins with the set itself, the class is filled in before the set's members are there. Their order still comes only at the end.
+We wrote and ran a second load that fills the class in again if the first did not reach its end. It wiped out what the program had changed in the class in between, which is worse. So it was not kept.
 
 **Cost.** A new form of the pickle of a class, with about 5 more bytes for each member that is no constant. The pickler's memo is copied once for each class that has such a set.
 

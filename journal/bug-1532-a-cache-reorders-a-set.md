@@ -9,7 +9,9 @@
 **Fix.** A member that pickles itself in its own way gets no such tie-break, as before 1370. This changes only an order, so it can't make two editions one.
 To ask the member for its pickled state was tried first, and taken out: a `__getstate__` that pickles a handle then left a ticket behind.
 
-**Still open.** An older relative: a member with no `repr` of its own is sorted first by its small attributes, pickled or not. Untried: to sort by the pickled state, which may make tickets, and new objects that show their addresses; and to have the sender keep its first order, which cloudpickle's copy would not share once the members had changed.
+**Given up.** An older relative: a member with no `repr` of its own is sorted first by its small attributes, pickled or not.
+We wrote and ran an order that ignores the attributes of members that pickle themselves. It passes this bug's test. But cloudpickle's copy of a class with 40 such members and no cache, which is recognised now, then was not. That case is the commoner, so it was not kept.
+Untried: to have the sender keep its first order, which cloudpickle's copy would not share once the members had changed.
 
 **Cost.** If such members' `repr`s tie, a copy that plain cloudpickle made is again not recognised. That is the open part of [1026](bug-1026-a-relayed-class-is-another.md). Our own copies are told the order.
 

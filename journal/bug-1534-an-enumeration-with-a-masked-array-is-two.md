@@ -6,8 +6,9 @@
 
 **Cause.** Since that fix, Dask's copy of such an enumeration serves only if it has the same digest. By [bug 1533](bug-1533-a-class-with-a-masked-array-is-another.md) it had another.
 
-**Fix.** That of bug 1533. What is open of that bug also applies to these enumerations.
+**Given up.** A digest of the whole mask and the fill value in effect mended this, and was undone. It made one class of editions that behave differently ([1590](bug-1590-a-settled-fill-value.md)), which is worse.
+No dtype is exempt, as a fill value that has been read is passed on to results of other dtypes. NumPy's pickle makes the same copy of both editions, so Dask's copy can serve for only one of them.
 
-**Cost.** No more than that fix's.
+Give the array a `fill_value` and a full mask, or put the enumeration in a module.
 
-**Test.** `test_cloudpickles_enumeration_serves_though_it_uses_a_masked_array` in `tests/test_editions.py`.
+**Test.** `test_cloudpickles_enumeration_serves_though_it_uses_a_masked_array` in `tests/test_editions.py` is expected to fail. `test_cloudpickles_copy_serves_if_a_masked_array_has_a_mask_and_a_fill_value` shows the way round.

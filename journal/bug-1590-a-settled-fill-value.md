@@ -4,11 +4,10 @@
 
 **Found by.** A test of the fix of [1533](bug-1533-a-class-with-a-masked-array-is-another.md), which caused it.
 
-**Cause.** That digest has the fill value in effect and the whole mask. But NumPy passes on only a settled fill value to a result of another dtype. Likewise `.mask` is a scalar for `nomask`, and an array otherwise.
+**Cause.** That digest had the fill value in effect and the whole mask. But NumPy passes on only a settled fill value to a result of another dtype. Likewise `.mask` is a scalar for `nomask`, and an array otherwise.
 
-**Still open.** The exact digest was run, with copies that keep both things. It mends this, but brings back [1534](bug-1534-an-enumeration-with-a-masked-array-is-two.md), and makes two classes of one whose array was only read. NumPy's pickle makes the same copy of both editions, so no comparison can accept Dask's copy for one alone.
-Untried: to send both digests, and use the loose one only for cloudpickle's copies.
+**Fix.** That digest is undone. It again shows whether the mask and the fill value are absent, and our own copies keep both as they are. So do those of objects and of most subclasses, which had lost them in NumPy's pickle.
 
-Give such an array a `fill_value` and a full mask.
+**Cost.** [1534](bug-1534-an-enumeration-with-a-masked-array-is-two.md) is back, with the like part of 1533: Dask's copy serves only if the array has a fill value and a full mask. And a class whose array's `fill_value` is first read between two sends arrives as two.
 
-**Test.** `test_a_fill_value_that_numpy_has_settled_makes_another_edition` in `tests/test_editions.py` is expected to fail.
+**Test.** `test_a_fill_value_that_numpy_has_settled_makes_another_edition` and `test_each_edition_has_its_masked_array_as_it_was_sent` in `tests/test_editions.py`.

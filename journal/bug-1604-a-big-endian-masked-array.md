@@ -7,7 +7,7 @@
 **Cause.** NumPy's pickle swaps a masked array to the machine's byte order, so Dask's copy of a class has another digest.
 
 **Still open.** A digest that ignores the byte order was run. It mends this, but two editions that differ only in that order then arrive as one, and the second has the first's dtype. We did not keep it.
-Untried, as for [bug 1590](bug-1590-a-settled-fill-value.md): to send two digests, and use the loose one only for cloudpickle's copies.
+Untried: to send two digests, and use the loose one only for cloudpickle's copies.
 
 Convert the array to the machine's byte order, or put the class in a module.
 

@@ -451,10 +451,10 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1470](bug-1470-a-walls-smaller-side-is-shut-off.md) | Sound hosts on a wall's smaller side were shut off for a while | fixed |
 | [1471](bug-1471-the-last-keeper-starts-no-repair.md) | The last keeper started no repair while it heard few hosts | fixed |
 | [1530](bug-1530-a-filter-throws-handles-away.md) | `handles[:] = filter(None, handles)` threw handles away | fixed |
-| [1531](bug-1531-a-failed-load-loses-the-orders.md) | A relayed class is another if its first load failed | **partly open** |
-| [1532](bug-1532-a-cache-reorders-a-set.md) | A cache that is not pickled makes a second class | **partly open** |
+| [1531](bug-1531-a-failed-load-loses-the-orders.md) | A relayed class is another if its first load failed | **part given up** |
+| [1532](bug-1532-a-cache-reorders-a-set.md) | A cache that is not pickled makes a second class | **part given up** |
 | [1533](bug-1533-a-class-with-a-masked-array-is-another.md) | A class that used a masked array was another once it had been relayed | **partly open** |
-| [1534](bug-1534-an-enumeration-with-a-masked-array-is-two.md) | On a Dask worker, a function's enumeration that used a masked array was two | fixed |
+| [1534](bug-1534-an-enumeration-with-a-masked-array-is-two.md) | On a Dask worker, a function's enumeration that used a masked array was two | **given up** |
 | [1540](bug-1540-a-keeper-retreats-onto-a-rival.md) | A keeper retreated from the members' history onto one cut-off host's | fixed |
 | [1541](bug-1541-an-outsider-restores-beside-a-member.md) | An expelled keeper restored beside a live member that it had never heard of | **part given up** |
 | [1550](bug-1550-a-reshaped-draft.md) | A draft that was reshaped in place was sealed with its old shape | fixed |
@@ -469,7 +469,6 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1572](bug-1572-a-short-fetch-after-a-suspension.md) | A short fetch times out after a suspension, while another host is still stopped | **open** |
 | [1561](bug-1561-a-busy-owner-sees-no-wall.md) | A repair stayed behind a wall while its owner's workers were fetching | fixed |
 | [1562](bug-1562-a-busy-owner-acquits-a-lossy-host.md) | A repair stayed with a lossy host while its owner's workers were fetching | fixed |
-| [1590](bug-1590-a-settled-fill-value.md) | Two editions that differ in a settled fill value count as one | **open** |
 | [1600](bug-1600-a-copied-result-is-finalized.md) | The copy of a Dask result outlived the original's clean-up | fixed |
 | [1601](bug-1601-a-copied-result-splits-a-dict.md) | The copy of a Dask result split a dict that its parts shared | fixed |
 | [1602](bug-1602-a-copied-result-loses-its-file.md) | The copy of a Dask result lost what `deepcopy` does not keep | fixed |
@@ -478,3 +477,5 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1607](bug-1607-what-a-task-scatters-is-finalized.md) | The copy of what a task scattered or gathered outlived the original's clean-up | fixed |
 | [1556](bug-1556-a-load-that-races-its-expulsion.md) | A `loads` raised `Expelled`, and had spent its ticket | fixed |
 | [1620](bug-1620-a-suspension-does-not-break-a-watch.md) | Peers that had been suspended too said that they had watched a host throughout | fixed |
+| [1590](bug-1590-a-settled-fill-value.md) | Two editions that differ in a settled fill value count as one | fixed |
+| [1591](bug-1591-a-message-keeps-its-class.md) | A message kept its body's class alive, with the handles in it | fixed |

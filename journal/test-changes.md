@@ -943,3 +943,7 @@ A new test runs the second with one keeper. This is the author's note, and not a
 ## A result's copy
 
 The deep copy that mended [bug 1425](bug-1425-a-result-ends-with-the-users-worker.md) for objects is undone. The case `in_an_object` of `test_a_result_outlives_the_worker_that_put_it` makes the same demands, and is expected to fail. This is the author's note, and not a second reader's.
+
+## Masked arrays in cloudpickle's copies
+
+The fix of [bug 1590](bug-1590-a-settled-fill-value.md) undid a digest. `test_cloudpickles_copy_serves_though_it_has_a_masked_array` and `test_cloudpickles_enumeration_serves_though_it_uses_a_masked_array` are unchanged, and are now expected to fail, under bugs 1533 and 1534. This is the author's note, and not a second reader's.

@@ -9,6 +9,7 @@ import weakref
 import cloudpickle
 import pytest
 
+import moorings
 from moorings import _pickling
 
 
@@ -222,12 +223,20 @@ def test_cloudpickles_copy_serves_though_its_sets_members_differ_only_in_long_pa
 
 
 @pytest.mark.parametrize("dtype", ["f8", "f4", "f2", "i1", "u8", "c8", "?"])
+def test_cloudpickles_copy_serves_if_a_masked_array_has_a_mask_and_a_fill_value(dtype):
+    array = f"np.ma.array([1, 2], {dtype!r}, mask=[0, 1], fill_value=1)"
+    assert is_the_copy_that_cloudpickle_brought(f"import numpy as np\nclass Key: DEPTH = {array}")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1533")
+@pytest.mark.parametrize("dtype", ["f8", "f4", "f2", "i1", "u8", "c8", "?"])
 @pytest.mark.parametrize("mask", ["[0, 1]", "np.ma.nomask"])
 def test_cloudpickles_copy_serves_though_it_has_a_masked_array(dtype, mask):
     code = f"import numpy as np\nclass Key: DEPTH = np.ma.array([1, 2], {dtype!r}, mask={mask})"
     assert is_the_copy_that_cloudpickle_brought(code)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1534")
 def test_cloudpickles_enumeration_serves_though_it_uses_a_masked_array():
     code = """import numpy as np
 def make(depths):
@@ -279,6 +288,10 @@ ARRAYS = {
     "strided": "DEPTH = np.ones((4, 6), order='F')[1:-1, 1:-1]",
     "strided times": "DEPTH = np.ones((4, 6), 'm8[s]', order='F')[1:-1, 1:-1]",
     "strided and masked": "DEPTH = np.ma.masked_less(np.eye(5), 1).T[1:-1, 1:]",
+    "objects": "DEPTH = np.ma.array([None, 1], mask=[0, 1], hard_mask=True); DEPTH.filled()",
+    "objects in a cycle": "DEPTH = np.ma.array([None, 1]); DEPTH[0] = {'in': DEPTH}",
+    "a subclass": "DEPTH = DEPTH.view(type('Depths', (np.ma.MaskedArray,), {}))",
+    "a table with objects": "DEPTH = np.ma.array([(None, 1)], 'O,i1')",
     "one mask for two": "Cell.salt = np.ma.array([3, 4], mask=DEPTH.mask)",
 }
 
@@ -313,7 +326,6 @@ out = first, dump(Key)"""
     assert [pickle.loads(each).DEPTH.dtype.str for each in elsewhere(code)] == [">f4", "<f4"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1590")
 def test_a_fill_value_that_numpy_has_settled_makes_another_edition():
     code = """Cell.halves = lambda: (DEPTH / 2).filled().tolist()
 out = []
@@ -391,8 +403,49 @@ def test_and_so_it_is_if_that_load_began_with_the_set_itself():
     assert is_the_same_after_a_failed_load(f"{RING}key = Point; sent = Point.ALL = set(points)")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1533")
 def test_a_relayed_class_is_the_same_though_it_uses_a_masked_array_of_objects():
     straight = elsewhere(f"{FIELD}DEPTH = np.ma.array([None, 1])\nout = dump(Cell)")
+    relayed = elsewhere("out = dump(pickle.loads(data))", straight)
+    assert pickle.loads(straight) is pickle.loads(relayed)
+
+
+@pytest.mark.parametrize("change", ["fill_value", "mask = False", "harden_mask()"])
+@pytest.mark.parametrize(
+    "array",
+    ["array([1.0, 2])", "array([None, 1])", "array([1, 2]).view(type('D', (type(DEPTH),), {}))"],
+)
+def test_each_edition_has_its_masked_array_as_it_was_sent(array, change):
+    code = f"""DEPTH = np.ma.{array}
+Cell.seen = lambda: (DEPTH.mask.shape, DEPTH.hardmask, DEPTH._fill_value is None)
+out = [(dump(Cell), Cell.seen())]
+DEPTH.{change}
+out.append((dump(Cell), Cell.seen()))"""
+    sent, seen = zip(*elsewhere(FIELD + code), strict=True)
+    assert [cell.seen() for cell in list(map(pickle.loads, sent))] == list(seen)
+
+
+def test_a_relayed_class_is_the_same_though_numpy_refuses_its_own_fill_value():
+    code = "DEPTH = np.ma.array([1, 2], 'm8[6h]', mask=[0, 1]); DEPTH.fill_value\nout = dump(Cell)"
+    straight = elsewhere(FIELD + code)
+    relayed = elsewhere("out = dump(pickle.loads(data))", straight)
+    assert pickle.loads(straight) is pickle.loads(relayed)
+
+
+def test_a_class_and_its_handles_are_freed_though_an_instance_was_a_message():
+    with moorings.LocalCluster(hosts=2, memory="64MiB") as cluster:
+        with moorings.connect(cluster.nodes[0].address, name="sender") as worker:
+            cls = type("Grid", (), {"depths": worker.put(b"depths")})
+            worker.send("sender", cls())
+            assert type(worker.recv(timeout=20).body) is cls
+            grid = weakref.ref(cls)
+            del cls
+            gc.collect()
+            assert grid() is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1533")
+def test_a_relayed_class_is_the_same_though_it_uses_a_masked_subclass_of_times():
+    code = "DEPTH = np.ones(2, 'm8[s]').view(type('Lags', (np.ma.MaskedArray,), {}))"
+    straight = elsewhere(f"{FIELD}{code}\nout = dump(Cell)")
     relayed = elsewhere("out = dump(pickle.loads(data))", straight)
     assert pickle.loads(straight) is pickle.loads(relayed)

@@ -114,6 +114,8 @@ class Pickler(cloudpickle.Pickler):
         super().dump(_pickling.Reduced((with_orders, (value, orders))))
 
     def reducer_override(self, value: Any) -> Any:
+        if reduced := _pickling.reduce_other_masked(value):
+            return reduced
         if (reduced := _pickling.reduce_exactly(value, self.is_value)) is not NotImplemented:
             return reduced
         if type(value) is Chosen:
@@ -215,15 +217,15 @@ class Digest(cloudpickle.Pickler):
         if type(value) is Handle:
             self.handles.append(value)
             return value.id.encode()
-        if issubclass(type(value), self.dtype) and value.kind in "biufcmMSU":
+        if issubclass(type(value), self.dtype) and value.kind in "biufcmMSUO":
             # NumPy shares the usual ones, but not once they have been unpickled.
             if value.names is None and value.metadata is None:
                 return b"d" + value.str.encode()
         return None
 
     def reducer_override(self, value: Any) -> Any:
-        if _pickling.is_plainly_masked(value) and value.dtype.kind in "biufc":
-            return tuple, (meaning_of_masked(value),)
+        if reduced := _pickling.reduce_other_masked(value):
+            return reduced
         if (reduced := _pickling.reduce_array(value)) is not NotImplemented:
             return reduced
         reduced = reduce_cache(value) or reduce_as_set(value) or super().reducer_override(value)
@@ -251,17 +253,6 @@ class Digest(cloudpickle.Pickler):
         if cells := slots.get("__closure__"):
             slots["__closure__"] = list(map(contents_of, cells))
         return reduced
-
-
-def meaning_of_masked(value: Any) -> tuple[Any, ...]:
-    """NumPy spells out an absent mask and a default fill value when it pickles or uses an array."""
-    import numpy
-
-    fill = numpy.ma.default_fill_value(value) if value._fill_value is None else value._fill_value
-    with numpy.errstate(all="ignore"):  # The default need not fit the dtype.
-        fill = numpy.array(fill).astype(value.dtype)
-    mask = numpy.ma.getmaskarray(value).tobytes()
-    return "masked", value.data, mask, repr(fill.tolist()), value.hardmask
 
 
 def contents_of(cell: types.CellType) -> list[Any]:

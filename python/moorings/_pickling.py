@@ -220,9 +220,32 @@ def writable(array: Any) -> Any:
 def masked_exactly(data: Any, mask: Any, fill_value: Any, is_hard: bool) -> Any:
     """NumPy casts a fill value that it is given, but not a default that it has invented."""
     array = masked(data, mask, fill_value, is_hard)
-    if fill_value is not None and array._fill_value is not None:
+    if fill_value is not None:
         array._fill_value = writable(fill_value)
     return array
+
+
+def reduce_other_masked(value: Any) -> Any:
+    """For one of objects or of a subclass, NumPy's pickle and what that leaves out. Or None."""
+    cls, base = type(value), getattr(sys.modules.get("numpy.ma"), "MaskedArray", ())
+    if not issubclass(cls, base) or cls in copyreg.dispatch_table or is_plainly_masked(value):
+        return None
+    hooks = "__reduce_ex__", "__reduce__", "__getstate__", "__setstate__"
+    if any(getattr(cls, hook) is not getattr(base, hook) for hook in hooks):
+        return None
+    if value.dtype.names or value.dtype.kind in "mM" or not value.dtype.isnative:
+        return None  # These need `reduce_faithfully`.
+    make, arguments, state = value.__reduce__()
+    has_mask = value._mask is not sys.modules["numpy.ma"].nomask
+    return make, arguments, (state, has_mask, value._hardmask), None, None, fill_masked
+
+
+def fill_masked(array: Any, parts: tuple[Any, bool, bool]) -> None:
+    state, has_mask, is_hard = parts
+    array.__setstate__(state)
+    array._fill_value, array._hardmask = writable(state[-1]), is_hard
+    if not has_mask:
+        array._mask = sys.modules["numpy.ma"].nomask
 
 
 class BodyPickler(Pickler):

@@ -13,7 +13,7 @@ use std::{
 use pyo3::{
     prelude::*,
     pybacked::PyBackedBytes,
-    types::{PyBytes, PyDict, PyString, PyTuple, PyType},
+    types::{PyBytes, PyDict, PyString, PyTuple, PyType, PyWeakrefReference},
 };
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -152,11 +152,25 @@ pub fn has_hooks(attributes: &Bound<PyDict>) -> PyResult<bool> {
 pub fn of(instance: &Bound<PyAny>) -> PyResult<Arc<Sendable>> {
     // An entry keeps its class alive, so no other can have that address.
     static BY_ADDRESS: Cache<usize, Sendable> = Cache::new();
-    let address = instance.get_type_ptr().addr();
-    match BY_ADDRESS.get(&address) {
-        Some(class) if class.still_holds(instance.py())? => Ok(class),
-        _ => Ok(BY_ADDRESS.insert(address, Sendable::new(instance)?)),
+    // No module need hold these classes, and they may have handles in them.
+    static PICKLED: Cache<usize, Py<PyWeakrefReference>> = Cache::new();
+    let (py, address) = (instance.py(), instance.get_type_ptr().addr());
+    if let Some(known) = BY_ADDRESS.get(&address)
+        && known.still_holds(py)?
+    {
+        return Ok(known);
     }
+    let class = instance.get_type();
+    let pickled = PICKLED.get(&address).and_then(|weak| weak.bind(py).upgrade());
+    if pickled.is_some_and(|pickled| pickled.is(&class)) {
+        return Ok(Arc::new(Sendable { class: class.unbind(), form: Form::Pickled }));
+    }
+    let found = Sendable::new(instance)?;
+    if matches!(found.form, Form::Pickled) {
+        PICKLED.insert(address, PyWeakrefReference::new(&class)?.unbind());
+        return Ok(Arc::new(found));
+    }
+    Ok(BY_ADDRESS.insert(address, found))
 }
 
 /// This process's class for a sender's [`Plan::pickled_name`].

@@ -772,7 +772,7 @@ def test_dask_keeps_a_handle_that_a_task_drops_inside_an_object(client, a, way):
                 (future,) = inner.scatter([boxed := Opaque(make(1))], hash=False)
             else:
                 future = inner.submit(lambda: Opaque(make(1)), workers=["left"])
-                boxed = future.result(SECONDS)
+                (boxed,) = inner.gather([future])
             boxed.handle.drop()
             return inner.submit(check, future, workers=["left"]).result(SECONDS)
 

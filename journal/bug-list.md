@@ -479,3 +479,4 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1620](bug-1620-a-suspension-does-not-break-a-watch.md) | Peers that had been suspended too said that they had watched a host throughout | fixed |
 | [1590](bug-1590-a-settled-fill-value.md) | Two editions that differ in a settled fill value count as one | fixed |
 | [1591](bug-1591-a-message-keeps-its-class.md) | A message kept its body's class alive, with the handles in it | fixed |
+| [1642](bug-1642-a-slow-sender-is-no-slow-backup.md) | A repair stayed with a lossy host when the sound hosts were slow only towards its owner | fixed |

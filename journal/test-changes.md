@@ -947,3 +947,8 @@ The deep copy that mended [bug 1425](bug-1425-a-result-ends-with-the-users-worke
 ## Masked arrays in cloudpickle's copies
 
 The fix of [bug 1590](bug-1590-a-settled-fill-value.md) undid a digest. `test_cloudpickles_copy_serves_though_it_has_a_masked_array` and `test_cloudpickles_enumeration_serves_though_it_uses_a_masked_array` are unchanged, and are now expected to fail, under bugs 1533 and 1534. This is the author's note, and not a second reader's.
+
+## A repair beside a queue of fetches
+
+The case `loss` of `test_a_repair_moves_on_though_its_owner_has_a_queue_of_fetches` failed now and then, because of [bug 1642](bug-1642-a-slow-sender-is-no-slow-backup.md). Its set-up is kept unchanged, as the case `loss_beside_slow_senders`.
+`loss` now shows bug 1562 alone: every host's way to the owner is capped alike, and only full packets queue. The limit, load, rate, loss and demands are the same. A tester wrote it, and saw it fail in three runs of three on programs without the fix of 1562. A second reader has compared the two.

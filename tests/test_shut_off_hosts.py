@@ -390,10 +390,10 @@ def test_a_host_with_a_queue_of_fetches_takes_no_sound_peer_for_walled_off(tmp_p
     assert "could dial it back" not in (tmp_path / "4.log").read_text()
 
 
-@pytest.mark.parametrize("fault", ["wall", "loss"])
+@pytest.mark.parametrize("fault", ["wall", "loss", "loss_beside_slow_senders"])
 @isolated
 def test_a_repair_moves_on_though_its_owner_has_a_queue_of_fetches(start, connect, tmp_path, fault):
-    if fault == "loss":
+    if fault != "wall":
         shell("ip link set lo mtu 1500 gso_max_segs 1")
     cluster = start(2, carry_limit=1)
     first, second = cluster.nodes
@@ -405,14 +405,17 @@ def test_a_repair_moves_on_though_its_owner_has_a_queue_of_fetches(start, connec
     time.sleep(1)
     maker.send(busy.id, [maker.put(bytes(4_000_000), to=other.id) for _ in range(50)])
     wanted = busy.recv(timeout=10).body
-    if fault == "loss":
+    if fault != "wall":
         add_afflicted(cluster, LOSSY)
         time.sleep(3)
     else:
         raise_wall([cluster.add_node() for _ in range(6)])
     shell("tc qdisc add dev lo root handle 1: htb")
-    for n, node in enumerate(sound, 1):
-        ends = f"match ip src {node.host} match ip dst {second.host}"
+    # With `loss` all are alike, so no sound host is found slow, and only full packets queue.
+    senders = [first, *cluster.nodes[2:]] if fault == "loss" else sound
+    size = "match u16 0x400 0x400 at 2" if fault == "loss" else ""
+    for n, node in enumerate(senders, 1):
+        ends = f"match ip src {node.host} match ip dst {second.host} {size}"
         shell(f"""
             tc class add dev lo parent 1: classid 1:{n} htb rate 30mbit quantum 60000
             tc qdisc add dev lo parent 1:{n} bfifo limit 150000

@@ -100,13 +100,15 @@ pub enum Verdict {
     Well,
     /// It stalls or dawdles while others don't, as with lost packets or too little CPU.
     Unsteady,
+    /// It is slow in sending to this node, but takes its bytes as fast as others do.
+    SlowSource,
     Slow,
 }
 
 /// What the node should know of a peer when it chooses a backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Pace {
-    /// Absent until it has had a trial.
+    /// In taking this node's bytes. Absent until it has had a trial.
     pub is_slow: Option<bool>,
     pub shunned_until: Option<Instant>,
 }
@@ -141,6 +143,10 @@ struct Record {
 
 impl Record {
     fn is_slow(&self) -> bool {
+        self.is_slow_receiver() || self.verdict == Some(Verdict::SlowSource)
+    }
+
+    fn is_slow_receiver(&self) -> bool {
         self.is_walled_off || self.verdict == Some(Verdict::Slow)
     }
 
@@ -315,7 +321,7 @@ impl Paces {
 
     pub fn take_changes(&mut self) -> Vec<(NodeId, Pace)> {
         let pace = |r: Record| Pace {
-            is_slow: r.verdict.map(|_| r.is_slow()),
+            is_slow: r.verdict.map(|_| r.is_slow_receiver()),
             shunned_until: r.shunned_until.max(r.warned_until),
         };
         let changed = take(&mut self.changed);

@@ -84,7 +84,7 @@ impl Trial {
                     let mut pause = pause(&self.membership);
                     if latest == Verdict::Well {
                         pause = FIRST_PAUSE;
-                        let how = if verdict == Verdict::Slow { "slow" } else { "unsteady" };
+                        let how = if verdict == Verdict::Unsteady { "unsteady" } else { "slow" };
                         info!("{} is {how} beside other hosts, so going round it", self.suspect);
                     }
                     (latest, well) = (verdict, 0);
@@ -118,15 +118,17 @@ impl Trial {
 
     /// It takes less to stay sick than to be found so.
     async fn examine(&self, latest: Verdict) -> Verdict {
-        let rounds = if latest == Verdict::Slow { 1 } else { ROUNDS_TO_LOSE };
+        let was_slow = matches!(latest, Verdict::Slow | Verdict::SlowSource);
+        let rounds = if was_slow { 1 } else { ROUNDS_TO_LOSE };
         for &way in self.ways {
             if self.loses_rounds(way, rounds).await {
-                return Verdict::Slow;
+                let takes_slowly = way == Way::To || self.loses_rounds(Way::To, rounds).await;
+                return if takes_slowly { Verdict::Slow } else { Verdict::SlowSource };
             }
         }
         let is_unsteady = match latest {
             Verdict::Well => self.late.is_some() && self.is_unsteady(2).await,
-            Verdict::Unsteady | Verdict::Slow => self.is_unsteady(1).await,
+            Verdict::Unsteady | Verdict::SlowSource | Verdict::Slow => self.is_unsteady(1).await,
         };
         if is_unsteady { Verdict::Unsteady } else { Verdict::Well }
     }

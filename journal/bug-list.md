@@ -463,20 +463,23 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1553](bug-1553-an-interrupted-cancel.md) | A `cancel` that Ctrl-C stops has ended its ticket | **given up** |
 | [1554](bug-1554-an-interrupted-take-over.md) | A take-over that Ctrl-C stops can leave the name with nobody | **given up** |
 | [1555](bug-1555-a-managers-queue.md) | A manager's queue lost an item whose handle could not be pickled | fixed |
+| [1556](bug-1556-a-load-that-races-its-expulsion.md) | A `loads` raised `Expelled`, and had spent its ticket | fixed |
 | [1560](bug-1560-padding-waits-its-turn.md) | A host with a queue of fetches took sound peers for walled off | fixed |
+| [1561](bug-1561-a-busy-owner-sees-no-wall.md) | A repair stayed behind a wall while its owner's workers were fetching | fixed |
+| [1562](bug-1562-a-busy-owner-acquits-a-lossy-host.md) | A repair stayed with a lossy host while its owner's workers were fetching | fixed |
 | [1570](bug-1570-a-newcomers-first-renewal.md) | A suspension expelled a host whose first renewal had been late | fixed |
 | [1571](bug-1571-a-suspension-just-after-a-cut.md) | A suspension expels a host that had just lost the registry | **given up** |
 | [1572](bug-1572-a-short-fetch-after-a-suspension.md) | A short fetch times out after a suspension, while another host is still stopped | **open** |
-| [1561](bug-1561-a-busy-owner-sees-no-wall.md) | A repair stayed behind a wall while its owner's workers were fetching | fixed |
-| [1562](bug-1562-a-busy-owner-acquits-a-lossy-host.md) | A repair stayed with a lossy host while its owner's workers were fetching | fixed |
+| [1590](bug-1590-a-settled-fill-value.md) | Two editions that differ in a settled fill value count as one | fixed |
+| [1590](bug-1590-a-settled-fill-value.md) | Two editions that differ in a settled fill value count as one | fixed |
+| [1591](bug-1591-a-message-keeps-its-class.md) | A message kept its body's class alive, with the handles in it | fixed |
+| [1591](bug-1591-a-message-keeps-its-class.md) | A message kept its body's class alive, with the handles in it | fixed |
 | [1600](bug-1600-a-copied-result-is-finalized.md) | The copy of a Dask result outlived the original's clean-up | fixed |
 | [1601](bug-1601-a-copied-result-splits-a-dict.md) | The copy of a Dask result split a dict that its parts shared | fixed |
 | [1602](bug-1602-a-copied-result-loses-its-file.md) | The copy of a Dask result lost what `deepcopy` does not keep | fixed |
 | [1603](bug-1603-storing-a-result-takes-quadratic-time.md) | Storing a Dask result took quadratic time | fixed |
 | [1604](bug-1604-a-big-endian-masked-array.md) | On a Dask worker, an enumeration that uses a big-endian masked array is two | **open** |
 | [1607](bug-1607-what-a-task-scatters-is-finalized.md) | The copy of what a task scattered or gathered outlived the original's clean-up | fixed |
-| [1556](bug-1556-a-load-that-races-its-expulsion.md) | A `loads` raised `Expelled`, and had spent its ticket | fixed |
+| [1610](bug-1610-a-rack-comes-back-host-by-host.md) | After a short outage of the larger rack, both copies were in the smaller one | fixed |
 | [1620](bug-1620-a-suspension-does-not-break-a-watch.md) | Peers that had been suspended too said that they had watched a host throughout | fixed |
-| [1590](bug-1590-a-settled-fill-value.md) | Two editions that differ in a settled fill value count as one | fixed |
-| [1591](bug-1591-a-message-keeps-its-class.md) | A message kept its body's class alive, with the handles in it | fixed |
 | [1642](bug-1642-a-slow-sender-is-no-slow-backup.md) | A repair stayed with a lossy host when the sound hosts were slow only towards its owner | fixed |

@@ -147,7 +147,9 @@ impl<'a> Repair<'a> {
                 return None;
             }
             let surplus = self.surplus_keeper(group, situation);
-            let surplus = surplus.filter(|keeper| self.may_remove(keeper)).map(Step::Drop);
+            let surplus = surplus
+                .filter(|keeper| self.may_remove(*keeper, None, group, situation))
+                .map(Step::Drop);
             return surplus.or_else(|| self.step_to_span_racks(group, situation));
         }
 
@@ -158,7 +160,7 @@ impl<'a> Repair<'a> {
         if newcomer.is_some() && (is_whole || self.cx.has(Flaw::PromoteEarly)) {
             let replacing = self
                 .least_fit(group, situation)
-                .filter(|keeper| self.may_remove(keeper))
+                .filter(|keeper| self.may_remove(*keeper, newcomer, group, situation))
                 .filter(|_| may_replace && group.keepers.len() >= view.copies);
             // The newcomer may have confirmed a copy that it had not read, and that is damaged too.
             let is_safe = replacing.is_none() || !situation.has_unreadable_values;
@@ -231,7 +233,9 @@ impl<'a> Repair<'a> {
         let spanning = view.open_groups_of(me).filter(|(_, open)| view.spans_racks(&open.keepers));
         let is_in_reserve =
             || !situation.has_saved_values && spanning.count() >= MOST_GROUPS_PER_NODE / 2;
-        if backup.is_none() || view.spans_racks(&group.keepers) || is_in_reserve() {
+        let is_heard = |keeper: &NodeId| !self.health.unheard.contains(keeper);
+        let heard = Vec::from_iter(group.keepers.iter().copied().filter(is_heard));
+        if backup.is_none() || view.spans_racks(&heard) || is_in_reserve() {
             return group.newcomer.map(|_| Step::Recruit(None));
         }
         let is_elsewhere = |node: &NodeId| view.racks_differ(me, *node) && self.is_fit(*node);
@@ -299,10 +303,27 @@ impl<'a> Repair<'a> {
         self.cx.view().copies > 1 && !others.any(can_act)
     }
 
-    /// A node that hears few others takes no unheard member's place: that may be on the larger side.
-    fn may_remove(&self, keeper: &NodeId) -> bool {
-        let is_unheard = self.cx.is_member(*keeper) && self.health.unheard.contains(keeper);
-        !(self.health.is_isolated && is_unheard)
+    /// An unheard member keeps its place while this node hears few others, since it may be on the larger
+    /// side. So it does while it alone is in another rack, until a sound host of one has a copy.
+    fn may_remove(
+        &self,
+        keeper: NodeId,
+        successor: Option<NodeId>,
+        group: &Group,
+        situation: &Situation,
+    ) -> bool {
+        if !self.cx.is_member(keeper) || !self.health.unheard.contains(&keeper) {
+            return true;
+        }
+        let is_elsewhere = |node: &NodeId| self.cx.view().racks_differ(self.cx.me(), *node);
+        let is_sound = |node: &NodeId| {
+            let is_sick = self.cx.slow().contains(node) || self.cx.shut_off().contains(node);
+            self.is_fit(*node) && !is_sick && !situation.full.contains_key(node)
+        };
+        let copies = group.keepers.iter().copied().chain(successor);
+        let is_last_elsewhere = copies.filter(is_elsewhere).eq([keeper])
+            && self.cx.view().members.keys().any(|node| is_elsewhere(node) && is_sound(node));
+        !self.health.is_isolated && !is_last_elsewhere
     }
 
     /// A node that hears few others is more likely at fault than they are, so it starts no repair, unless
@@ -446,6 +467,28 @@ mod tests {
         }
         cx.replace_view(view.into());
         assert_eq!(step(&cx, &[], &whole), Some(Step::Drop(B)));
+    }
+
+    #[test]
+    fn an_unheard_keeper_that_alone_is_in_another_rack_goes_only_once_that_has_a_copy() {
+        let mut cx = context(A);
+        let mut view = cx.view().after([]);
+        for (node, member) in &mut view.members {
+            member.profile.rack = Some(if [A, C].contains(node) { "near" } else { "far" }.into());
+        }
+        cx.replace_view(view.into());
+        cx.step(Step::Recruit(Some(C)));
+        let informed = vec![C, D];
+        let ready = Situation { is_newcomer_ready: true, informed, ..Situation::default() };
+        for expected in [
+            Step::Promote { replacing: None },
+            Step::Recruit(Some(D)),
+            Step::Promote { replacing: Some(C) },
+            Step::Drop(B),
+        ] {
+            assert_eq!(step(&cx, &[B], &ready), Some(expected));
+            cx.step(expected);
+        }
     }
 
     #[test]

@@ -6,7 +6,7 @@
 
 **Cause.** A node that doubts most members starts no repair, lest it take groups from keepers that are better off. That held even with no other keeper left.
 
-**Fix.** A group's last keeper names a newcomer all the same (`keeper/repair.rs`). That takes a place that is free, so no copy is given up. The third fix of bug 912 does the same beside a keeper that is absent or has lost its lease.
+**Fix.** A group's last keeper names a newcomer all the same (`keeper/repair.rs`). That takes a place that is free, so no copy is given up. The third fix of bug 912 does the same beside a keeper that has been expelled.
 
 **Cost.** A host that is cut off may copy a group to another on its side, and both are then expelled with it.
 

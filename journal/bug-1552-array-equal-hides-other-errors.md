@@ -6,9 +6,11 @@
 
 **Cause.** A handle of unknown shape was given the whole shape of the other operand, even inside a list. In the other two cases the error is raised by NumPy itself ([bug 421](bug-421-list-of-scalar-handles.md)), or passes through xarray's code.
 
-**Fix.** In a list, it is given the shape of the other operand's elements.
+**Fix.** In a list, it is given the shape of the other operand's elements. That mends a list of handles to lists.
 
-**Given up.** The other two, by argument. NumPy catches every `Exception` there, and its dispatch looks neither into a list nor into a `DataArray`. No handle is called where NumPy raises. Under xarray, an array of elements that raise would be cached as the object's data. Only replacing NumPy's function would do. Compare fetched values, or use xarray's `equals`.
+**Still open.** It still says False of a list of handles to numbers or to arrays of no dimensions, of a list that mixes handles with values, of two lists of handles to what is no array, and of a lazy xarray object that can't be read. Compare fetched values, or use xarray's `equals`.
+NumPy catches every `Exception` there, and its dispatch looks neither into a list nor into a `DataArray`. Under xarray, an array of elements that raise would be cached as the object's data.
+We first held that no fix was possible. A tester showed that to be wrong for lists (1612): NumPy can be made to keep the handle as an element, whose `__eq__` could then raise. That is untried.
 
 **Cost.** None.
 

@@ -10,4 +10,4 @@
 
 **Cost.** The flag has one more state, in version 20 of what a worker and its node share.
 
-**Test.** `the_nodes_last_look_gets_what_the_worker_takes_to_have_counted` and the one after it, in `crates/shm/tests/session.rs`.
+**Test.** `the_nodes_last_look_gets_what_the_worker_takes_to_have_counted` and `both_sides_agree_on_writes_that_race_the_expulsion`, in `crates/shm/tests/session.rs`.

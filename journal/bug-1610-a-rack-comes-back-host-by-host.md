@@ -2,12 +2,14 @@
 
 **How it showed.** A rack of three hosts was paused for 8 s, and they woke a second apart. The rack of two died a second later, and 42 of 60 values were lost.
 
-**Found by.** A tester of the third fix of [bug 912](bug-912-two-walled-hosts.md), which caused it.
+**Found by.** A tester of an attempt at the rest of [bug 912](bug-912-two-walled-hosts.md), which caused it. It was never released.
 
 **Cause.** An owner that heard few hosts had added a keeper in its own rack. Once one host of the other rack answered, it dropped the backup there, which was still unheard, and only then began to copy to that rack again.
 
-**Fix.** An unheard member that is a group's only keeper in another rack keeps its place while a sound host of another rack could take it. The owner copies the group there first.
+The same attempt had two more faults. Ticket calls waited 30 s, and not 6, if an owner came to hear few hosts in mid-repair (1611). And three checks of the model failed, since a group later dropped a living keeper (1621).
 
-**Cost.** That group's ticket calls wait for the unheard keeper until then.
+**Fix.** The attempt was undone, but for a keeper that has been expelled. A further rule about racks had mended the first case, and neither of the others.
 
-**Test.** `an_unheard_keeper_that_alone_is_in_another_rack_goes_only_once_that_has_a_copy` in `crates/protocol/src/keeper/repair.rs`.
+**Cost.** That part of bug 912 is back.
+
+**Test.** The model's `false_alarms`, `keepers_lost_in_turn` and `everything_at_random` fail with the attempt. None replays the outage of a rack.

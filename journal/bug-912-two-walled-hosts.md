@@ -22,8 +22,10 @@ That discarded good copies and lost a checkpoint with one rack (bug [1160](bug-1
 `test_two_hosts_behind_one_firewall_do_not_vouch_for_each_other` is expected to fail.
 
 **Third fix.** A long message, such as the inventory of a thousand values, jams a link across such a wall. An owner whose links to most members are jammed is like the smaller side of a partition, and started no repair beside a keeper that had died until somebody said so.
-It now starts one if no other keeper could: each has been expelled, or is unheard and has stopped renewing its lease. While it hears few hosts it only adds a keeper, and takes no unheard member's place, so the larger side of a real partition keeps its copy.
-That can leave a group with a keeper too many until the cut heals or the silent one is expelled. `test_so_does_one_whose_backup_is_not_known_to_be_dead` shows it.
+It now starts one as soon as that keeper has been expelled. `so_it_does_beside_a_keeper_that_has_been_expelled`, in `keeper/repair.rs`, shows it.
+
+**Given up: lost data.** Until that expulsion, 30 s after the death, such an owner's own death **loses values**. We built a rule by which it added a keeper, and replaced none, once the silent one's lease had lapsed.
+That mended the case. But it lost values after a short outage of a rack, held up ticket calls, and failed the model's checks ([bug 1610](bug-1610-a-rack-comes-back-host-by-host.md)), so it was undone. `test_so_does_one_whose_backup_is_not_known_to_be_dead` is expected to fail.
 
 **Cost.** One more kind of request, in wire version 33. Each report of a crawl costs two handshakes and 10 kB. A survey costs a handshake with every member, at most once in 5 s, and each that is walled off is tried again every few seconds.
 A host that is paused, or too busy to answer a survey in 1 s, counts as slow until it does, so a repair may leave it.

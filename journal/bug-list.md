@@ -459,7 +459,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1541](bug-1541-an-outsider-restores-beside-a-member.md) | An expelled keeper restored beside a live member that it had never heard of | **part given up** |
 | [1550](bug-1550-a-reshaped-draft.md) | A draft that was reshaped in place was sealed with its old shape | fixed |
 | [1551](bug-1551-views-of-a-discarded-array.md) | A big-endian subclass came with views of another array | fixed |
-| [1552](bug-1552-array-equal-hides-other-errors.md) | `numpy.array_equal` still says False of some things that it could not read | **part given up** |
+| [1552](bug-1552-array-equal-hides-other-errors.md) | `numpy.array_equal` still says False of some things that it could not read | **partly open** |
 | [1553](bug-1553-an-interrupted-cancel.md) | A `cancel` that Ctrl-C stops has ended its ticket | **given up** |
 | [1554](bug-1554-an-interrupted-take-over.md) | A take-over that Ctrl-C stops can leave the name with nobody | **given up** |
 | [1555](bug-1555-a-managers-queue.md) | A manager's queue lost an item whose handle could not be pickled | fixed |
@@ -481,5 +481,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1604](bug-1604-a-big-endian-masked-array.md) | On a Dask worker, an enumeration that uses a big-endian masked array is two | **open** |
 | [1607](bug-1607-what-a-task-scatters-is-finalized.md) | The copy of what a task scattered or gathered outlived the original's clean-up | fixed |
 | [1610](bug-1610-a-rack-comes-back-host-by-host.md) | After a short outage of the larger rack, both copies were in the smaller one | fixed |
+| [1613](bug-1613-a-view-that-setstate-makes.md) | A big-endian subclass lost a view that its `__setstate__` made | fixed |
 | [1620](bug-1620-a-suspension-does-not-break-a-watch.md) | Peers that had been suspended too said that they had watched a host throughout | fixed |
+| [1640](bug-1640-a-late-note-of-a-load.md) | A ticket was loaded twice, if its loader was expelled as it settled with a full ring | fixed |
 | [1642](bug-1642-a-slow-sender-is-no-slow-backup.md) | A repair stayed with a lossy host when the sound hosts were slow only towards its owner | fixed |

@@ -345,9 +345,10 @@ def test_a_comparison_does_not_call_a_value_different_that_it_could_not_read(a, 
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1552")
-def test_nor_does_it_if_the_error_is_not_raised_by_a_handle(a):
+@pytest.mark.parametrize("value", [np.array(2.5), np.float64(2.5)], ids=["0d", "scalar"])
+def test_nor_does_it_if_the_error_is_not_raised_by_a_handle(a, value):
     with contextlib.suppress(moorings.Error, TypeError):
-        assert np.array_equal([a.put(np.array(2.5))], [2.5])
+        assert np.array_equal([a.put(value)], [2.5])
 
 
 class Stations(np.ma.MaskedArray):
@@ -394,6 +395,19 @@ def test_a_subclass_keeps_its_views_of_itself(a):
     got = a.recv().body
     got.interior += 1
     assert got.tolist() == [0, 1, 1, 0]
+
+
+class Halo(np.ndarray):
+    def __array_finalize__(self, _):
+        self.interior = None
+
+    def __setstate__(self, state):
+        super().__setstate__(state)
+        self.interior = self.view(np.ndarray)[1:-1]
+
+
+def test_one_that_only_unpickling_makes_has_its_numbers(a):
+    assert a.put(np.arange(4, dtype=">f8").view(Halo)).fetch().interior.tolist() == [1, 2]
 
 
 def test_a_list_keeps_its_handles_when_its_empty_places_are_filtered_out(a):

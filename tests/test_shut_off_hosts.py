@@ -352,6 +352,7 @@ def test_the_last_keeper_repairs_though_a_wall_jams_most_of_its_links(start, con
     lose_a_backup_beside_jammed_links(start, connect, bury)
 
 
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 912")
 @isolated
 def test_so_does_one_whose_backup_is_not_known_to_be_dead(start, connect, tmp_path):
     lose_a_backup_beside_jammed_links(start, connect, lambda backup, _: backup.kill())

@@ -129,16 +129,16 @@ def with_attributes_of(original: Any, array: Any) -> Any:
     """A subclass need not pass its attributes on to its views and copies."""
     import numpy
 
-    def is_a_view(attribute: Any) -> bool:
-        return isinstance(attribute, numpy.ndarray) and numpy.may_share_memory(attribute, original)
+    def is_a_view(attribute: Any, of: Any) -> bool:
+        return isinstance(attribute, numpy.ndarray) and numpy.may_share_memory(attribute, of)
 
     state: Any = object.__getstate__(original)
     named, in_slots = state if isinstance(state, tuple) else (state, {})
     for name, attribute in (named or {}).items():
-        if name not in vars(array) or not is_a_view(attribute):
+        if not (is_a_view(attribute, original) and is_a_view(vars(array).get(name), array)):
             vars(array)[name] = attribute
     for name, attribute in in_slots.items():
-        if not hasattr(array, name) or not is_a_view(attribute):
+        if not (is_a_view(attribute, original) and is_a_view(getattr(array, name, None), array)):
             object.__setattr__(array, name, attribute)
     return array
 

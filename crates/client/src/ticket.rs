@@ -75,10 +75,9 @@ impl Receipt {
 
     fn settle(&mut self, is_kept: bool) -> Result<()> {
         let Some((worker, load)) = self.load.take() else { return Ok(()) };
-        worker.session().request(|outbox| {
-            outbox.settle(load, is_kept)?;
-            if outbox.was_cut_off() { worker.check() } else { Ok(()) }
-        })
+        worker
+            .session()
+            .request(|outbox| if outbox.settle(load, is_kept)? { Ok(()) } else { worker.check() })
     }
 }
 

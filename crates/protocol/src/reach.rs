@@ -34,8 +34,6 @@ pub struct Health {
     pub stranded: BTreeSet<NodeId>,
     /// Most members don't answer this node, or say that it doesn't answer them.
     pub is_isolated: bool,
-    /// While it is, those of the unheard that have stopped renewing their leases too.
-    pub lapsed: BTreeSet<NodeId>,
 }
 
 /// What the registry has shown of the members' leases.
@@ -160,9 +158,7 @@ impl Reach {
             }
         }
         self.strandings = strandings;
-        let is_told = |_: &&NodeId| is_isolated && *are_current;
-        let lapsed = unheard.intersection(lapsed).filter(is_told).copied().collect();
-        self.health = Health { unheard, silent, stranded, is_isolated, lapsed };
+        self.health = Health { unheard, silent, stranded, is_isolated };
     }
 
     /// What a peer last said is out of date once it has stopped answering itself.

@@ -39,6 +39,8 @@ struct Standing {
     woke_boottime_ns: AtomicU64,
     /// Zero, [`UNDECIDED`], or one more than the bytes of requests that count though it was expelled.
     expelled: AtomicU64,
+    /// Zero, or one more than its id. If the node takes it before the worker does, that load is kept.
+    load_being_noted: AtomicU64,
     /// For those who wait for a delivery or a notice, whichever comes first.
     news: Signal,
 }
@@ -246,9 +248,10 @@ impl NodeSession {
         self.shared.pins_taken.last_in_slot_of(pin)
     }
 
-    /// What [`Outlet::note_kept_load`] was given. Read it after the worker's last requests.
+    /// What [`Outlet::note_kept_load`] was given. Read it once, after the worker's last requests.
     pub fn kept_loads(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
-        self.shared.kept_loads.runs()
+        let last = self.shared.standing.load_being_noted.swap(0, SeqCst).checked_sub(1);
+        self.shared.kept_loads.runs().chain(last.map(|load| load..=load))
     }
 }
 
@@ -396,9 +399,18 @@ impl Outlet {
         (1..=self.written).contains(&mark)
     }
 
-    /// For a load that is final, though the request that says so has found no room.
-    pub fn note_kept_load(&self, load: u64) {
-        self.session.shared.kept_loads.add(load);
+    /// For a load that is final, though the request that says so has found no room. False if the
+    /// node has expelled this worker, and will take the load back.
+    pub fn note_kept_load(&self, load: u64) -> bool {
+        let Layout { standing, kept_loads, .. } = &*self.session.shared;
+        standing.load_being_noted.store(load.wrapping_add(1), SeqCst);
+        fence(SeqCst);
+        let is_member = !self.session.is_expelled();
+        if is_member {
+            kept_loads.add(load);
+        }
+        let is_taken = standing.load_being_noted.swap(0, SeqCst) == 0;
+        is_member || is_taken
     }
 
     /// Those requests have all been written now.

@@ -47,13 +47,15 @@ impl Outbox {
     }
 
     /// A load that is kept stays so even if this process dies before the ring has room.
-    pub fn settle(&mut self, load: CallId, is_kept: bool) -> Result<()> {
+    /// False if it came after the worker's expulsion, and so does not count.
+    pub fn settle(&mut self, load: CallId, is_kept: bool) -> Result<bool> {
         self.push(&Request::Settle { load, is_kept }, true)?;
-        if is_kept && !self.is_empty() && !self.was_cut_off() {
-            self.has_kept_loads = true;
-            self.outlet.note_kept_load(load.0);
+        if self.was_cut_off() {
+            return Ok(false);
         }
-        Ok(())
+        let needs_note = is_kept && !self.is_empty();
+        self.has_kept_loads |= needs_note;
+        Ok(!needs_note || self.outlet.note_kept_load(load.0))
     }
 
     #[inline]

@@ -146,10 +146,7 @@ impl<'a> Repair<'a> {
             if group.newcomer.is_some() && fit.iter().any(is_untold) {
                 return None;
             }
-            let surplus = self.surplus_keeper(group, situation);
-            let surplus = surplus
-                .filter(|keeper| self.may_remove(*keeper, None, group, situation))
-                .map(Step::Drop);
+            let surplus = self.surplus_keeper(group, situation).map(Step::Drop);
             return surplus.or_else(|| self.step_to_span_racks(group, situation));
         }
 
@@ -160,7 +157,6 @@ impl<'a> Repair<'a> {
         if newcomer.is_some() && (is_whole || self.cx.has(Flaw::PromoteEarly)) {
             let replacing = self
                 .least_fit(group, situation)
-                .filter(|keeper| self.may_remove(*keeper, newcomer, group, situation))
                 .filter(|_| may_replace && group.keepers.len() >= view.copies);
             // The newcomer may have confirmed a copy that it had not read, and that is damaged too.
             let is_safe = replacing.is_none() || !situation.has_unreadable_values;
@@ -233,9 +229,7 @@ impl<'a> Repair<'a> {
         let spanning = view.open_groups_of(me).filter(|(_, open)| view.spans_racks(&open.keepers));
         let is_in_reserve =
             || !situation.has_saved_values && spanning.count() >= MOST_GROUPS_PER_NODE / 2;
-        let is_heard = |keeper: &NodeId| !self.health.unheard.contains(keeper);
-        let heard = Vec::from_iter(group.keepers.iter().copied().filter(is_heard));
-        if backup.is_none() || view.spans_racks(&heard) || is_in_reserve() {
+        if backup.is_none() || view.spans_racks(&group.keepers) || is_in_reserve() {
             return group.newcomer.map(|_| Step::Recruit(None));
         }
         let is_elsewhere = |node: &NodeId| view.racks_differ(me, *node) && self.is_fit(*node);
@@ -296,45 +290,17 @@ impl<'a> Repair<'a> {
         self.candidate_where(group, situation, |node| !situation.full.contains_key(&node))
     }
 
-    /// Whether no other keeper could repair the group: each has been expelled, or lacks the registry.
-    fn is_last_keeper(&self, group: &Group) -> bool {
-        let can_act = |k: &NodeId| self.cx.is_member(*k) && !self.health.lapsed.contains(k);
-        let mut others = group.keepers.iter().filter(|keeper| **keeper != self.cx.me());
-        self.cx.view().copies > 1 && !others.any(can_act)
-    }
-
-    /// An unheard member keeps its place while this node hears few others, since it may be on the larger
-    /// side. So it does while it alone is in another rack, until a sound host of one has a copy.
-    fn may_remove(
-        &self,
-        keeper: NodeId,
-        successor: Option<NodeId>,
-        group: &Group,
-        situation: &Situation,
-    ) -> bool {
-        if !self.cx.is_member(keeper) || !self.health.unheard.contains(&keeper) {
-            return true;
-        }
-        let is_elsewhere = |node: &NodeId| self.cx.view().racks_differ(self.cx.me(), *node);
-        let is_sound = |node: &NodeId| {
-            let is_sick = self.cx.slow().contains(node) || self.cx.shut_off().contains(node);
-            self.is_fit(*node) && !is_sick && !situation.full.contains_key(node)
-        };
-        let copies = group.keepers.iter().copied().chain(successor);
-        let is_last_elsewhere = copies.filter(is_elsewhere).eq([keeper])
-            && self.cx.view().members.keys().any(|node| is_elsewhere(node) && is_sound(node));
-        !self.health.is_isolated && !is_last_elsewhere
-    }
-
     /// A node that hears few others is more likely at fault than they are, so it starts no repair, unless
-    /// it is the last keeper.
+    /// it is the last keeper that is a member: nobody else could.
     fn candidate_where(
         &mut self,
         group: &Group,
         situation: &Situation,
         is_allowed: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        if self.health.is_isolated && !self.is_last_keeper(group) {
+        let present = group.keepers.iter().filter(|keeper| self.cx.is_member(**keeper));
+        let is_last_keeper = present.count() == 1 && self.cx.view().copies > 1;
+        if self.health.is_isolated && !is_last_keeper {
             return None;
         }
         let (me, fit) = (self.cx.me(), self.fit_keepers(group, situation));
@@ -415,20 +381,12 @@ mod tests {
     }
 
     #[test]
-    fn an_isolated_owner_adds_a_keeper_beside_a_lapsed_one_and_replaces_it_only_once_expelled() {
-        let (unheard, lapsed) = ([B, C].into(), [B].into());
-        let health = Health { unheard, lapsed, is_isolated: true, ..Health::default() };
-        let ready =
-            Situation { is_newcomer_ready: true, informed: vec![D], ..Situation::default() };
+    fn so_it_does_beside_a_keeper_that_has_been_expelled() {
+        let health = Health { unheard: [C].into(), is_isolated: true, ..Health::default() };
         let mut cx = context(A);
-        let step = |cx: &Context| Repair::new(cx, &health).step_as_owner(&cx.group(), &ready);
-        for expected in [Step::Recruit(Some(D)), Step::Promote { replacing: None }] {
-            assert_eq!(step(&cx), Some(expected));
-            cx.step(expected);
-        }
-        assert_eq!(step(&cx), None);
         cx.change([Change::Expel(B)]);
-        assert_eq!(step(&cx), Some(Step::Drop(B)));
+        let step = Repair::new(&cx, &health).step_as_owner(&cx.group(), &Situation::default());
+        assert_eq!(step, Some(Step::Recruit(Some(D))));
     }
 
     #[test]
@@ -467,28 +425,6 @@ mod tests {
         }
         cx.replace_view(view.into());
         assert_eq!(step(&cx, &[], &whole), Some(Step::Drop(B)));
-    }
-
-    #[test]
-    fn an_unheard_keeper_that_alone_is_in_another_rack_goes_only_once_that_has_a_copy() {
-        let mut cx = context(A);
-        let mut view = cx.view().after([]);
-        for (node, member) in &mut view.members {
-            member.profile.rack = Some(if [A, C].contains(node) { "near" } else { "far" }.into());
-        }
-        cx.replace_view(view.into());
-        cx.step(Step::Recruit(Some(C)));
-        let informed = vec![C, D];
-        let ready = Situation { is_newcomer_ready: true, informed, ..Situation::default() };
-        for expected in [
-            Step::Promote { replacing: None },
-            Step::Recruit(Some(D)),
-            Step::Promote { replacing: Some(C) },
-            Step::Drop(B),
-        ] {
-            assert_eq!(step(&cx, &[B], &ready), Some(expected));
-            cx.step(expected);
-        }
     }
 
     #[test]

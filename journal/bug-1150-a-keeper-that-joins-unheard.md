@@ -23,3 +23,5 @@ Not tried: keepers that agree to retreat together, and excusing a host whose pro
 
 **Test.** `test_nor_one_that_was_cut_off_as_it_joined` and the two that pass after it, in `tests/test_lost_joins.py`, fail without the fix. `crates/protocol/tests/hosts/retreats.rs` shows when a keeper retreats and when it must not.
 Its `a_keeper_comes_back_though_it_has_made_a_ticket_in_the_lost_views` and `so_do_two_that_joined_together` are expected to fail, as is `test_so_do_two_come_back_whose_workers_have_saved_values_since`.
+
+**Attacked.** A tester found that a keeper could retreat from a history that most members shared onto one cut-off host's rival, which lost a held value and a checkpoint (bug 1540, caused by this fix). Retreats with more values than fit in memory, with node ids given out again, with a paused second keeper, and after a name was published and removed in the lost views gave no wrong answer. The three new process tests failed on the code before the fix, and passed four times with it. Drains, and a retreat under continuous load, were not tried.

@@ -15,3 +15,5 @@ even if that was before Moorings was imported (`was_first_dumped`). This replace
 **Test.** `test_a_class_without_methods_is_known_when_it_comes_home_changed` in `tests/test_editions.py`, and the two after it.
 
 **Attacked.** Of the first fix: a tester reran the find, which passes, also under cProfile, and the new test fails without the fix. The tests of notebooks and Dask pass, and the expected failure failed in 10 runs of 10. Forks, odd metaclasses and copies made by other picklers were only considered by reading, and no fault was seen.
+
+**Attacked again.** A tester saw the new tests fail without the fix, and pass in three runs with it. By reading, no way was found to take a copy for an original, or to fill in an original; forks and other picklers were not run. The fix has a function's enumeration compared by its digest, so one that uses a masked array now arrives as two on a Dask worker (bug 1534). Only Python 3.11 was run.

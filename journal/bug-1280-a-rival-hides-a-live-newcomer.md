@@ -15,3 +15,5 @@ So the restore is refused, and names n4. It then succeeds on n4, since a view wh
 **Cost.** A member's answer to a restore has one more field. A node of the rival history that a member has heard of, and that the rival's view no longer has, must now be named too. The refusal lists it.
 
 **Test.** `test_nor_does_one_over_a_rival_that_knows_the_same_id` in `tests/test_repeated_restores.py` fails without either half of the fix.
+
+**Attacked.** A tester read the change and found no way to break it, but tried no new case on the real system. Its test, which is the case that first showed the bug, failed on the code before the fix and passed four times with it. A newcomer that no member has a link with, and the path for a refused token, were not run.

@@ -17,3 +17,5 @@ A copy remembers the ids of such members, with a weak reference where they allow
 
 **Test.** `test_a_relayed_class_is_the_same_though_its_sets_members_differ_only_in_long_tuples` in `tests/test_editions.py`. Those from `test_a_class_is_the_same_after_two_relays_whatever_is_in_its_sets` on try its relatives,
 and check that a class which the relay has changed is still another. Only Python 3.11 was run.
+
+**Attacked.** A tester saw the new tests fail without the fix, and pass in three runs with it. Of 264 classes that differ only in a constant, a set, a dtype or an array, no two had one digest. Two narrow cases give a second class: a first fetch that is interrupted leaves the copy without its orders (bug 1531), and, because of this fix, the sender's own order changes if members with equal `repr`s grow a cache that is not pickled (bug 1532). Only Python 3.11 was run.

@@ -13,3 +13,5 @@ A set that can change is written once, whatever is in it. Before, two classes co
 **Cost.** A hash of each element of a constant.
 
 **Test.** `test_a_relayed_class_is_the_same_though_two_methods_have_one_set_literal` in `tests/test_editions.py`, and the case of a shared dtype in `test_a_class_is_the_same_after_two_relays_whatever_is_in_its_sets`.
+
+**Attacked.** A tester saw the new test fail without the fix, and pass in three runs with it. Constants that are equal but not the same, such as `1`, `1.0` and `True`, or `0.0` and `-0.0`, still give different digests, and so do about 20 dtypes. No fault of this fix was found. Only Python 3.11 was run.

@@ -11,3 +11,5 @@
 **Cost.** Three more reads of the registry for each look, while some group is out of reach or lost.
 
 **Test.** `test_a_lost_name_is_not_counted_as_none`, and `test_nor_is_one_that_only_an_absent_keeper_knows` for unsettled names.
+
+**Attacked.** A tester reran the first script, which passed, and saw the new tests fail on the code before and pass in every run beside load. No other kind of damage to the registry was tried.

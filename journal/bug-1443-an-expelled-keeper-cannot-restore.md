@@ -13,3 +13,5 @@ It asks nobody, so the names are left unsettled. It then joins, and they are men
 **Cost.** None for a member. Such a host can't ask the members, so the operator must know that they are gone, as for any `--without`. Calls about names wait for the first sweep after it has joined.
 
 **Test.** `test_an_expelled_keeper_restores_when_no_member_is_left`, on an empty and an old registry. It also checks that a member which is not named stops the restore, and that neither an older edition nor a removed name comes back.
+
+**Attacked.** A tester found that the keeper's restore succeeds although a live member, which joined while the keeper was paused, has not been named; the keeper is then stalled for good (bug 1541, caused by this fix). With an empty or an old registry, a second absent keeper that came back first with an older edition gave neither that nor a removed name. The new test failed on the code before the fix, and passed four times with it. A rival view in the registry was not tried.

@@ -12,3 +12,5 @@ A keeper that is asked about one value says whether it has been called lost. `wh
 **Cost.** A new field in a node's answer to a survey, in wire version 33. A keeper with such a value takes one more pass over its tickets, and the look reads the registry.
 
 **Test.** `test_a_checkpoint_with_no_good_copy_is_named_as_lost`.
+
+**Attacked.** A tester reran the first script, which passed, and saw the new test fail on the code before and pass in every run beside load. The lost names were right for two names of one value, a value in a container and a large published body, with both copies damaged, or one and its backup killed. With one good copy nothing was called lost, and with that copy paused the names were called unavailable. Values that had been saved again were not tried.

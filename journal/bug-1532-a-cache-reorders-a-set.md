@@ -16,3 +16,5 @@ Untried: to have the sender keep its first order, which cloudpickle's copy would
 **Cost.** If such members' `repr`s tie, a copy that plain cloudpickle made is again not recognised. That is the open part of [1026](bug-1026-a-relayed-class-is-another.md). Our own copies are told the order.
 
 **Test.** `test_a_cache_that_is_not_pickled_makes_no_edition` in `tests/test_editions.py`. `test_nor_does_a_small_one_in_members_without_a_repr` is expected to fail.
+
+**Attacked.** A tester reran the first case, which passed, and saw the test fail without the fix. A large cache in members without a `repr` makes no edition, but a small one still does, as it did before (bug 1606). Members with other hooks than `__getstate__` were not tried.

@@ -14,3 +14,6 @@ Both only forbid retreats, and a keeper that does not retreat stays stalled with
 The two tests of keepers that joined together are now expected to fail.
 
 **Test.** `a_keeper_does_not_follow_one_host_that_has_expelled_the_rest` and `a_keeper_does_not_leave_another_that_joined_with_it`, in `crates/protocol/tests/hosts/retreats.rs`, fail without the fix.
+
+**Attacked.** A tester reran the case that first showed the bug, twice with one copy and twice with two: no keeper retreated, and nothing was lost. A lone keeper still retreated and gave the right names afterwards, and one whose fellow keeper was paused stayed stalled while the value was served by the other on its return. The new Rust tests were not run.
+A tester reran the first case with one copy and with two; no keeper retreated, and nothing was lost. The first case of bug 1150 still passes. Reading the new rule gave no way round it, and no new faults were tried.

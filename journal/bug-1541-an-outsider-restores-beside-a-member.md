@@ -16,3 +16,6 @@ That fix stays, since this needs all of its faults and two more. The command now
 Not tried: letting the keeper [retreat](bug-1150-a-keeper-that-joins-unheard.md) from its own restore. It would have to believe hosts that it has never been with, and less than that caused [bug 1540](bug-1540-a-keeper-retreats-onto-a-rival.md).
 
 **Test.** `test_but_not_beside_a_member_that_it_has_never_heard_of`, in `tests/test_operators_and_lost_registries.py`, fails without the fix. `test_nor_beside_one_that_is_paused` is expected to fail.
+
+**Attacked.** A tester reran the case that first showed the bug three times, once after the member had been stalled for 15 s: the keeper's restore was refused, and nothing was lost. With the new member paused, or cut off from the keeper, the cluster still forks, as this page says; before the fix of bug 1443 the cut-off case lost nothing. The new tests were not run.
+A tester reran the first case twice, and nothing was lost. Nine runs had restores that overlapped: on two expelled keepers, twice on one, and on a keeper and a newcomer that had published or unpublished. None lost a name or brought one back. A slow registry was not tried, and the new tests were not run with the fix taken out.

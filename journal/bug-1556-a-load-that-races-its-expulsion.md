@@ -11,3 +11,5 @@
 **Cost.** The flag has one more state, in version 20 of what a worker and its node share.
 
 **Test.** `the_nodes_last_look_gets_what_the_worker_takes_to_have_counted` and `both_sides_agree_on_writes_that_race_the_expulsion`, in `crates/shm/tests/session.rs`.
+
+**Attacked.** A tester reran the first case with the node held before it raises its flag, and at two points after that; the call and the ticket agreed each time. With signals alone no ticket was lost in 285 expulsions, and in 49 expulsions amid sends exactly the sends that had returned arrived. A loader that is expelled while its request finds no room in the ring can still return from a load that its node has taken back, so that the ticket loads twice (bug 1640, which is older than this fix). The new tests were not run with the fix taken out.

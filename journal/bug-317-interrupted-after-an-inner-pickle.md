@@ -63,3 +63,5 @@ If the running function names a `find_class`, and no `load` or `loads`, it adds 
 That is so of `self.find_class = logged(self.find_class)`, where the class has none in Python. Only the variables of the running frame show the unpickler, and its code is like that of any function which calls `pickle.loads`.
 So we tried reading them whatever the code. That passed this case. But before Python 3.13 a frame keeps what was read until it ends, so any function that loaded any pickle kept the handles that it deleted afterwards.
 `test_the_search_for_a_find_class_keeps_no_variable_of_the_loads_caller` failed, and it was undone. `test_an_unpickler_that_hides_its_find_class_has_not_spent_inner_tickets` is expected to fail.
+
+**Attacked again.** A tester saw eight cases of the test fail without the fix, and all pass in three runs with it. Nine more kinds of `find_class`, such as a lambda, a property, a descriptor and a `singledispatchmethod`, were interrupted and retried with protocols 2 and 5. All kept their inner tickets, where eight had not before. Only Python 3.11 was run, and the part given up was only read.

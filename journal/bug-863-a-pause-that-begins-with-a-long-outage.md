@@ -13,3 +13,5 @@ The peer's silence on its link would not do as a bound, since a link can be idle
 **Test.** `a_host_survives_no_pause_of_30_seconds_whose_last_renewal_is_read_after_an_outage`, in `crates/protocol/tests/hosts/membership.rs`, is expected to fail.
 
 **Attacked,** with the first fix. A tester reran the first case, and it held; the new test fails with the fix taken out. But the fix costs more than its page said: if one host lacks the registry for 15 to 26 s, and the job is then suspended with its hosts 4 to 15 s apart, the first to stop are expelled even though all wake together. That happened 6 times of 6, and never in 6 runs without the fix (bug 920).
+
+**The second attempt, attacked.** A tester reran the first case with etcd: a pause of 30.5 s was expelled, as it was not before the fix, and one of 29 s was survived. The case of bug 920 lost no host, nor did suspensions after two restarts and four rollbacks of the registry. But a newcomer that lost the registry between its join and its first renewal was expelled by a suspension whose hosts stopped 12 s apart, 3 times of 3 (bug 1570), and so was a host that stopped 25.7 s before the others, early in an outage (bug 1571); neither run lost a host without the fix. Jumps of the clock were not tried.

@@ -34,3 +34,5 @@ A host that is paused, or too busy to answer a survey in 1 s, counts as slow unt
 `test_no_repair_goes_to_a_larger_side_that_gets_no_full_packets` and the three cases of `test_two_hosts_can_die_10_s_apart_beside_a_wall` fail without the second.
 
 **Attacked.** A tester reran both forms of the first script, which passed, and saw the two new tests fail on the code before. Nobody was shut off in 10 runs of 45 s with saturated, lossy and flapping links, detours and pauses, and a host with detours to 9 of 12 or 21 of 24 hosts no longer shut itself off (bug 1001). But behind a one-way firewall, which values can now cross, the fix moved both copies into one rack, whose death lost a checkpoint that survived before (bug 1160, 3 of 3 runs). It also shut off the larger side for good, after a restart or as that grew (bug 1161, 3 of 3), and hung a drain onto two such hosts (bug 1162, 2 of 2).
+
+**Attacked again.** A tester of the second fix saw its four tests pass 3 runs of 3, and fail on the code before. Nothing was lost and no sound host was shut off among 20 hosts on five cores with pauses, a closed port, a death and a drain (2 runs), and a repair still crossed a one-way firewall between racks within 10 s (4 runs). But padding waited behind the node's own fetches, so a busy node took sound hosts for walled off: its repair stayed behind the wall, and a second death lost every value (bug 1561, 3 of 3 runs). Sixty hosts were not tried.

@@ -471,8 +471,6 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1571](bug-1571-a-suspension-just-after-a-cut.md) | A suspension expels a host that had just lost the registry | **given up** |
 | [1572](bug-1572-a-short-fetch-after-a-suspension.md) | A short fetch times out after a suspension, while another host is still stopped | **open** |
 | [1590](bug-1590-a-settled-fill-value.md) | Two editions that differ in a settled fill value count as one | fixed |
-| [1590](bug-1590-a-settled-fill-value.md) | Two editions that differ in a settled fill value count as one | fixed |
-| [1591](bug-1591-a-message-keeps-its-class.md) | A message kept its body's class alive, with the handles in it | fixed |
 | [1591](bug-1591-a-message-keeps-its-class.md) | A message kept its body's class alive, with the handles in it | fixed |
 | [1600](bug-1600-a-copied-result-is-finalized.md) | The copy of a Dask result outlived the original's clean-up | fixed |
 | [1601](bug-1601-a-copied-result-splits-a-dict.md) | The copy of a Dask result split a dict that its parts shared | fixed |

@@ -126,6 +126,9 @@ On Python 3.13 it stays traced once its process has made eight million such load
 | `drain` waits, and sends a new message, `CatchUp` | A member that answers has yet to get the view that ends the drain, or no staying member answers. | [1041](bug-1041-a-drain-that-nobody-knew-of.md) |
 | A Dask shuffle that keeps its shards in memory waits for a ticket for each batch, as on disk | The batch has handles. | [962](bug-962-shards-in-memory-are-void.md) |
 | A peer-to-peer shuffle of handles waits, where it failed | A Dask worker's node is away, or no backup can be made. | [961](bug-961-a-passing-fault-fails-a-shuffle.md) |
+| `publish` and `unpublish` raise `Unavailable`, and not `Refused` | Their worker is closed during the call. | [1400](bug-1400-a-refused-change-was-made.md) |
+| `numpy.array_equal` and `array_equiv` raise | A handle's array can't be read. They used to say False. | [1422](bug-1422-array-equal-hides-an-error.md) |
+| A handle from a queue or a manager raises at each use | Its sender could not pickle it. The item used to be lost. | [1421](bug-1421-a-queue-loses-an-item.md), [1555](bug-1555-a-managers-queue.md) |
 
 ## Availability
 
@@ -210,5 +213,5 @@ On Python 3.13 it stays traced once its process has made eight million such load
 
 ## Formats
 
-The wire version went from 29 to 32, and that between a worker and its node from 16 to 19. The view and the leases have new formats, the registry
+The wire version went from 29 to 33, and that between a worker and its node from 16 to 20. The view and the leases have new formats, the registry
 has new keys, and a pickled handle has a new form. A node leaves a file `SOCKET.members` beside its socket. So every node and worker must be of the new release, on an empty registry.

@@ -11,3 +11,5 @@
 **Cost.** [1534](bug-1534-an-enumeration-with-a-masked-array-is-two.md) is back, with the like part of 1533: Dask's copy serves only if the array has a fill value and a full mask. And a class whose array's `fill_value` is first read between two sends arrives as two.
 
 **Test.** `test_a_fill_value_that_numpy_has_settled_makes_another_edition` and `test_each_edition_has_its_masked_array_as_it_was_sent` in `tests/test_editions.py`.
+
+**Attacked.** A tester sent 504 masked arrays between two hosts, as class attributes and as values: plain and of a subclass, of seven dtypes, three shapes and both orders, with and without a mask, and with the fill value absent, given or settled. Each kept its data, its mask and its filled form. The new tests passed once; the fix was not reverted, and structured or time dtypes were not tried.

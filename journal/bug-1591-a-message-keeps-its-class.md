@@ -11,3 +11,5 @@
 **Cost.** One more look-up and one small allocation for a message that is pickled for its class's sake. This was not measured.
 
 **Test.** `test_a_class_and_its_handles_are_freed_though_an_instance_was_a_message` in `tests/test_editions.py`.
+
+**Attacked.** A tester reran the first script, and every class was freed. Instances of 300 short-lived classes, every other one with its own `__reduce__`, were then sent with a collection after each, and all arrived right. Threads were not tried, and the fix was not reverted.

@@ -12,3 +12,5 @@ The protocol's tests had one clock, which went on in a pause, and so did not sho
 **Cost.** A host that could not renew before a pause of over 30 s is expelled only by its lease, if all its peers were stopped for a part of that pause.
 
 **Test.** `a_suspension_spares_a_host_whose_cut_and_early_stop_come_to_29_seconds`, in `crates/protocol/tests/hosts/membership.rs`, fails without the fix. On real nodes with etcd, three such suspensions of three expelled the host without it, and none with it.
+
+**Attacked.** A tester cut one of three real nodes from etcd for 5 or 10 s, stopped it, and suspended the rest about 29 s after the cut began, for 2.5 to 12 s. In other runs that host woke first, or the job was suspended twice. No worker had an error in seven runs, and a host that was paused for 32 s was still expelled though one or both of its peers were stopped for 4 s of that. These runs were not repeated without the fix, and no load or larger cluster was tried.

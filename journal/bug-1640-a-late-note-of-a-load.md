@@ -11,3 +11,5 @@
 **Cost.** One more word, in version 20 of what a worker and its node share.
 
 **Test.** `a_note_of_a_kept_load_says_whether_the_node_gets_it` in `crates/shm/tests/session.rs`.
+
+**Attacked.** A tester held a loader with a full ring in a debugger until it was expelled, and had another worker load the ticket. Held before its note (three runs), it got `Expelled` and the other got the value. Held in the middle of the note (three runs), it got the ticket and the other got `HandleExpired`. The last step of the note could not be reached with a breakpoint, and was only read; the fix was not reverted.

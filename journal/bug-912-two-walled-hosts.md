@@ -36,3 +36,5 @@ A host that is paused, or too busy to answer a survey in 1 s, counts as slow unt
 **Attacked.** A tester reran both forms of the first script, which passed, and saw the two new tests fail on the code before. Nobody was shut off in 10 runs of 45 s with saturated, lossy and flapping links, detours and pauses, and a host with detours to 9 of 12 or 21 of 24 hosts no longer shut itself off (bug 1001). But behind a one-way firewall, which values can now cross, the fix moved both copies into one rack, whose death lost a checkpoint that survived before (bug 1160, 3 of 3 runs). It also shut off the larger side for good, after a restart or as that grew (bug 1161, 3 of 3), and hung a drain onto two such hosts (bug 1162, 2 of 2).
 
 **Attacked again.** A tester of the second fix saw its four tests pass 3 runs of 3, and fail on the code before. Nothing was lost and no sound host was shut off among 20 hosts on five cores with pauses, a closed port, a death and a drain (2 runs), and a repair still crossed a one-way firewall between racks within 10 s (4 runs). But padding waited behind the node's own fetches, so a busy node took sound hosts for walled off: its repair stayed behind the wall, and a second death lost every value (bug 1561, 3 of 3 runs). Sixty hosts were not tried.
+
+**Attacked again.** A tester of the third fix found bugs 1610 and 1611, and the part that caused them was undone; their scripts then passed twice each. A tester of what stays paused three of six hosts, and then killed or paused the backup and expelled it. In nine runs a ticket call returned in 0.1 s, and none of the values was lost, though in six the owner was killed 5 s later. Drains, full hosts, racks and cuts long enough for an expulsion were not tried on what stays.

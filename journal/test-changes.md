@@ -938,15 +938,15 @@ The bridges of `tests/network.py` and `tests/test_detours.py` now have fixed add
 ## Keepers that joined together
 
 Since the fix of [bug 1540](bug-1540-a-keeper-retreats-onto-a-rival.md) they don't retreat. `so_do_two_that_joined_together` and `test_so_do_two_come_back_whose_workers_have_saved_values_since` make the same demands in the same time, and are expected to fail, under bug 1150.
-A new test runs the second with one keeper. This is the author's note, and not a second reader's.
+A new test runs the second with one keeper. A second reader found the set-up, times and demands the same. The Rust test now stops at its first failing case, so a later case is no longer run.
 
 ## A result's copy
 
-The deep copy that mended [bug 1425](bug-1425-a-result-ends-with-the-users-worker.md) for objects is undone. The case `in_an_object` of `test_a_result_outlives_the_worker_that_put_it` makes the same demands, and is expected to fail. This is the author's note, and not a second reader's.
+The deep copy that mended [bug 1425](bug-1425-a-result-ends-with-the-users-worker.md) for objects is undone. The case `in_an_object` of `test_a_result_outlives_the_worker_that_put_it` makes the same demands, and is expected to fail. A second reader found its body unchanged, and the mark strict and narrow.
 
 ## Masked arrays in cloudpickle's copies
 
-The fix of [bug 1590](bug-1590-a-settled-fill-value.md) undid a digest. `test_cloudpickles_copy_serves_though_it_has_a_masked_array` and `test_cloudpickles_enumeration_serves_though_it_uses_a_masked_array` are unchanged, and are now expected to fail, under bugs 1533 and 1534. This is the author's note, and not a second reader's.
+The fix of [bug 1590](bug-1590-a-settled-fill-value.md) undid a digest. `test_cloudpickles_copy_serves_though_it_has_a_masked_array` and `test_cloudpickles_enumeration_serves_though_it_uses_a_masked_array` are unchanged, and are now expected to fail, under bugs 1533 and 1534. A second reader found both bodies unchanged and the marks strict, though they accept any `AssertionError`.
 
 ## A repair beside a queue of fetches
 

@@ -5,12 +5,12 @@ The source is in brackets: a page of `docs/`, the `README`, or the brief. Times 
 Where a document makes an exception to the brief, **the brief's wording stands**. [A table below](#where-a-document-weakens-the-brief) lists those.
 
 The brief is the statement of requirements that Moorings was built to. Under each promise is its last verdict, from someone who wrote none of the code.
-The verdicts are for `e3761ff`. They rest on [the last check](#the-last-check), on that commit, and on [a longer one](#the-check-on-76aa8d6) from before the last fixes. The last check says what only the longer one ran.
-**Load** means runs under faults, **churn** short runs with several changes of view a second, and **spot** a single case on real processes. **Fights**, **floods**, **sudden deaths**, **bystanders** and **suspensions** are [runs with one aim each](#the-last-check).
+The verdicts are for `a9ce0f56`. They rest on [the last check](#the-last-check), on that commit, and on earlier ones, above all those on [`185ccbe0`](#the-check-on-185ccbe0) and [`e3761ff`](#the-check-on-e3761ff). The last check says what only the earlier ones ran.
+**Load** means runs under faults, storms among them, **churn** short runs with several changes of view a second, and **spot** a single case on real processes. **Fights**, **floods**, **sudden deaths**, **bystanders** and **suspensions** are [runs with one aim each](#the-check-on-e3761ff). They and churn were last run on `e3761ff`.
 **Held** means only that nothing was seen, and that no [known issue](../README.md#known-issues) contradicts it. **Broken, and seen** means that a check's own record shows it.
 **Broken in a known case** is only counted, from a known issue and its test that is expected to fail: the checks did not run that case. **Narrowed** means that a fix has given up part of the promise on purpose, which counts as broken.
 
-Of the 136 promises, 61 held, 60 are broken and 15 are narrowed. None went unchecked. Of the broken, 8 were seen to break, and 52 are known cases.
+Of the 136 promises, 60 held, 62 are broken and 14 are narrowed. None went unchecked. Of the broken, 2 were seen to break in the last check, 8 in an earlier one that the verdict names, and 52 are known cases.
 [The last check](#the-last-check) is at the end, after [the first](#what-broke) and [its repeat](#the-repeat).
 
 ## The brief, as written
@@ -18,22 +18,22 @@ Of the 136 promises, 61 held, 60 are broken and 15 are narrowed. None went unche
 - **P1.** A put is saved once the owner and one backup host acknowledge it. It survives the loss of either.
   - **Broken** in a known case by bug [912](bug-912-two-walled-hosts.md): a backup behind a firewall counts, beside another of its kind, though it may be out of reach. Otherwise held. Load and churn: all that is held is read after the faults. Sudden deaths.
 - **P2.** A fetch through a handle returns exactly the bytes that were written, or an explicit error. It never returns other, partial or freed data.
-  - **Broken** in a known case by bug [856](bug-856-a-handle-to-a-numpy-scalar-is-true.md), where NumPy takes the handle for its data: assigned to one element, it can count as true, whatever it holds. By bug [1023](bug-1023-dask-and-a-notebooks-editions.md) a fetched object can take on the attributes of another edition of its class. Otherwise held. Load and churn: each fetch is compared with what was put. Floods, sudden deaths and bystanders.
+  - **Broken** in a known case by bug [856](bug-856-a-handle-to-a-numpy-scalar-is-true.md), where NumPy takes the handle for its data: made an element of an array, it can count as true, whatever it holds. By bug [1552](bug-1552-array-equal-hides-other-errors.md) NumPy hides an error, and calls the value unequal. By bug [1023](bug-1023-dask-and-a-notebooks-editions.md) a fetched object can take on the attributes of another edition of its class. Otherwise held. Load and churn: each fetch is compared with what was put. Floods, sudden deaths and bystanders.
 - **P3.** No value is freed while a live, unexpelled worker holds a handle to it, or while a message carrying that handle is still in flight.
   - **Broken**, and seen, by [unflushed messages](#unflushed-messages). In known cases bugs [58](bug-058-handle-in-an-inner-pickle.md) and [317](bug-317-interrupted-after-an-inner-pickle.md) break it too, since a pickle is a message in flight. Otherwise held. Load: held values are looked for in every listing, and fetched. Floods.
 - **P4.** A worker silent for 30 seconds is expelled. If it returns, its old handles fail with an error and never revive.
   - **Broken** in a known case, in time, by bugs [59](bug-059-stranded-worker-keeps-its-handles.md), [109](bug-109-pause-of-over-30-seconds.md) and [863](bug-863-a-pause-that-begins-with-a-long-outage.md), by which a host can be silent for over 30 s, and bug [800](bug-800-a-nodes-pause-spares-its-worker.md), by which a worker can. It is also narrowed: since bug [460](bug-460-pause-of-29-seconds-after-an-outage.md), a failure of the registry can put an expulsion off by 3 s. Otherwise held. Load: no handle revived. Spot: a pause of 33 s. Suspensions.
 - **P5.** Once every holder has dropped or been expelled, memory is reclaimed within 15 seconds while the network is healthy. Reclaiming may be delayed during a partition, but never done early.
-  - **Broken**, and seen, by bug [96](bug-096-node-dies-in-ticket-call.md), and on `76aa8d6` by bug [97](bug-097-failed-pickle-leaks.md), which leave a ticket that nobody has. In known cases so do bugs [58](bug-058-handle-in-an-inner-pickle.md), [228](bug-228-second-pickling-leaks.md), [332](bug-332-signal-in-the-last-step.md), [890](bug-890-a-late-handles-ticket-outlives-its-worker.md), [1104](bug-1104-a-shuffles-ticket-outlives-its-maker.md), [1105](bug-1105-more-loads-than-the-notes-hold.md) and [1200](bug-1200-a-warning-keeps-a-graphs-arguments.md), and bugs [56](bug-056-dask-in-threads.md), [94](bug-094-a-killed-nodes-memory.md), [317](bug-317-interrupted-after-an-inner-pickle.md) and [1120](bug-1120-a-scripts-class-keeps-its-handles.md) free memory late. Otherwise held. Load: a deadline for each value against each listing, and the kernel's count at the end. Churn. Floods.
+  - **Broken**, and seen on `185ccbe0`, by bug [96](bug-096-node-dies-in-ticket-call.md), and on `76aa8d6` by bug [97](bug-097-failed-pickle-leaks.md), which leave a ticket that nobody has. In known cases so do bugs [58](bug-058-handle-in-an-inner-pickle.md), [228](bug-228-second-pickling-leaks.md), [332](bug-332-signal-in-the-last-step.md), [890](bug-890-a-late-handles-ticket-outlives-its-worker.md), [1104](bug-1104-a-shuffles-ticket-outlives-its-maker.md) and [1105](bug-1105-more-loads-than-the-notes-hold.md), and bugs [56](bug-056-dask-in-threads.md), [94](bug-094-a-killed-nodes-memory.md), [317](bug-317-interrupted-after-an-inner-pickle.md) and [1120](bug-1120-a-scripts-class-keeps-its-handles.md) free memory late. Otherwise held. Load: a deadline for each value against each listing, and the kernel's count at the end. Churn. Floods.
 
 The user adds:
 
 - **P6.** Killing, pausing, cutting off or restarting a node may cost time, but never a right answer.
-  - **Broken** in a known case by bugs [6](bug-006-failed-expel-strikes-later.md), [20](bug-020-node-starts-on-an-old-registry.md), [25](bug-025-short-rollback.md), [140](bug-140-names-on-an-old-registry.md), [240](bug-240-restore-after-a-pause-unfences-a-worker.md), [242](bug-242-restore-frees-a-republished-checkpoint.md), [305](bug-305-unpublish-without-its-keepers.md), [442](bug-442-a-rejecting-firewall.md), [833](bug-833-an-edition-in-a-group-of-a-lost-view.md), [864](bug-864-a-namesake-strikes-a-host-that-answers.md), [912](bug-912-two-walled-hosts.md), [1150](bug-1150-a-keeper-that-joins-unheard.md) and [1280](bug-1280-a-rival-hides-a-live-newcomer.md), which lose data or give a wrong answer after a fault. [Unflushed messages](#unflushed-messages) count against P3 and P40. Otherwise held. All the load.
+  - **Broken** in a known case by bugs [6](bug-006-failed-expel-strikes-later.md), [20](bug-020-node-starts-on-an-old-registry.md), [25](bug-025-short-rollback.md), [140](bug-140-names-on-an-old-registry.md), [240](bug-240-restore-after-a-pause-unfences-a-worker.md), [242](bug-242-restore-frees-a-republished-checkpoint.md), [305](bug-305-unpublish-without-its-keepers.md), [442](bug-442-a-rejecting-firewall.md), [833](bug-833-an-edition-in-a-group-of-a-lost-view.md), [864](bug-864-a-namesake-strikes-a-host-that-answers.md), [912](bug-912-two-walled-hosts.md), [1150](bug-1150-a-keeper-that-joins-unheard.md) and [1541](bug-1541-an-outsider-restores-beside-a-member.md), which lose data or give a wrong answer after a fault. [Unflushed messages](#unflushed-messages) count against P3 and P40. Otherwise held. All the load.
 - **P7.** A node that comes back with an old or empty disk catches up before it votes or answers.
   - **Broken** in a known case by bug [20](bug-020-node-starts-on-an-old-registry.md), if the host is new or has lost its disk, bugs [25](bug-025-short-rollback.md) and [140](bug-140-names-on-an-old-registry.md), if the registry loses a change during a cut, and bug [442](bug-442-a-rejecting-firewall.md), behind a firewall that resets. Otherwise held. Load: etcd back with old data, and nodes that restart on it. Fights and sudden deaths.
 - **P8.** Never lose data that was confirmed as saved.
-  - **Broken** in a known case by bugs [6](bug-006-failed-expel-strikes-later.md) and [864](bug-864-a-namesake-strikes-a-host-that-answers.md), which take a live host for dead, bug [912](bug-912-two-walled-hosts.md), which leaves a value without a sound backup, bug [1000](bug-1000-a-publish-confirmed-one-copy.md), by which a full cluster confirms an open ticket with one copy, bugs [58](bug-058-handle-in-an-inner-pickle.md) and [317](bug-317-interrupted-after-an-inner-pickle.md), which free a pickle's values, and bugs [1150](bug-1150-a-keeper-that-joins-unheard.md) and [1280](bug-1280-a-rival-hides-a-live-newcomer.md), by which a restore gives up a live keeper. Otherwise held. The same load as P1. Sudden deaths.
+  - **Broken** in a known case by bugs [6](bug-006-failed-expel-strikes-later.md) and [864](bug-864-a-namesake-strikes-a-host-that-answers.md), which take a live host for dead, bug [912](bug-912-two-walled-hosts.md), which leaves a value without a sound backup, bug [1000](bug-1000-a-publish-confirmed-one-copy.md), by which a full cluster confirms an open ticket with one copy, bugs [58](bug-058-handle-in-an-inner-pickle.md) and [317](bug-317-interrupted-after-an-inner-pickle.md), which free a pickle's values, and bugs [1150](bug-1150-a-keeper-that-joins-unheard.md) and [1541](bug-1541-an-outsider-restores-beside-a-member.md), by which a restore shuts out a live keeper. Otherwise held. The same load as P1. Sudden deaths.
 
 And the brief's account of what breaks at scale:
 
@@ -42,14 +42,14 @@ And the brief's account of what breaks at scale:
 - **P10.** If A hands a handle to C and then drops its own, the value stays, in whatever order the owner hears of it.
   - **Held**. Load and churn: chains in which each sender drops at once. Floods.
 - **P11.** A crashed worker's handles do not pin values for ever: P5 counts from its death or expulsion.
-  - **Broken**, and seen, by bug [96](bug-096-node-dies-in-ticket-call.md): the worker's node dies with it in a ticket call. In known cases bugs [58](bug-058-handle-in-an-inner-pickle.md), [890](bug-890-a-late-handles-ticket-outlives-its-worker.md), [1104](bug-1104-a-shuffles-ticket-outlives-its-maker.md) and [1105](bug-1105-more-loads-than-the-notes-hold.md) leave a killed worker's ticket too. Otherwise held. Load: killed workers' values are held to their deadlines.
+  - **Broken**, and seen on `185ccbe0`, by bug [96](bug-096-node-dies-in-ticket-call.md): the worker's node dies with it in a ticket call. In known cases bugs [58](bug-058-handle-in-an-inner-pickle.md), [890](bug-890-a-late-handles-ticket-outlives-its-worker.md), [1104](bug-1104-a-shuffles-ticket-outlives-its-maker.md) and [1105](bug-1105-more-loads-than-the-notes-hold.md) leave a killed worker's ticket too. Otherwise held. Load: killed workers' values are held to their deadlines.
 
 ## Everywhere
 
 - **P12.** An error or an expulsion needs a cause. One that no fault explains breaks the promises. [promises, brief]
-  - **Broken** in a known case by bugs [30](bug-030-fortran-argument-forms.md), [58](bug-058-handle-in-an-inner-pickle.md), [155](bug-155-sixty-nodes-on-four-cores-congest.md), [421](bug-421-list-of-scalar-handles.md), [429](bug-429-fortran-forms.md), [530](bug-530-two-full-hosts-swap-messages.md), [840](bug-840-full-hosts-that-all-send-to-all.md), [921](bug-921-a-reader-costs-a-holder-its-name.md) and [1220](bug-1220-a-swap-that-ended-now-hangs.md), which raise or stall with no fault, and bug [290](bug-290-two-silent-hosts-hold-up-names.md), by which silent hosts hold up names that they never kept. Otherwise held. Load: each error and each long wait is matched to a fault. Bystanders.
+  - **Broken** in a known case by bugs [30](bug-030-fortran-argument-forms.md), [58](bug-058-handle-in-an-inner-pickle.md), [155](bug-155-sixty-nodes-on-four-cores-congest.md), [421](bug-421-list-of-scalar-handles.md), [429](bug-429-fortran-forms.md), [530](bug-530-two-full-hosts-swap-messages.md), [840](bug-840-full-hosts-that-all-send-to-all.md), [921](bug-921-a-reader-costs-a-holder-its-name.md), [1220](bug-1220-a-swap-that-ended-now-hangs.md), [1424](bug-1424-an-empty-fortran-expression.md) and [1425](bug-1425-a-result-ends-with-the-users-worker.md), which raise or stall with no fault, and bug [290](bug-290-two-silent-hosts-hold-up-names.md), by which silent hosts hold up names that they never kept. Otherwise held. Load: each error and each long wait is matched to a fault. Bystanders.
 - **P13.** Every error derives from `moorings.Error`, and says what happened and what to do. [api]
-  - **Broken** in a known case by bug [421](bug-421-list-of-scalar-handles.md): for some lists of handles, NumPy raises an error of its own. Otherwise held. Load: no other kind of exception was raised. The wording of messages was not checked.
+  - **Broken** in a known case by bug [421](bug-421-list-of-scalar-handles.md): for some lists of handles, NumPy raises an error of its own. By bug [1552](bug-1552-array-equal-hides-other-errors.md) it hides an error altogether. Otherwise held. Load: no other kind of exception was raised. The wording of messages was not checked.
 - **P14.** If a node's process dies, its workers are expelled: their calls raise `Expelled`, and they can connect again. [promises, api]
   - **Held**. Load: nodes are killed. Spot.
 - **P15.** Nothing is freed early because a host or the registry is silent. [promises]
@@ -69,15 +69,15 @@ And the brief's account of what breaks at scale:
 - **P20.** `put`, a future of `put_async` and `seal` return only once `--copies` hosts have every byte. The value then survives any `--copies` − 1 deaths at once. [promises, api, cluster]
   - **Broken** in a known case by bug [912](bug-912-two-walled-hosts.md): a copy that is out of the other hosts' reach counts as one of them. Otherwise held. Load and churn, with two copies and with three. Sudden deaths. Spot. What three copies cost counts against P22.
 - **P21.** No cut, pause or expulsion loses a value or an open ticket, however long it lasts and however many hosts it hits. [promises]
-  - **Broken** in a known case by bugs [1150](bug-1150-a-keeper-that-joins-unheard.md) and [1280](bug-1280-a-rival-hides-a-live-newcomer.md), if the registry loses data too: a restore gives up a keeper that is only cut off or paused. Otherwise held. Load and churn: cuts, pauses and expulsions.
+  - **Broken** in a known case by bugs [1150](bug-1150-a-keeper-that-joins-unheard.md) and [1541](bug-1541-an-outsider-restores-beside-a-member.md), if the registry loses data too: a restore shuts out a keeper that is only cut off or paused. Otherwise held. Load and churn: cuts, pauses and expulsions.
 - **P22.** When a keeper falls silent, fetches move to another and puts go round it. After about 2 s its values are copied to a new keeper, so two hosts can die 10 s apart if the first's data can be copied in 5 s. [promises]
-  - **Broken** in a known case by bug [912](bug-912-two-walled-hosts.md), by which a repair goes to a host that gets nothing. It is also narrowed: since bug [243](bug-243-three-copies-confirmed-with-two.md), with `--copies` of 3 or more, a put goes round a silent keeper only if that many hosts still answer. Since bug [280](bug-280-failed-disk-beside-an-absent-keeper.md), beside a disk that fails, a new copy counts only once the silent keeper is expelled. Otherwise held. Load: deaths, pauses and cuts. Churn. Spot. Bystanders.
+  - **Broken** in a known case by bug [912](bug-912-two-walled-hosts.md), by which the keeper that a fetch should move to may be behind a firewall, and an owner whose links that has jammed replaces a dead backup only once it is expelled. It is also narrowed: since bug [243](bug-243-three-copies-confirmed-with-two.md), with `--copies` of 3 or more, a put goes round a silent keeper only if that many hosts still answer. Since bug [280](bug-280-failed-disk-beside-an-absent-keeper.md), beside a disk that fails, a new copy counts only once the silent keeper is expelled. Otherwise held. Load: deaths, pauses and cuts. Churn. Spot. Bystanders.
 - **P23.** After `moorings drain` has returned, that host can stop and nothing is lost. While it drains, its puts raise `NotSaved`. [promises, cluster]
   - **Broken** in a known case by bug [912](bug-912-two-walled-hosts.md): a drain counts copies that are out of the other hosts' reach. By bug [911](bug-911-the-sound-host-of-two.md) a drain does not end. Otherwise held. Churn: drained hosts are killed. Spot. Floods.
 - **P24.** With all of a value's keepers silent, a fetch raises `Timeout` or `Unavailable`; with all expelled, `Unavailable` at once; and it works again when one is back. [promises]
   - **Held**. Load. Spot: keepers that are silent, expelled and back.
 - **P25.** `ValueLost` is raised only when every keeper is known to be dead, or none can read its spilled copy. [promises, api]
-  - **Broken** in a known case by bugs [6](bug-006-failed-expel-strikes-later.md) and [864](bug-864-a-namesake-strikes-a-host-that-answers.md), which take a live keeper for dead, and bug [1280](bug-1280-a-rival-hides-a-live-newcomer.md), after a restore. It is also narrowed: since bug [29](bug-029-view-grows-with-restarts.md), a ticket that ended very long ago can raise `ValueLost`. Otherwise held. The same load as P1. Sudden deaths.
+  - **Broken** in a known case by bugs [6](bug-006-failed-expel-strikes-later.md) and [864](bug-864-a-namesake-strikes-a-host-that-answers.md), which take a live keeper for dead. It is also narrowed: since bug [29](bug-029-view-grows-with-restarts.md), a ticket that ended very long ago can raise `ValueLost`. Otherwise held. The same load as P1. Sudden deaths.
 - **P26.** `ValueLost` is final: once a host has raised it for a value, every later fetch there, whole or in part, through a handle with no bytes of its own, raises it too. [promises]
   - **Held**. Spot.
 - **P27.** After `NotSaved` no handle exists, and the memory is reclaimed. [api]
@@ -96,7 +96,7 @@ And the brief's account of what breaks at scale:
 - **P32.** A fetch gives the dtype, shape, order and mask that were put, read-only. `nbytes`, `shape` and `dtype` of the handle agree with it. [api]
   - **Held**. Load. Spot: the handle's own shape.
 - **P33.** `h[index]`, `fetch_slab` and `fetch_rows` equal the same index of the whole value. `fetch_async`, `fetch_many`, `np.asarray` and `np.from_dlpack` equal `fetch`. [api]
-  - **Broken** in a known case by bugs [421](bug-421-list-of-scalar-handles.md) and [856](bug-856-a-handle-to-a-numpy-scalar-is-true.md): NumPy can take a handle for something other than its data. It is also narrowed: since bug [41](bug-041-mask-ignored-through-a-handle.md), `np.asarray` raises `Refused` for an array with masked elements. Otherwise held. Load, churn and spot.
+  - **Broken** in a known case by bugs [421](bug-421-list-of-scalar-handles.md), [856](bug-856-a-handle-to-a-numpy-scalar-is-true.md) and [1552](bug-1552-array-equal-hides-other-errors.md): NumPy can take a handle for something other than its data. It is also narrowed: since bug [41](bug-041-mask-ignored-through-a-handle.md), `np.asarray` raises `Refused` for an array with masked elements. Otherwise held. Load, churn and spot.
 - **P34.** A fetched array stays correct for as long as the program keeps it: after `drop`, `close`, an expulsion or its node's death. [promises, api]
   - **Held**. Load: kept and inherited arrays are read again. Spot.
 - **P35.** Nothing that an expelled worker writes can reach another value. [promises]
@@ -104,7 +104,7 @@ And the brief's account of what breaks at scale:
 - **P36.** Damage on the wire is detected, and nothing wrong is delivered. [promises, security]
   - **Held**. Load: packets with changed bytes. The spot check of P97.
 - **P37.** A full host can still fetch. A node uses at most 1.25 times `--memory` plus one value for that, and never more than 2.25 times. [cluster, limits]
-  - **Broken**, and seen, by bug [1350](bug-1350-a-tiny-store-passes-its-bound.md), which is what the fix of bug [941](bug-941-what-is-set-aside-has-no-bound.md) leaves. The values of waiting messages now have a bound, but it is 96 MiB and about 1 kB for each value, on top of the 2.25 times, whatever the size of the store. The first script of 941 reached 1.5 times a `--memory` of 128 MiB, 2.1 times one of 64 MiB, and over 3.1 times one of 32 MiB. It is also narrowed: since bug [481](bug-481-puts-starve-a-message.md) a fetch gives way to such a message. Otherwise held. Spot. Churn with small stores.
+  - **Broken**, and seen on `e3761ff`, by bug [1350](bug-1350-a-tiny-store-passes-its-bound.md), which is what the fix of bug [941](bug-941-what-is-set-aside-has-no-bound.md) leaves. The values of waiting messages now have a bound, but it is 96 MiB and about 1 kB for each value, on top of the 2.25 times, whatever the size of the store. The first script of 941 reached 1.5 times a `--memory` of 128 MiB, 2.1 times one of 64 MiB, and over 3.1 times one of 32 MiB. It is also narrowed: since bug [481](bug-481-puts-starve-a-message.md) a fetch gives way to such a message. Otherwise held. Spot. Churn with small stores.
 - **P38.** A carried handle has its own bytes, and works wherever it goes, even if the value's keepers are lost. In a container, a name, or an open or reusable ticket, it is saved again. [promises, protocol]
   - **Held**. Load and churn, with several carry limits. Spot. Floods.
 - **P39.** A handle that was dropped raises `HandleDropped`. A second drop does nothing. Each handle that is received, loaded or copied is dropped by itself. [api]
@@ -115,7 +115,7 @@ And the brief's account of what breaks at scale:
 - **P40.** A sender may drop its handles, close or exit as soon as `send` returns. The message still arrives, with its values alive. [promises, api]
   - **Broken**, and seen, if [the sender's host is lost](#unflushed-messages) before a flush. In known cases bugs [530](bug-530-two-full-hosts-swap-messages.md), [840](bug-840-full-hosts-that-all-send-to-all.md) and [1220](bug-1220-a-swap-that-ended-now-hangs.md) hold messages up for good. It is narrowed as P41 is. Otherwise held. Load and spot: senders that close, are killed or are expelled. Floods.
 - **P41.** Messages from one sender arrive once and in order, with the sender's id, the tag, and the body as pickle would give it. [api]
-  - **Broken** in a known case by bug [332](bug-332-signal-in-the-last-step.md), by which a signal at the end of an indirect `send` has the message sent twice if the program tries again, and bugs [1023](bug-1023-dask-and-a-notebooks-editions.md), [1026](bug-1026-a-relayed-class-is-another.md), [1241](bug-1241-an-instance-comes-home-a-stranger.md), [1370](bug-1370-members-that-differ-in-long-tuples.md) and [1371](bug-1371-one-set-literal-in-two-methods.md), by which an instance of a notebook's class arrives with other attributes, or of a second class. It is also narrowed: since bug [75](bug-075-body-larger-than-the-store.md), a message that is larger than its receiver's store is discarded, and `recv` raises `StoreFull` in its place. Otherwise held. Load and churn: none came twice, out of order or after a gap. Floods.
+  - **Broken** in a known case by bug [332](bug-332-signal-in-the-last-step.md), by which a signal at the end of an indirect `send` has the message sent twice if the program tries again, and bugs [1023](bug-1023-dask-and-a-notebooks-editions.md), [1026](bug-1026-a-relayed-class-is-another.md), [1531](bug-1531-a-failed-load-loses-the-orders.md), [1532](bug-1532-a-cache-reorders-a-set.md), [1533](bug-1533-a-class-with-a-masked-array-is-another.md), [1534](bug-1534-an-enumeration-with-a-masked-array-is-two.md) and [1604](bug-1604-a-big-endian-masked-array.md), by which an instance of a notebook's class arrives with other attributes, or of a second class. It is also narrowed: since bug [75](bug-075-body-larger-than-the-store.md), a message that is larger than its receiver's store is discarded, and `recv` raises `StoreFull` in its place. Otherwise held. Load and churn: none came twice, out of order or after a gap. Floods.
 - **P42.** `flush` returns only once all that was sent has reached its receiver's host, or raises `PeerGone`. A message that was flushed is delivered whatever becomes of the sender's host. [api]
   - **Narrowed**: since bug [75](bug-075-body-larger-than-the-store.md), a flushed message that is larger than its receiver's store is discarded, and the sender is not told. Otherwise held. Load: no flushed message was lost. Floods.
 - **P43.** `PeerGone` is raised only for a worker that does not exist, has left or was expelled. [api]
@@ -146,7 +146,7 @@ And the brief's account of what breaks at scale:
 - **P54.** A load that times out, raises `Unavailable` or is interrupted can be tried again by the same worker, and has lost nothing. [promises, api, errors]
   - **Broken** in a known case by bug [317](bug-317-interrupted-after-an-inner-pickle.md), for a pickle inside a plain pickle, and bug [332](bug-332-signal-in-the-last-step.md), for an indirect call. Otherwise held. Load. Spot: Ctrl-C.
 - **P55.** A `dumps` that raises, or whose worker is killed while it waits, leaves no ticket. [promises, api]
-  - **Broken**, and seen, by bug [96](bug-096-node-dies-in-ticket-call.md): the maker and its node die in the call. In a known case bug [332](bug-332-signal-in-the-last-step.md) breaks it too, if a signal comes at the end of an indirect call. Otherwise held. Load and churn. Spot: Ctrl-C.
+  - **Broken**, and seen on `185ccbe0`, by bug [96](bug-096-node-dies-in-ticket-call.md): the maker and its node die in the call. In a known case bug [332](bug-332-signal-in-the-last-step.md) breaks it too, if a signal comes at the end of an indirect call. Otherwise held. Load and churn. Spot: Ctrl-C.
 - **P56.** With one keeper silent, a ticket call waits at most 5 s plus the time to copy that group. [promises]
   - **Narrowed**: since bug [1](bug-001-dropped-keeper.md), with an absent keeper and no room for a repair, as in a cluster of two, a ticket call waits until it times out. Since bug [280](bug-280-failed-disk-beside-an-absent-keeper.md) it waits beside a disk that fails, too. Since bug [1000](bug-1000-a-publish-confirmed-one-copy.md), an open ticket for a value that is short of a copy, in a full cluster, also waits for a silent host that keeps nothing (bug [1260](bug-1260-a-silent-host-holds-up-an-open-ticket.md)). Otherwise held. Load, allowing 8 s. Bystanders.
 - **P57.** A malformed ticket, or one from another cluster, raises `BadHandle`. [api]
@@ -157,15 +157,15 @@ And the brief's account of what breaks at scale:
 - **P58.** A worker that is paused for 29 s, or holds the GIL for minutes, loses nothing. [promises]
   - **Held**. Spot, with the default times.
 - **P59.** After a pause of 33 s each of its handles raises `Expelled` from the first instant, whether the value is remote, cached or carried, and through a new worker too. It can connect again. [promises]
-  - **Broken** in a known case by bug [800](bug-800-a-nodes-pause-spares-its-worker.md): a worker can outlive such a pause if its node was stopped for part of it. Otherwise held. The same load as P9. Spot.
+  - **Broken** in a known case by bug [800](bug-800-a-nodes-pause-spares-its-worker.md): a worker can outlive such a pause if its node was stopped for part of it, and no other host says that it ran meanwhile. Otherwise held. The same load as P9. Spot.
 - **P60.** A host that is silent for 30 s is expelled with its workers. So is one that reaches only the registry, and the smaller side of a partition. Its node joins again by itself when it can. [promises, cluster]
   - **Broken** in a known case, in time, by bugs [59](bug-059-stranded-worker-keeps-its-handles.md), [109](bug-109-pause-of-over-30-seconds.md) and [863](bug-863-a-pause-that-begins-with-a-long-outage.md). It is also narrowed as P4 is. Otherwise held. Load, allowing 3 s. Spot.
 - **P61.** A job that is suspended together with its nodes loses nothing, however long, and no call fails for it. [promises, cluster]
-  - **Narrowed**: since the fixes of bugs [109](bug-109-pause-of-over-30-seconds.md) and [300](bug-300-suspension-after-a-cut.md), the hosts must stop and go on within 26 s of each other. Otherwise held. Spot, with the default times. Suspensions.
+  - **Broken** in a known case by bug [1571](bug-1571-a-suspension-just-after-a-cut.md), by which a host that had just lost the registry is expelled, and bug [1572](bug-1572-a-short-fetch-after-a-suspension.md), by which a call with a short `timeout` fails. It is also narrowed: since the fixes of bugs [109](bug-109-pause-of-over-30-seconds.md) and [300](bug-300-suspension-after-a-cut.md), the hosts must stop and go on within 26 s of each other. Otherwise held. Spot, with the default times. Suspensions.
 - **P62.** A node that is restarted on the same address replaces its old self at once, and starts empty. [promises, api]
   - **Broken** in a known case, in time, by bug [155](bug-155-sixty-nodes-on-four-cores-congest.md), if sixty nodes restart together on a few cores. It is also narrowed: since bugs [20](bug-020-node-starts-on-an-old-registry.md), [442](bug-442-a-rejecting-firewall.md), [443](bug-443-a-respelled-registry.md) and [748](bug-748-a-backup-of-an-earlier-cluster.md), a start waits if members are silent or rejected by a firewall, or if the node was moved to another etcd. Since bugs [743](bug-743-a-namesake.md) and [864](bug-864-a-namesake-strikes-a-host-that-answers.md), it waits for some seconds after a boot or on another machine. Otherwise held. Load, churn and spot.
 - **P63.** A worker's name belongs to one live worker at a time. With `replace=True` senders switch within a second, and the old holder keeps its handles. [api]
-  - **Broken** in a known case by bugs [20](bug-020-node-starts-on-an-old-registry.md), [140](bug-140-names-on-an-old-registry.md) and [240](bug-240-restore-after-a-pause-unfences-a-worker.md), each after the registry has lost something, and bugs [861](bug-861-an-old-name-record.md) and [921](bug-921-a-reader-costs-a-holder-its-name.md), by which a holder loses its name to nobody. It is also narrowed: since bugs [140](bug-140-names-on-an-old-registry.md), [350](bug-350-expelling-one-of-a-quorum.md) and [801](bug-801-an-absent-host-is-not-counted.md), no name counts as free where no quorum answers, and with three hosts or more a take-over needs a quorum too, or raises `Unavailable`. Otherwise held. Fights. Spot.
+  - **Broken** in a known case by bugs [20](bug-020-node-starts-on-an-old-registry.md), [140](bug-140-names-on-an-old-registry.md) and [240](bug-240-restore-after-a-pause-unfences-a-worker.md), each after the registry has lost something, and bugs [861](bug-861-an-old-name-record.md), [921](bug-921-a-reader-costs-a-holder-its-name.md) and [1554](bug-1554-an-interrupted-take-over.md), by which a holder loses its name to nobody. It is also narrowed: since bugs [140](bug-140-names-on-an-old-registry.md), [350](bug-350-expelling-one-of-a-quorum.md) and [801](bug-801-an-absent-host-is-not-counted.md), no name counts as free where no quorum answers, and with three hosts or more a take-over needs a quorum too, or raises `Unavailable`. Otherwise held. Fights. Spot.
 - **P64.** `watch` completes only when that worker has left or been expelled: at once if its process ends, and after 30 s if it or its host falls silent. [api]
   - **Broken** in a known case, in time, by bugs [59](bug-059-stranded-worker-keeps-its-handles.md), [109](bug-109-pause-of-over-30-seconds.md), [800](bug-800-a-nodes-pause-spares-its-worker.md) and [863](bug-863-a-pause-that-begins-with-a-long-outage.md), since a host or a worker can be expelled late. It is also narrowed as P4 is. Otherwise held. Load: no live worker was reported dead. Spot. Fights.
 - **P65.** `workers()` lists each live worker on every host that answers. `alive` is false once a worker is closed or known to be expelled. [api]
@@ -189,15 +189,15 @@ And the brief's account of what breaks at scale:
 ## Published names
 
 - **P72.** A name holds its handles until it is published again or unpublished, whatever becomes of the publisher or of any one host. P1 to P3 and P5 cover them. [promises, api]
-  - **Broken** in a known case by bugs [1150](bug-1150-a-keeper-that-joins-unheard.md) and [1280](bug-1280-a-rival-hides-a-live-newcomer.md), which lose a name's object after a restore, and bug [58](bug-058-handle-in-an-inner-pickle.md), by which a name does not hold a cached pickle. It is also narrowed: since bugs [20](bug-020-node-starts-on-an-old-registry.md), [25](bug-025-short-rollback.md) and [350](bug-350-expelling-one-of-a-quorum.md), nobody can look a name up where no quorum answers. That is so on the small side of a cut, and while the first of two hosts is silent (bug [290](bug-290-two-silent-hosts-hold-up-names.md)). Otherwise held. Load: names are checked as registers, through outages, rollbacks and restores. Sudden deaths.
+  - **Broken** in a known case by bugs [1150](bug-1150-a-keeper-that-joins-unheard.md) and [1541](bug-1541-an-outsider-restores-beside-a-member.md), which lose a name's object after a restore, and bug [58](bug-058-handle-in-an-inner-pickle.md), by which a name does not hold a cached pickle. It is also narrowed: since bugs [20](bug-020-node-starts-on-an-old-registry.md), [25](bug-025-short-rollback.md) and [350](bug-350-expelling-one-of-a-quorum.md), nobody can look a name up where no quorum answers. That is so on the small side of a cut, and while the first of two hosts is silent (bug [290](bug-290-two-silent-hosts-hold-up-names.md)). Otherwise held. Load: names are checked as registers, through outages, rollbacks and restores. Sudden deaths.
 - **P73.** `publish`, `unpublish`, `lookup` and each name in `published` take effect at one moment during the call. A lookup gives the latest object whose `publish` had returned, or a later one, and never a mixture. [promises, api]
-  - **Broken** in a known case by bugs [20](bug-020-node-starts-on-an-old-registry.md), [25](bug-025-short-rollback.md) and [442](bug-442-a-rejecting-firewall.md), by which a lookup gives an older object or none, bugs [242](bug-242-restore-frees-a-republished-checkpoint.md), [305](bug-305-unpublish-without-its-keepers.md) and [833](bug-833-an-edition-in-a-group-of-a-lost-view.md), by which a restore brings back a name or gives the wrong edition, and bug [1280](bug-1280-a-rival-hides-a-live-newcomer.md), by which it loses the latest. It is also narrowed as P72 is. Otherwise held. The same load as P72. Fights.
+  - **Broken** in a known case by bugs [20](bug-020-node-starts-on-an-old-registry.md), [25](bug-025-short-rollback.md) and [442](bug-442-a-rejecting-firewall.md), by which a lookup gives an older object or none, bugs [242](bug-242-restore-frees-a-republished-checkpoint.md), [305](bug-305-unpublish-without-its-keepers.md) and [833](bug-833-an-edition-in-a-group-of-a-lost-view.md), by which a restore brings back a name or gives the wrong edition, and bugs [1150](bug-1150-a-keeper-that-joins-unheard.md) and [1541](bug-1541-an-outsider-restores-beside-a-member.md), by which it leaves two histories, of which only one has the latest. It is also narrowed as P72 is. Otherwise held. The same load as P72. Fights.
 - **P74.** After `Timeout`, `Unavailable` or `Expelled` the name means the old object or the new. After any other error it is unchanged. [api]
-  - **Held**. The same load as P72. Fights.
+  - **Broken**, and seen on `185ccbe0`, by bug [1400](bug-1400-a-refused-change-was-made.md): a change that a signal's handler stops may have been made. Otherwise held. The same load as P72. Fights.
 - **P75.** `NotFound` is raised only if nothing is published under the name, and never because a host or the registry is out, emptied or old. [checkpoints, cluster]
-  - **Broken** in a known case by bugs [20](bug-020-node-starts-on-an-old-registry.md) and [442](bug-442-a-rejecting-firewall.md). Otherwise held. The same load as P72. Fights.
+  - **Broken** in a known case by bugs [20](bug-020-node-starts-on-an-old-registry.md) and [442](bug-442-a-rejecting-firewall.md), and by bugs [1150](bug-1150-a-keeper-that-joins-unheard.md) and [1541](bug-1541-an-outsider-restores-beside-a-member.md), for a name that only the other history has. Otherwise held. The same load as P72. Fights.
 - **P76.** A worker that has lost its own name gets `Refused` from `publish` and `unpublish`, and changes nothing once anybody has looked since. [promises, api]
-  - **Broken** in a known case by bugs [140](bug-140-names-on-an-old-registry.md) and [240](bug-240-restore-after-a-pause-unfences-a-worker.md): a replaced worker can keep its name, and publish. By bugs [861](bug-861-an-old-name-record.md) and [921](bug-921-a-reader-costs-a-holder-its-name.md), one that was never replaced is refused. Otherwise held. Spot. Fights.
+  - **Broken** in a known case by bugs [140](bug-140-names-on-an-old-registry.md) and [240](bug-240-restore-after-a-pause-unfences-a-worker.md): a replaced worker can keep its name, and publish. By bugs [861](bug-861-an-old-name-record.md), [921](bug-921-a-reader-costs-a-holder-its-name.md) and [1554](bug-1554-an-interrupted-take-over.md), one that was never replaced is refused. Otherwise held. Spot. Fights.
 - **P77.** Handles that were looked up stay valid when the name is replaced or removed, and the replaced object is then freed by itself. [api, checkpoints]
   - **Held**. The same load as P72. The wait of bug [250](bug-250-old-edition-ends-before-the-new-is-confirmed.md) counts against P67.
 
@@ -210,7 +210,7 @@ And the brief's account of what breaks at scale:
 - **P80.** If the registry is emptied, goes back to old data or gets a forged record, the nodes stall, keep their values and workers, and expel nobody. [cluster, security]
   - **Broken** in a known case by bug [20](bug-020-node-starts-on-an-old-registry.md), by which a new host expels the others on an old registry, bugs [25](bug-025-short-rollback.md), [140](bug-140-names-on-an-old-registry.md) and [442](bug-442-a-rejecting-firewall.md), by which a loss goes unnoticed, and bug [861](bug-861-an-old-name-record.md), by which one old record costs a worker its name. Otherwise held. Load: etcd loses data. Spot: an altered view.
 - **P81.** `moorings restore` ends such a stall within a second, changes nothing on a sound registry, and can be run again. Each published name then means what its last publisher was told, or something newer. [cluster]
-  - **Broken** in a known case by bugs [242](bug-242-restore-frees-a-republished-checkpoint.md), [305](bug-305-unpublish-without-its-keepers.md), [833](bug-833-an-edition-in-a-group-of-a-lost-view.md), [1150](bug-1150-a-keeper-that-joins-unheard.md) and [1280](bug-1280-a-rival-hides-a-live-newcomer.md): after a restore a name can be back, lost or of the wrong edition, and by the last two a live host stalls for good. It is also narrowed: since bug [249](bug-249-paused-restore-goes-on.md), of two restores at once one fails, and since bug [335](bug-335-restore-without-a-successor-that-left.md) a worker's damaged name may not be put back. Since bug [980](bug-980-without-gives-up-a-live-newcomer.md) a plain restore is refused more widely: for any node that a member has a link with and whose join none has read, even if it has published nothing, and even if `--without` names another host. It must then be run on such a node, or given again with their ids. Otherwise held. Load: restores after etcd has lost data. Churn: restores of a sound registry. Spot.
+  - **Broken** in a known case by bugs [242](bug-242-restore-frees-a-republished-checkpoint.md), [305](bug-305-unpublish-without-its-keepers.md), [833](bug-833-an-edition-in-a-group-of-a-lost-view.md), [1150](bug-1150-a-keeper-that-joins-unheard.md) and [1541](bug-1541-an-outsider-restores-beside-a-member.md): after a restore a name can be back, lost or of the wrong edition, and by the last two a live host stalls for good. It is also narrowed: since bug [249](bug-249-paused-restore-goes-on.md), of two restores at once one fails, and since bug [335](bug-335-restore-without-a-successor-that-left.md) a worker's damaged name may not be put back. Since bug [1541](bug-1541-an-outsider-restores-beside-a-member.md) a restore on an expelled keeper takes 4 s longer. Since bug [980](bug-980-without-gives-up-a-live-newcomer.md) a plain restore is refused more widely: for any node that a member has a link with and whose join none has read, even if it has published nothing, and even if `--without` names another host. It must then be run on such a node, or given again with their ids. Otherwise held. Load: restores after etcd has lost data. Churn: restores of a sound registry. Spot.
 - **P82.** `moorings expel` without `--dead` loses no saved value. `--dead` is refused for a host that answers. [cluster]
   - **Broken** in a known case by bug [6](bug-006-failed-expel-strikes-later.md): a `--dead` that is on its way to a stopped registry can strike a host that answers again. By bug [1150](bug-1150-a-keeper-that-joins-unheard.md), what only an expelled host keeps is lost if the registry loses its return. Otherwise held. Churn: `expel`. Spot.
 - **P83.** A node whose secret, wire version, `--expel-after`, `--copies` or `--encrypt-values` differs from its cluster's refuses to join. [cluster, limits]
@@ -236,7 +236,7 @@ And the brief's account of what breaks at scale:
 - **P90.** A handle can be an argument or a result in process pools, with any start method, and the result outlives the process that made it. [process-pools]
   - **Held**. Spot: three start methods. No faults.
 - **P91.** With `moorings.dask`, retries, cancelling, work stealing and killed workers free nothing early and leave nothing behind. [dask]
-  - **Broken** in a known case by bugs [228](bug-228-second-pickling-leaks.md), [890](bug-890-a-late-handles-ticket-outlives-its-worker.md), [1104](bug-1104-a-shuffles-ticket-outlives-its-maker.md) and [1200](bug-1200-a-warning-keeps-a-graphs-arguments.md), which leave a ticket behind, and bug [1120](bug-1120-a-scripts-class-keeps-its-handles.md), by which a script's class keeps a dropped handle. Otherwise held. Spot: a cancel and a killed Dask worker. No node died, and work stealing was not forced.
+  - **Broken** in a known case by bugs [228](bug-228-second-pickling-leaks.md), [890](bug-890-a-late-handles-ticket-outlives-its-worker.md) and [1104](bug-1104-a-shuffles-ticket-outlives-its-maker.md), which leave a ticket behind, and bug [1120](bug-1120-a-scripts-class-keeps-its-handles.md), by which a script's class keeps a dropped handle. Otherwise held. Spot: a cancel and a killed Dask worker. No node died, and work stealing was not forced.
 - **P92.** With `moorings.mpi`, the sender may drop or leave as soon as the call returns. If a rank fails in a collective, the others raise and don't hang. [mpi]
   - **Held**. Spot: three ranks.
 - **P93.** In C and Fortran, a fetched array stays valid until `moorings_unpin`, even after a drop or the node's death, and has the shape and order that the table gives. [c-and-fortran]
@@ -266,9 +266,9 @@ And the brief's account of what breaks at scale:
 The documents at f7ed91f promise these too.
 
 - **P102.** Hosts can join at any time, and a restart brings a drained host back. [cluster]
-  - **Broken** in a known case by bug [1150](bug-1150-a-keeper-that-joins-unheard.md): a host that joins again while it is cut off, just before the registry is lost, is shut out. Otherwise held. Load and churn: hosts are restarted. Spot: a drained one.
+  - **Broken** in a known case by bug [1150](bug-1150-a-keeper-that-joins-unheard.md): a host that joins again while it is cut off, just before the registry is lost, can be shut out. Otherwise held. Load and churn: hosts are restarted. Spot: a drained one.
 - **P103.** A capped link, lost packets or a starved node need no action to keep the other hosts going. The slow host keeps what it has. [cluster]
-  - **Broken** in a known case by bug [912](bug-912-two-walled-hosts.md): hosts behind a firewall that drops full packets hold up the others' repairs. Otherwise held. Load, for right answers: capped and lossy links. Bystanders, for the time.
+  - **Broken** in a known case by bug [912](bug-912-two-walled-hosts.md): hosts behind a firewall that drops full packets count as backups, though the others can't read from them. Otherwise held. Load, for right answers: capped and lossy links. Bystanders, for the time.
 - **P104.** `moorings run` passes signals on, and its nodes stay up while the command deals with them. If a node's process ends, the others carry on, and are told that it is dead. [cluster]
   - **Held**. Spot: SIGTERM, and a node's death.
 - **P105.** Values never change. A stray write to a fetched array faults. [limits, security]
@@ -280,28 +280,27 @@ The documents at f7ed91f promise these too.
 - **P108.** In `recv(sender=)` a name means its present holder, and a `recv` that is waiting follows a take-over. While nobody has the name, it means the last holder. [api]
   - **Held**. Spot. Fights.
 - **P109.** Lambdas, and a notebook's functions and classes, travel with their definitions and the handles in them. Running a cell again stops the clusters that it started before. [notebooks]
-  - **Broken** in a known case by bug [1023](bug-1023-dask-and-a-notebooks-editions.md), by which an object takes on another edition's definition, and bugs [1026](bug-1026-a-relayed-class-is-another.md), [1241](bug-1241-an-instance-comes-home-a-stranger.md), [1370](bug-1370-members-that-differ-in-long-tuples.md) and [1371](bug-1371-one-set-literal-in-two-methods.md), by which one class arrives as two. It is also narrowed: since bug [238](bug-238-notebook-class-that-uses-a-worker.md), a definition that uses a worker, a lock or a file raises where the receiver's differs. Since bug [229](bug-229-notebook-class-refilled.md), two editions of a class arrive as two classes. Otherwise held. Spot: a lambda with a handle. Not in a notebook.
+  - **Broken** in a known case by bug [1023](bug-1023-dask-and-a-notebooks-editions.md), by which an object takes on another edition's definition, and bugs [1026](bug-1026-a-relayed-class-is-another.md), [1531](bug-1531-a-failed-load-loses-the-orders.md), [1532](bug-1532-a-cache-reorders-a-set.md), [1533](bug-1533-a-class-with-a-masked-array-is-another.md), [1534](bug-1534-an-enumeration-with-a-masked-array-is-two.md) and [1604](bug-1604-a-big-endian-masked-array.md), by which one class arrives as two. It is also narrowed: since bug [238](bug-238-notebook-class-that-uses-a-worker.md), a definition that uses a worker, a lock or a file raises where the receiver's differs. Since bug [229](bug-229-notebook-class-refilled.md), two editions of a class arrive as two classes. Otherwise held. Spot: a lambda with a handle. Not in a notebook.
 - **P110.** C and Fortran store the elements that they are given, even of a section with gaps, and share messages, tickets and names with Python. [c-and-fortran]
-  - **Broken** in a known case by bugs [30](bug-030-fortran-argument-forms.md) and [429](bug-429-fortran-forms.md): Fortran refuses some empty sections, and a pointer that is undefined. Otherwise held. Spot: a Fortran section with gaps. Not C.
+  - **Broken** in a known case by bugs [30](bug-030-fortran-argument-forms.md), [429](bug-429-fortran-forms.md) and [1424](bug-1424-an-empty-fortran-expression.md): Fortran refuses some empty sections, an empty expression, and a pointer that is undefined. Otherwise held. Spot: a Fortran section with gaps. Not C.
 - **P111.** With `moorings.dask`, a task's arguments live until Dask forgets the task, and its result until Dask releases it. A handle that could not be passed on never gives another value's bytes. [dask]
-  - **Broken** in a known case by bug [1120](bug-1120-a-scripts-class-keeps-its-handles.md): a handle in a script's class outlives the task. No wrong bytes are known. Otherwise held. The spot check of P91.
-  - Also **broken** in a known case by bug [1425](bug-1425-a-result-ends-with-the-users-worker.md): a handle inside a result's list, dict or object ends with the worker that put it.
+  - **Broken** in a known case by bug [1120](bug-1120-a-scripts-class-keeps-its-handles.md): a handle in a script's class outlives the task. By bug [1425](bug-1425-a-result-ends-with-the-users-worker.md) a handle inside a result's list, dict or object ends with the worker that put it. No wrong bytes are known. Otherwise held. The spot check of P91.
 - **P112.** With `moorings.mpi`, a message keeps its values until it is received or its receiver is gone. A send to a rank that has gone raises `PeerGone`. [mpi]
   - **Held**. Spot: three ranks.
 - **P113.** What is selected from the lazy object of `moorings.xarray.store` equals that selection of the original. Its handles are dropped when it is garbage. [xarray]
-  - **Held**. Spot.
+  - **Broken** in a known case by bug [1552](bug-1552-array-equal-hides-other-errors.md): if it can't be read, `numpy.array_equal` calls it unequal, and raises nothing. Otherwise held. Spot.
 - **P114.** `moorings cancel` and `moorings unpublish` free what they name. `lookup` waits for an unknown name for its `timeout`, `published` is sorted, and `unpublish` says whether there was such a name. [watching, api]
   - **Held**. Spot.
 - **P115.** `status`, `stats()` and the metrics count the values that are short of a backup, unavailable or lost, and name absent keepers, broken pairs and slow hosts. [watching]
   - **Broken** in a known case by bug [54](bug-054-a-lost-checkpoint-was-not-counted.md), by which a lost value that only an open ticket holds is not counted, and bug [912](bug-912-two-walled-hosts.md), by which a copy out of reach counts as a backup. Otherwise held. Spot, with a silent host. Load and churn: deaths follow what `status` says. Broken pairs and slow hosts were not checked.
 - **P116.** A crash while the guide's `save` writes a checkpoint leaves the old file or the new. [checkpoints]
-  - **Held**. Spot: ten kills during the guide's `save`. No power cut.
+  - **Held**. Spot: 40 kills during the guide's `save`. No power cut.
 - **P117.** Clusters with different prefixes can share one etcd, and its history is compacted so that it does not fill up. [cluster]
   - **Held**. Spot: two prefixes in one etcd, and compaction.
 - **P118.** Freed pages go back at once when the host or its cgroup is short of memory, and `--reserve` never goes back. [cluster]
   - **Held**. Spot: a host, and both kinds of cgroup. The kernel's figures were staged, so no host was really short.
 - **P119.** `moorings check` exits with 0 only if every promise held. [promises]
-  - **Broken** in a known case: [its judge passes over](../docs/promises.md) part of bug [96](bug-096-node-dies-in-ticket-call.md), and unflushed messages. Otherwise held. Spot: it exits with 0 on a quiet run, and not after hidden wrong bytes, deaths or a leak, a killed load or Ctrl-C.
+  - **Broken** in a known case: [its judge passes over](../docs/promises.md) part of bug [96](bug-096-node-dies-in-ticket-call.md), and unflushed messages. Otherwise held. Spot: it exits with 0 on a quiet run, and not after hidden wrong bytes, hidden deaths or Ctrl-C. On `e3761ff`, nor after a leak or a killed load.
 
 The documents at `76aa8d6` promise these too. The pages about Dask, MPI, C and notebooks were not compared with the list again.
 
@@ -316,13 +315,13 @@ The documents at `76aa8d6` promise these too. The pages about Dask, MPI, C and n
 - **P124.** A process that wakes to find a new node at its address exits, and harms nothing. [cluster]
   - **Broken** in a known case by bug [864](bug-864-a-namesake-strikes-a-host-that-answers.md): a lone member that lacks the registry is taken for dead by its namesake, and what only it kept is lost. Otherwise held. Spot.
 - **P125.** A call in which a signal's handler raises is undone: a `recv` has taken nothing, a `send` has sent nothing, and a load has spent nothing. [api]
-  - **Broken** in a known case by bug [317](bug-317-interrupted-after-an-inner-pickle.md), for a pickle inside a plain pickle, and bug [332](bug-332-signal-in-the-last-step.md), for an indirect call. Otherwise held. The spot check of P54.
+  - **Broken**, and seen on `185ccbe0`, by bug [1400](bug-1400-a-refused-change-was-made.md), for a `publish` or `unpublish`. In known cases so it is by bug [1553](bug-1553-an-interrupted-cancel.md), for a `cancel`, bug [1554](bug-1554-an-interrupted-take-over.md), for a take-over, bug [317](bug-317-interrupted-after-an-inner-pickle.md), for a pickle inside a plain pickle, and bug [332](bug-332-signal-in-the-last-step.md), for an indirect call. Otherwise held. The spot check of P54.
 - **P126.** A future's callback may wait for another future. [api]
   - **Held**. Spot.
 - **P127.** A read error is not damage: the file is kept, and a block counts as bad only if it keeps failing for `--expel-after` while the disk works. [cluster]
-  - **Held**. Only by the project's own tests.
+  - **Held**. Spot: a disk that fails every read for over three times `--expel-after`, a block that recovers just in time, and one that never does.
 - **P128.** Certificates for etcd that are renewed in place are used for each new connection. [cluster]
-  - **Held**. Only by the project's own tests, on `76aa8d6`.
+  - **Held**. Spot: etcd comes back under another authority. The old files fail, and the new work with no restart.
 - **P129.** A node with its `.members` file that starts on an emptied or old registry waits for the restore. [cluster]
   - **Broken** in a known case by bug [442](bug-442-a-rejecting-firewall.md): behind a firewall that resets, it founds a second cluster. Otherwise held. Spot.
 - **P130.** A lone host, or one whose only peers are drained, refuses to make an open ticket, with `NotSaved`. [promises]
@@ -332,11 +331,11 @@ The documents at `76aa8d6` promise these too. The pages about Dask, MPI, C and n
 - **P132.** A message that is larger than its receiver's store raises `StoreFull` there, its handles are dropped, and later ones arrive. [errors]
   - **Held**. Spot.
 - **P133.** `status` names the hosts whose copies would not fit on the others. [cluster, watching]
-  - **Broken** in a known case by bug [1300](bug-1300-carried-values-raise-a-false-warning.md): it can also name a host whose copies would fit. Otherwise held. Spot.
+  - **Held**. Spot.
 - **P134.** Smaller puts and backups give way to a large one while its room is coming free. [cluster]
   - **Held**. Spot.
 - **P135.** On a host that spills, a put does not wait for a long fetch. [cluster]
-  - **Held**. Only by the project's own test.
+  - **Held**. Spot.
 - **P136.** `why` and `ls` follow a value that was saved again under another id. [watching]
   - **Held**. Spot.
 
@@ -444,8 +443,48 @@ Far more promises are called broken than after the first check. That is not beca
 
 ## The last check
 
-It was made on `e3761ff`, after the last fixes, by someone who wrote none of the code. It had the recorder and judge of [the check on `76aa8d6`](#the-check-on-76aa8d6), and other seeds.
-The verdicts above count the README's known issues as they stood on `eded834`. The commits between those two change only tests and documents.
+It was made on `a9ce0f56`, after the last fixes, by someone who wrote none of the code. It had the recorders and judges of [the check on `185ccbe0`](#the-check-on-185ccbe0), other seeds, and new spot checks for the four promises that that had left out.
+The verdicts above count the README's known issues as they stood on that commit.
+
+| what | how much |
+| --- | --- |
+| load and storms | 14 runs on 2 to 6 hosts, with 1 to 3 copies and an `--expel-after` of 4 or 8 s, each on two cores: 388,743 calls, 60,888 puts, 77,381 fetches compared, 78,397 messages, and 412 faults with 117 deaths of nodes. Four runs had small or spilling stores. |
+| of those, storms | 8 runs of short faults that overlap, with 5 old or emptied registries, 282 operators' commands, 242 forks, and 20,483 calls that a signal's handler ended. |
+| spot | 43 cases, and 9 more for P116, P119, P127 and P128. All held. |
+| spoilt records | The judge of the load named each of 19, and that of the storms each of 20. |
+
+Every node, worker and member of etcd was a process. No run was repeated. **No fetch gave wrong bytes, no saved value was lost within the promises, and none was freed early but with an unflushed message.**
+
+| alarm | promises | cause |
+| --- | --- | --- |
+| 56 messages, in 9 runs, ended with their senders' hosts. None left a gap. | P3, P40 | They were [not flushed](#unflushed-messages). There was no other alarm. |
+
+The known cases were not run, and the runs did not aim at what the last fixes changed: firewalls, the races of a restore, Dask and a notebook's classes. Nor were there separate machines, a load near Tidewater's, load with the default 30 s, or `make audit`.
+Churn, fights, floods, sudden deaths, bystanders and runs of suspensions were not repeated, nor was load with damaged files or with plain pickles that fail. Where a verdict names those, it rests on earlier checks.
+The spot checks were also narrower than some verdicts say. They had no Fortran or notebook, no replayed or reordered traffic, no second user, no token for the page, no compaction, no shortage of memory, and no process that wakes beside its successor.
+The judge of the storms excuses no loss, since each death waits until `status` calls everything whole. But it asks no cause of `Timeout` or `Unavailable`, and lets an interrupted `publish` take effect, so it can't see bug [1400](bug-1400-a-refused-change-was-made.md). The judge of the load has the blind spots [of the first](#how-it-was-checked).
+
+### The check on `185ccbe0`
+
+Another tester made it before the last fixes, and wrote the storms and their judge. It had 52 runs of load and storms, on 2 to 9 hosts, with 1, 2, 3 and 5 copies: 1,457,739 calls, 228,230 puts, 281,222 fetches compared, 289,798 messages, and 2,211 faults with 574 deaths of nodes.
+All 43 spot checks held, after one that had raised in its own code was mended. The two judges named each of 19 and 20 spoilt records.
+Then 57 promises held, 60 were broken, of which 7 were seen to break, 15 were narrowed and 4 were not checked. That leaves out other testers' finds on that commit, which [the list of bugs](bug-list.md) has from 1420 on.
+No fetch gave wrong bytes, no saved value was lost within the promises, and none was freed early but with an unflushed message.
+
+| alarm | promises | cause |
+| --- | --- | --- |
+| 127 messages ended with their senders' hosts. None left a gap. | P3, P40 | They were [not flushed](#unflushed-messages). |
+| 8 values were kept by the ticket of a `dumps` that did not return. In the 7 that were traced, its process and node both died. | P5, P11, P55 | Bug [96](bug-096-node-dies-in-ticket-call.md). |
+| 2 more were kept where only the worker was killed, within 5 ms of starting `dumps`. | P5, P11, P55 | That fits W19. The record can't tell it from a call that had returned. |
+| Outside the load, a `publish` that raised `Refused` or was interrupted had changed the name. | P74, P125 | Bug [1400](bug-1400-a-refused-change-was-made.md), which was new. Its `Refused` has been fixed. |
+| 4 `publish` calls passed a timeout of 3 s with no fault, in one run. | none counted | Probably too few cores: a worker was 0.6 s late, and etcd logged slow requests. The same seed then held. |
+
+The project's own `make audit AUDIT=full` also held on `185ccbe0`, in both its runs, with 1,024 workers and about 3 million handles. It took 11 minutes on 32 cores.
+
+### The check on `e3761ff`
+
+It was made by someone who wrote none of the code, with the recorder and judge of [the check on `76aa8d6`](#the-check-on-76aa8d6), and other seeds.
+Then 61 promises held, 60 were broken, of which 8 were seen to break, and 15 were narrowed. That counts the README's known issues as they stood on `eded834`.
 
 | what | how much |
 | --- | --- |
@@ -468,13 +507,13 @@ No run was repeated, and no worker of the load was scheduled late. **No fetch ga
 | A node with a store of 32 MiB took 3.1 to 3.3 times that, in 3 runs of 3. These ran on `771165b`, a few commits earlier. | P37 | Bug [1350](bug-1350-a-tiny-store-passes-its-bound.md), which was new. |
 | The first script of bug [1000](bug-1000-a-publish-confirmed-one-copy.md) still ends in `ValueLost` in its case with no room. | none counted | Its `publish` now times out. A listing showed the old checkpoint's body on just the two hosts that die, and the third has no room to repair that group (W7). |
 
-Only the check on `76aa8d6` had load on two hosts, with full stores, with no room for a repair, with keepers that die in turn, with damaged files, beside a dead node's memory, or with plain pickles that fail.
+Of these two checks, only that on `76aa8d6` had load on two hosts, with full stores, with no room for a repair, with keepers that die in turn, with damaged files, beside a dead node's memory, or with plain pickles that fail.
 Neither had separate machines, a load near Tidewater's or a real shortage of memory, and neither aimed at the known races of a restore. No restore of the load was refused for a newcomer.
 The promises about Dask, MPI, pools, C and security have only their spot checks. The judge has the blind spots [of the first](#how-it-was-checked), and its own test was not run again.
 
 ### The check on `76aa8d6`
 
-Another tester made it before the last fixes, and added P120 to P136 and the five runs with one aim. Then 63 promises held, 59 were broken, of which 12 were seen to break, and 14 were narrowed. Other testers' finds on that commit named 5 of those that had held.
+Another tester made it, and added P120 to P136 and the five runs with one aim. Then 63 promises held, 59 were broken, of which 12 were seen to break, and 14 were narrowed. Other testers' finds on that commit named 5 of those that had held.
 There were 27 runs of load, with 966,904 calls, and 376 faults with 68 deaths of nodes. There were also 45 clusters of churn, 32 of fights, 41 of floods, 25 of sudden deaths with 197 deaths, 18 of bystanders, 16 suspensions and 59 spot checks. The judge named each of 19 spoilt records.
 No fetch gave wrong bytes, and no value was lost unless `--copies` hosts died before its repair.
 
@@ -634,3 +673,4 @@ Its churn also once found an open ticket that nobody had, with no death. About 1
 - Since `fe3c4e0` it does: after two deaths at once, a loss is excused only if some copy of that very value had no other keeper, and a fetch through a carried handle never is. A ticket that is left by a process which had a worker again is no longer filed under bug 96.
 - On `e3761ff` the judge is stricter: a death before a value's `publish` or open ticket no longer helps to excuse its loss, which is how it had missed bug 1000. The runs of sudden deaths now fail on that too. No spoilt record has tested this rule.
   The load's operator would also name dead newcomers in `--without` when a restore asks for them, but none did.
+- On `185ccbe0`, after its first 14 runs, the judge of the storms came to file the addressed ticket of a killed `dumps` as a known case, as it did an open one. It also became stricter: a process that has a worker again must leave no ticket. The last check changed neither judge.

@@ -64,6 +64,7 @@ mod room;
 mod settings;
 mod silence;
 mod succession;
+pub mod table;
 mod ticket_calls;
 mod view;
 pub mod wire;

@@ -1,0 +1,31 @@
+//! Workers' names.
+
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Names {}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Op {}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum OpResult {}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Effect {}
+
+impl Names {
+    /// `from` is the member that proposed it.
+    pub(super) fn apply(
+        &mut self,
+        _from: NodeId,
+        op: &Op,
+        _effects: &mut Vec<super::Effect>,
+    ) -> OpResult {
+        match *op {}
+    }
+
+    pub(super) fn on_expelled(&mut self, _node: NodeId, _effects: &mut Vec<super::Effect>) {}
+}

@@ -79,7 +79,7 @@ deny: .tools/deny/requirements.txt
 demo: build
 	$(BIN)/moorings demo
 
-audit: build .tools/etcd .venv/requirements-test.txt
+audit: build .venv/requirements-test.txt
 	PYTHONPATH=tests $(BIN)/python -m audit $(AUDIT)
 
 compare: compare-sizes compare-load
@@ -118,12 +118,10 @@ prepare: lint deny site test-package
 	$(TEST_RUST) --no-run
 	cargo build --profile test -p moorings-cli
 
-test-rust: .tools/etcd
-	@if [ -e .tools/etcd ] || [ "$$CI" = true ]; then set -x; $(TEST_RUST); else \
-		$(TEST_RUST) -- --list etcd 2>/dev/null | sed -n 's/: test$$/: needs etcd/p' | tee -a $${LEFT_OUT:+"$$LEFT_OUT"}; \
-		set -x; $(TEST_RUST) -- --skip etcd; fi
+test-rust:
+	$(TEST_RUST)
 
-test-package test-python test-heavy: build library .tools/etcd .venv/requirements-test.txt
+test-package test-python test-heavy: build library .venv/requirements-test.txt
 
 test-package:
 	$(PYTEST) -m builds
@@ -133,10 +131,6 @@ test-python:
 
 test-heavy:
 	$(PYTEST) -m "heavy and not builds"
-
-# Without etcd, the tests that need it say that they were left out. With CI=true they fail.
-.tools/etcd:
-	-scripts/install-etcd
 
 clean:
 	rm -rf .venv .tools build python/moorings/*.so python/*.egg-info

@@ -1,7 +1,6 @@
 import contextlib
 import os
 import subprocess
-import urllib.request
 import uuid
 
 import pytest
@@ -10,7 +9,7 @@ import moorings
 
 pytest.register_assert_rewrite("support", "toolchain")
 
-from support import CORES, ROOT, etcd_command, eventually, free_port, note_left_out  # noqa: E402
+from support import CORES, ROOT, note_left_out  # noqa: E402
 from toolchain import Toolchain  # noqa: E402
 
 
@@ -43,47 +42,25 @@ def pytest_terminal_summary(terminalreporter, config):
             note_left_out(f"{report.nodeid}: {report.longrepr[2].removeprefix('Skipped: ')}")
 
 
-@pytest.fixture(scope="session")
-def etcd(tmp_path_factory):
-    """The host and port of a real etcd."""
-    directory = tmp_path_factory.mktemp("etcd")
-    clients, peers = (f"http://127.0.0.1:{free_port()}" for _ in range(2))
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-
-    def healthy():
-        with contextlib.suppress(OSError), direct.open(f"{clients}/health", timeout=1) as reply:
-            return b"true" in reply.read()
-
-    words = etcd_command(directory / "data", clients, peers)
-    with open(directory / "log", "w") as log, subprocess.Popen(words, stderr=log) as server:
-        try:
-            eventually(healthy, 60, (directory / "log").read_text)
-            yield clients.removeprefix("http://")
-        finally:
-            server.kill()
-
-
 def pytest_generate_tests(metafunc):
-    if metafunc.definition.get_closest_marker("both_registries"):
-        metafunc.parametrize("registry", ["file", "etcd"], indirect=True)
+    if metafunc.definition.get_closest_marker("both_shapes"):
+        metafunc.parametrize("voters", [None, 5], ids=["arbiter", "voters"], indirect=True)
 
 
 @pytest.fixture
-def registry(request):
-    """The `registry` of a LocalCluster. A test marked `both_registries` runs on each."""
-    if getattr(request, "param", "file") == "etcd":
-        return f"etcd://{request.getfixturevalue('etcd')}/{uuid.uuid4().hex}"
-    return None
+def voters(request):
+    """The `voters` of a LocalCluster. A test marked `both_shapes` runs with and without them."""
+    return getattr(request, "param", None)
 
 
 @pytest.fixture
-def start(registry, tmp_path):
+def start(voters, tmp_path):
     """Starts clusters that last until the end of the test. No node may panic."""
     logs = tmp_path / "logs"
     with contextlib.ExitStack() as stack:
 
         def start(hosts=3, **settings):
-            settings = {"registry": registry, "log_directory": logs / uuid.uuid4().hex} | settings
+            settings = {"voters": voters, "log_directory": logs / uuid.uuid4().hex} | settings
             return stack.enter_context(moorings.LocalCluster(hosts, **settings))
 
         yield start

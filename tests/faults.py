@@ -1,4 +1,4 @@
-"""Pauses, traffic that checks itself, and an etcd whose members can be lost."""
+"""Pauses, and traffic that checks itself."""
 
 import collections
 import concurrent.futures
@@ -7,10 +7,8 @@ import ctypes
 import json
 import os
 import signal
-import subprocess
 import threading
 import time
-import urllib.request
 from pathlib import Path
 
 import numpy as np
@@ -21,7 +19,6 @@ from support import (
     RECLAIM_SECONDS,
     WARM_POOL_BYTES,
     command,
-    etcd_command,
     eventually,
     noise,
     shared_bytes,
@@ -74,6 +71,17 @@ def keepers(handle, cluster):
     (value,) = (value for value in listed["values"] if value["id"] == handle.id)
     by_id = {node.id: node for node in cluster.nodes}
     return [by_id[id] for id in (value["owner"], *value["backups"])]
+
+
+def leader(cluster, asked=None):
+    """The node or the arbiter that leads the log, once `asked` knows of one that is running."""
+    everyone = [node for node in (*cluster.nodes, cluster.arbiter) if node and node.running]
+
+    def now():
+        id = json.loads(command("status", "--json", node=asked or everyone[0]).stdout)["leader"]
+        return next((node for node in everyone if node.id == id), None)
+
+    return eventually(now)
 
 
 def can_run(pid):
@@ -200,45 +208,3 @@ class Traffic:
                 unread.popleft().check()
         for saved in unread:
             saved.check()
-
-
-class Etcd:
-    def __init__(self, directory, members):
-        self.data = directory
-        # An address of its own, so that nobody takes its ports while it is down.
-        host = f"127.254.{os.getpid() // 256 % 256}.{os.getpid() % 256}"
-        self.clients = [f"{host}:{7100 + index}" for index in range(members)]
-        self.peers = [f"http://{host}:{7200 + index}" for index in range(members)]
-        self.url = f"etcd://{','.join(self.clients)}"
-        self.processes = []
-
-    def __enter__(self):
-        self.start()
-        return self
-
-    def __exit__(self, *_):
-        self.kill()
-
-    def start(self):
-        everyone = ",".join(f"m{index}={peer}" for index, peer in enumerate(self.peers))
-        for index, (client, peer) in enumerate(zip(self.clients, self.peers, strict=True)):
-            name = f"m{index}"
-            words = etcd_command(self.data / name, f"http://{client}", peer, name, everyone)
-            self.processes.append(subprocess.Popen(words, stderr=subprocess.DEVNULL))
-        eventually(self.leader, 60)
-
-    def kill(self):
-        while self.processes:
-            process = self.processes.pop()
-            process.kill()
-            process.wait()
-
-    def leader(self):
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        for client, process in zip(self.clients, self.processes, strict=True):
-            url = f"http://{client}/v3/maintenance/status"
-            with contextlib.suppress(OSError), direct.open(url, b"{}", timeout=1) as reply:
-                status = json.load(reply)
-                if status.get("leader") == status["header"]["member_id"]:
-                    return process
-        return None

@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 
 import moorings
-from support import MB, MOORINGS, ROOT, eventually, leave_out
+from support import MB, MOORINGS, ROOT, arbiter, eventually, leave_out
 from toolchain import need
 
 # The test's own address, on the switch that joins the hosts.
@@ -27,6 +27,7 @@ PORT = 7400
 HOSTS = 3
 NOBODY = "02:00:00:00:00:01"
 INSIDE = "MOORINGS_TEST_IS_ISOLATED"
+LASTING = contextlib.ExitStack()
 
 
 def isolated(test):
@@ -73,6 +74,22 @@ def shell(script):
     subprocess.run(["sh", "-ec", script], check=True, env=os.environ | {"PATH": path})
 
 
+def cut_off(some, others, verdict="drop"):
+    """In an isolated test, parts some of a LocalCluster's processes from others, until `heal`."""
+    need("nft")
+    ours, theirs = (", ".join(node.host for node in side) for side in (some, others))
+    shell(f"""
+        nft add table inet cut
+        nft add chain inet cut in '{{ type filter hook input priority 0; }}'
+        nft add rule inet cut in 'ip saddr {{ {ours} }} ip daddr {{ {theirs} }} {verdict}'
+        nft add rule inet cut in 'ip saddr {{ {theirs} }} ip daddr {{ {ours} }} {verdict}'
+    """)
+
+
+def heal():
+    shell("nft delete table inet cut")
+
+
 def add_host(number):
     """Gives its address, and the words that run a command on it."""
     name, address = f"h{number}", f"10.9.0.{number + 1}"
@@ -88,18 +105,26 @@ def add_host(number):
 
 
 class Hosts:
-    """Nodes, each with a worker. With an `attacker`, all between them goes through it."""
+    """Nodes, each with a worker. With an `attacker`, all between them goes through it.
 
-    def __init__(self, directory, attacker=None, flags=(), count=HOSTS, registries=None):
+    Their arbiter is on the switch.
+    """
+
+    SHARED_FLAGS = ("--copies", "--no-backups", "--expel-after", "--encrypt-values")
+
+    def __init__(self, directory, attacker=None, flags=(), count=HOSTS):
         self.directory, self.addresses, self.nodes = directory, [], []
         (directory / "secret").touch(0o600)
         (directory / "secret").write_text(os.urandom(32).hex())
+        shared = [flag for flag in flags if flag.startswith(self.SHARED_FLAGS)]
+        shared.append(f"--secret-file={directory}/secret")
+        # It ends with the namespace, as the nodes do.
+        self.arbiter = LASTING.enter_context(arbiter(directory, *shared, listen=f"{SWITCH}:0"))
         for number in range(count):
             address, enter = add_host(number)
             self.addresses.append((address, PORT))
             words = [*enter, "prlimit", "--nofile=512", MOORINGS, "node", "--memory=512MiB", *flags]
-            registry = registries[number] if registries else f"file://{directory}/registry"
-            words += [f"--listen={address}:{PORT}", f"--registry={registry}"]
+            words += [f"--listen={address}:{PORT}", f"--join={self.arbiter.listen}"]
             words += [f"--socket=/run/{number}.sock", f"--secret-file={directory}/secret"]
             if attacker:
                 port = attacker.stand_before(lambda address=address: (address, PORT))

@@ -2,6 +2,7 @@
 
 import atexit
 import contextlib
+import json
 import multiprocessing
 import os
 import socket
@@ -10,6 +11,7 @@ import sys
 import textwrap
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import psutil
@@ -83,24 +85,32 @@ def free_port():
     return holder.getsockname()[1]
 
 
-def etcd_program():
-    if not (program := ROOT / ".tools" / "etcd").exists():
-        leave_out("needs etcd: run scripts/install-etcd")
-    return program
+# For a node that is started by hand, and is the first or only one of its cluster.
+FOUND = ["--found", "--voters=1"]
 
 
-def etcd_command(data, clients, peers, name="default", everyone=None):
-    """Starts one member of etcd, which is alone unless `everyone` lists them all."""
-    flags = {
-        "name": name,
-        "data-dir": data,
-        "listen-client-urls": clients,
-        "advertise-client-urls": clients,
-        "listen-peer-urls": peers,
-        "initial-advertise-peer-urls": peers,
-        "initial-cluster": everyone or f"{name}={peers}",
-    }
-    return [etcd_program(), *(f"--{flag}={value}" for flag, value in flags.items())]
+@contextlib.contextmanager
+def arbiter(directory, *flags, listen="127.0.0.1:0"):
+    """Founds a cluster for nodes that are started by hand. Its `listen` is their `--join`."""
+    address = f"{directory}/arbiter.sock"
+    words = [MOORINGS, "node", "--arbiter", *FOUND, f"--listen={listen}", f"--socket={address}"]
+    with (
+        open(f"{directory}/arbiter.log", "a") as log,
+        subprocess.Popen([*words, *flags], stdout=subprocess.PIPE, stderr=log) as process,
+    ):
+        try:
+            assert (line := process.stdout.readline()), Path(log.name).read_text()
+            ready = json.loads(line)
+            host = ready["listen"].rpartition(":")[0]
+            yield SimpleNamespace(
+                id=ready["node"],
+                pid=process.pid,
+                address=address,
+                listen=ready["listen"],
+                host=host,
+            )
+        finally:
+            process.kill()
 
 
 def eventually(condition, seconds=RECLAIM_SECONDS, explain=lambda: ""):

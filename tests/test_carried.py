@@ -30,7 +30,7 @@ def why(node, handle):
     return command("why", handle.id, "--json", node=node, check=False).stdout
 
 
-@pytest.mark.both_registries
+@pytest.mark.both_shapes
 @pytest.mark.parametrize("size", [100, pytest.param(100 * MB, marks=pytest.mark.slow)])
 def test_the_owner_forgets_a_holder_who_has_fetched(start, connect, size):
     nodes = start(3, **({"carry_limit": size + MB} if size > MB else {})).nodes

@@ -19,7 +19,7 @@ from support import (
     shared_bytes,
 )
 
-pytestmark = pytest.mark.both_registries
+pytestmark = pytest.mark.both_shapes
 
 
 @pytest.mark.parametrize("size", [0, 1, 4097, MB, 9 * MB + 1])

@@ -25,7 +25,7 @@ def descendants(pid):
     return [process.pid for process in psutil.Process(pid).children(recursive=True)]
 
 
-@pytest.mark.both_registries
+@pytest.mark.both_shapes
 def test_a_cluster_starts_acquainted_and_stops_without_a_trace(registry):
     with moorings.LocalCluster(5, registry=registry) as cluster:
         assert registry or (
@@ -48,7 +48,7 @@ def test_a_start_does_not_wait_for_a_node_that_has_joined_and_ended(cluster):
     await_acquainted(cluster.nodes, deadline=time.monotonic() + 5)
 
 
-@pytest.mark.both_registries
+@pytest.mark.both_shapes
 def test_a_node_restarts_at_its_address_as_a_new_member(cluster, connect, b):
     node = cluster.nodes[0]
     address, pid, member = node.address, node.pid, node.id

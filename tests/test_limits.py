@@ -32,7 +32,7 @@ def test_every_error_is_a_moorings_error_that_can_be_pickled():
     assert issubclass(moorings.Timeout, TimeoutError)
 
 
-@pytest.mark.both_registries
+@pytest.mark.both_shapes
 def test_a_full_store_waits_for_room_and_evicts_nothing_saved(start, connect):
     a, b = map(connect, start(2, memory=64 * MB, carry_limit=1).nodes)
     handles = fill(a, 8 * MB)
@@ -115,7 +115,7 @@ def test_a_value_that_can_never_fit_fails_at_once(start, connect):
         worker.put(bytes(100 * MB))
 
 
-@pytest.mark.both_registries
+@pytest.mark.both_shapes
 def test_a_put_never_quietly_keeps_one_copy(start, connect):
     cluster = start(1)
     alone = connect(cluster.nodes[0])
@@ -143,7 +143,7 @@ def test_a_lone_host_refuses_an_open_ticket_until_the_next_host_joins(start, con
     assert joiner.loads(ticket, timeout=10).fetch() == b"still here"
 
 
-@pytest.mark.both_registries
+@pytest.mark.both_shapes
 def test_a_cluster_without_backups_keeps_one_copy(start, connect):
     worker = connect(start(1, backups=False).nodes[0])
     handle = worker.put(noise(MB, 1))

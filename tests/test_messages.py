@@ -55,7 +55,7 @@ def test_bodies_keep_sharing_and_cycles(a, b):
     assert pair[0] is pair[1] and cycle["self"] is cycle and longs[0] is longs[-1]
 
 
-@pytest.mark.both_registries
+@pytest.mark.both_shapes
 def test_messages_arrive_once_and_in_order_whatever_their_size(a, b):
     sizes = [10, 40_000, 0, 5 * MB, 32_760, 1] * 5
     for index, size in enumerate(sizes):
@@ -112,7 +112,7 @@ def test_threads_share_a_worker(a, b):
     await_empty(a)
 
 
-@pytest.mark.both_registries
+@pytest.mark.both_shapes
 def test_send_waits_for_a_name_that_is_not_yet_known(cluster, connect, a):
     with concurrent.futures.ThreadPoolExecutor() as pool:
         sending = pool.submit(a.send, "late", "hello")
@@ -121,7 +121,7 @@ def test_send_waits_for_a_name_that_is_not_yet_known(cluster, connect, a):
         sending.result()
 
 
-@pytest.mark.both_registries
+@pytest.mark.both_shapes
 def test_a_name_belongs_to_one_live_worker_at_a_time(cluster, connect, a, b):
     a.send("b", "first")
     assert b.recv(timeout=10).body == "first"

@@ -177,7 +177,7 @@ def send_both_ways_and_exit(address, queue):
 
 
 @pytest.mark.slow
-@pytest.mark.both_registries
+@pytest.mark.both_shapes
 def test_handles_left_unread_for_45_seconds_still_fetch(cluster, b):
     queue = multiprocessing.get_context("spawn").Queue()
     run_child(send_both_ways_and_exit, cluster.nodes[0].address, queue)

@@ -63,7 +63,7 @@ def listed(node):
     return json.loads(command("ls", "--json", node=node).stdout)
 
 
-@pytest.mark.both_registries
+@pytest.mark.both_shapes
 def test_a_name_outlives_its_publisher_and_any_number_of_lookups(cluster, a, b, c):
     field = noise(MB)
     a.publish("ocean/day-7", {"day": 7, "sst": a.put(field)})
@@ -121,7 +121,7 @@ def test_an_unknown_name_is_waited_for_and_then_a_key_error(a, b):
         assert [future.result(10) for future in waiting] == [1, 1]
 
 
-@pytest.mark.both_registries
+@pytest.mark.both_shapes
 def test_names_are_listed_by_prefix_and_are_apart_from_workers_names(a, b):
     names = ["a", "a/b", "a/../b", ".", "b c", "x" * 240]
     for name in names:
@@ -152,7 +152,7 @@ def test_bad_input_is_a_clear_error_and_changes_nothing(a, b):
     await_stats(a, values=1)
 
 
-@pytest.mark.both_registries
+@pytest.mark.both_shapes
 def test_lookups_that_race_replacements_get_whole_objects_in_order(cluster, a, b, c, connect):
     publish_edition(a, 0)
 
@@ -386,7 +386,7 @@ def test_a_worker_that_was_replaced_can_read_names_but_not_change_them(cluster, 
 
 
 @pytest.mark.slow
-@pytest.mark.both_registries
+@pytest.mark.both_shapes
 def test_a_publisher_that_is_replaced_while_its_host_is_paused_changes_nothing_more(start, connect):
     """The registry alone is read during the pause, since a lookup would wait for a new owner."""
     cluster = start(3)

@@ -105,7 +105,7 @@ def test_workers_are_listed_for_programs_and_operators(cluster, connect, a):
         assert roll["silent_hosts"] == [nodes[2].id]
 
 
-@pytest.mark.both_registries
+@pytest.mark.both_shapes
 def test_a_replaced_worker_loses_its_name_and_nothing_else(cluster, connect, a, b, c):
     handle, death = b.put(b"still mine"), a.watch("b")
     assert all(eventually(lambda w=w: reaches(w, "b", b)) for w in (a, b, c))
@@ -157,7 +157,7 @@ def test_a_name_is_taken_from_a_silent_host_and_waiting_calls_follow_it(cluster,
             assert eventually(lambda: reaches(b, "b", new))
 
 
-@pytest.mark.both_registries
+@pytest.mark.both_shapes
 def test_after_racing_replacements_all_agree_on_one_holder(cluster, a, b, c):
     def take(node):
         return moorings.connect(node.address, name="prize", replace=True)

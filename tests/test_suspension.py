@@ -120,10 +120,10 @@ def failures_of(job):
     return job.communicate("\n", timeout=60)[0].strip()
 
 
-@pytest.mark.both_registries
+@pytest.mark.both_shapes
 def test_a_job_that_is_suspended_with_its_nodes_resumes_with_no_failed_call(start):
     nodes = start(3, expel_after=EXPEL_AFTER_SECONDS).nodes
-    small = start(2, expel_after=EXPEL_AFTER_SECONDS, memory=64 * MB, registry=None).nodes
+    small = start(2, expel_after=EXPEL_AFTER_SECONDS, memory=64 * MB, voters=None).nodes
     with (
         script(JOB, *(node.address for node in nodes)) as job,
         script(WAITING_FOR_ROOM, small[0].address) as waiting,

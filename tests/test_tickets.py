@@ -12,7 +12,7 @@ import pytest
 import moorings
 from support import MB, SETTLE_SECONDS, await_empty, await_stats, noise, script
 
-pytestmark = pytest.mark.both_registries
+pytestmark = pytest.mark.both_shapes
 
 
 def test_an_addressed_ticket_waits_for_each_addressee(a, b, c):
@@ -119,7 +119,7 @@ def test_a_pickle_is_loaded_in_its_own_cluster_whatever_the_environment_names(a,
         print(bytes(pickle.loads(bytes.fromhex(sys.argv[1])).fetch()))
         assert own in (None, moorings.current_worker())
     """
-    environment = os.environ | {"MOORINGS_NODE": start(2, registry=None).nodes[0].address}
+    environment = os.environ | {"MOORINGS_NODE": start(2, voters=None).nodes[0].address}
     for state in ("new", "connected"):
         with script(program, pickle.dumps(a.put(b"value")).hex(), state, env=environment) as child:
             assert (child.stdout.read(), child.wait()) == ("b'value'\n", 0)

@@ -34,7 +34,8 @@ from .errors import (
 # A job starts a thousand processes that import this package, so it loads only what each needs.
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from ._cluster import LocalCluster, LocalNode
+    from ._cluster import LocalCluster
+    from ._local_node import LocalNode
 else:
 
     def __getattr__(name):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import argparse
 import os
 import shutil
 import signal
@@ -10,9 +11,9 @@ import subprocess
 import sys
 import sysconfig
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 from .errors import Refused
 
@@ -58,7 +59,7 @@ def announce_death(listen: str, through: str | Path) -> bool:
 
     It goes by the address, because a node that was expelled and came back has had several ids.
     Says whether that is settled. If not, ask again: a node drops the matter while it is paused,
-    cut off or expelled, or lacks the registry.
+    cut off or expelled, or the log has no leader.
     """
     words = [executable(), "expel", "--dead", listen, f"--node={through}"]
     try:
@@ -66,6 +67,14 @@ def announce_death(listen: str, through: str | Path) -> bool:
     except OSError:
         return False
     return done.returncode == 0 or "is not another member" in done.stderr or is_in_use(listen)
+
+
+def keep_announcing_death(
+    listen: str, sockets: Callable[[], Iterable[str]], stopping: threading.Event
+) -> None:
+    while not any(stopping.is_set() or announce_death(listen, it) for it in sockets()):
+        if stopping.wait(ANNOUNCE_AGAIN_SECONDS):
+            return
 
 
 def is_in_use(listen: str) -> bool:
@@ -91,8 +100,17 @@ def in_background(work: Callable[..., object], *arguments: object) -> bool:
     return True
 
 
+def refuse_registry(_: str) -> NoReturn:
+    raise argparse.ArgumentTypeError(
+        "there is no registry any more: leave this out, or to add hosts to a running cluster, "
+        "use `moorings up --join` or `moorings node --join`"
+    )
+
+
 def add_options(add: Callable[..., object]) -> None:
     """Gives `add_argument` the options that `moorings up` and `moorings run` have in common."""
+    hidden = argparse.SUPPRESS
+    add("--registry", type=refuse_registry, default=hidden, help=hidden)
     add("--copies", type=int, metavar="N", help="how many hosts keep each value (default: 2)")
     # Off: a put is quicker (1 GB in 248 ms, not about 635), but dies with its host. For one host,
     # or values that can be made again. See journal/warm-memory.md.

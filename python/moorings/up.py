@@ -20,8 +20,8 @@ def parse_arguments() -> argparse.Namespace:
     # default. Turn it on in scripts. No journal entry is about it.
     add("--json", action="store_true", help="print the nodes as one line of JSON")
     add("--memory", metavar="SIZE", help="for each node (default: they share half the machine's)")
-    add("--registry", metavar="URL", help="default: a temporary directory")
-    add("--secret-file", metavar="FILE", help="default: a new one, or with --registry your own")
+    add("--join", metavar="A,B,C", help="add the nodes to this cluster, and found no new one")
+    add("--secret-file", metavar="FILE", help="default: a new one, or with --join your own")
     add_options(add)
     return parser.parse_args()
 
@@ -33,7 +33,7 @@ def describe(cluster: LocalCluster, as_json: bool) -> str:
             {"node": node.id, "address": node.address, "listen": node.listen, "pid": node.pid}
             for node in cluster.nodes
         ]
-        joining = {"registry": cluster.registry, "secret_file": cluster.secret_file}
+        joining = {"join": cluster.join, "secret_file": cluster.secret_file}
         return json.dumps({"nodes": nodes, "page": page, **joining}, default=str)
     return "\n".join(
         [
@@ -51,6 +51,13 @@ def say(text: str) -> None:
     print(f"moorings up: {text}", file=sys.stderr)
 
 
+def warn_of_too_few(hosts: int, copies: int | None) -> None:
+    if hosts == 1 and copies != 1:
+        say("puts will need a second host, or --no-backups")
+    elif hosts < (copies or 0):
+        say(f"puts will need {copies} hosts, or fewer --copies")
+
+
 def main() -> None:
     settings = vars(parse_arguments())
     as_json = settings.pop("json")
@@ -59,14 +66,12 @@ def main() -> None:
     for warning in (signal.SIGUSR1, signal.SIGUSR2):
         signal.signal(warning, signal.SIG_IGN)
     try:
-        with LocalCluster(**settings) as cluster, announcing_deaths(cluster, say):
-            if settings["hosts"] == 1 and settings["copies"] != 1:
-                say("puts will need a second host, or --no-backups")
-            elif settings["hosts"] < (settings["copies"] or 0):
-                say(f"puts will need {settings['copies']} hosts, or fewer --copies")
+        with LocalCluster(**settings) as cluster, announcing_deaths(cluster, say) as ended:
+            if not settings["join"]:
+                warn_of_too_few(settings["hosts"], settings["copies"])
             print(describe(cluster, as_json), flush=True)
-            while True:
-                signal.pause()
+            ended.wait()
+            sys.exit(1)
     except KeyboardInterrupt:
         pass
     except (Error, OSError) as error:

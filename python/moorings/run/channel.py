@@ -15,6 +15,8 @@ from ..errors import Refused
 
 SIOCGIFADDR = 0x8915
 HANDSHAKE_SECONDS = 10
+# A supervisor's question and the launcher's answer, by which a broken connection shows.
+PING = {"ping": True}
 # The launcher's last word. Unlike a connection's end, it can't be forged.
 STOP = {"stop": True}
 # How long the supervisors then have, before srun or mpirun gets a signal.

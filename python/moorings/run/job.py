@@ -1,9 +1,8 @@
 """A cluster across a job's hosts, as the launcher sees it.
 
 srun or mpirun starts a supervisor on each host, which calls back here and then starts its node.
-That connection also carries the node's calls to the registry, and the node stops when the launcher
-says so, or the undertaker for it. So no shared filesystem is needed, and nothing outlives the
-launcher for long.
+The nodes join an arbiter that runs here. Each stops when the launcher says so, or the undertaker
+for it. So no shared filesystem is needed, and nothing outlives the launcher for long.
 """
 
 import contextlib
@@ -15,15 +14,17 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Self
 
-from .._node_command import START_SECONDS, flags, in_background
+from .._local_node import WATCH_SECONDS, LocalNode, Supervisor, found_on_arbiter, last_words
+from .._node_command import START_SECONDS, flags, in_background, keep_announcing_death
 from ..errors import Refused, Unavailable
-from .channel import STOP, STOP_SECONDS, Channel, address_of, say
+from .channel import PING, STOP, STOP_SECONDS, Channel, address_of, say
 from .launchers import SECRET_VARIABLE, Launcher
-from .registry import Registry
 
 # Callers that have yet to ask for the job by its name in TLS. Beyond this the oldest is cut off.
 MOST_STRANGERS = 128
@@ -42,14 +43,14 @@ class Job:
         # The same on every host, so that one MOORINGS_NODE is right everywhere.
         self._directory = Path(parent).absolute() / f"moorings-{secrets.token_hex(6)}"
         self._secret = secrets.token_hex(32)
-        self._registry = Registry()
-        self._listener, self._is_over = socket.socket(), False
+        self._arbiter: LocalNode | None = None
+        self._listener, self._is_over = socket.socket(), threading.Event()
         self._channels: set[Channel] = set()
         self._news: queue.Queue[tuple[Channel, dict[str, Any]]] = queue.Queue()
         self._supervisors: subprocess.Popen[bytes] | None = None
         self._undertaker: subprocess.Popen[bytes] | None = None
-        # Where the nodes that have ended listened. Each answer from the registry carries them.
-        self._dead: list[str] = []
+        # Where the nodes that have ended listened.
+        self._dead: set[str] = set()
 
     def __enter__(self) -> Self:
         try:
@@ -60,16 +61,15 @@ class Job:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._is_over = True
-        for channel in list(self._channels):
-            with contextlib.suppress(OSError):
-                channel.send(STOP)
+        self._stop_nodes()
         if self._supervisors:
             for harder in (self._supervisors.terminate, self._supervisors.kill):
                 try:
                     self._supervisors.wait(STOP_SECONDS)
                 except subprocess.TimeoutExpired:
                     harder()
+        if self._arbiter:
+            self._arbiter._supervisor.stop()
         if self._undertaker:
             self._undertaker.kill()
             self._undertaker.communicate()
@@ -92,8 +92,7 @@ class Job:
         here = address_of(self._interface) if self._interface else ""
         self._listener.bind((here, 0))
         self._listener.listen(4096)
-        if not in_background(self._accept):
-            raise Unavailable("could not start a thread; raise this user's limit on processes")
+        start_thread(self._accept)
         self._start_supervisors(here or socket.gethostname(), self._listener.getsockname()[1])
         self._start_undertaker()
         hellos = self._hear_from_all("called back", deadline)
@@ -104,6 +103,7 @@ class Job:
         in_order = sorted(hellos, key=lambda it: hellos[it]["host"] != socket.gethostname())
         settings = dict(self._settings)
         logs = settings.pop("log_directory")
+        settings["join"] = self._start_arbiter(own_address, logs).listen
         for channel in in_order:
             address = hellos[channel]["address"]
             listen = f"{own_address if is_loopback(address) else address}:0"
@@ -113,6 +113,35 @@ class Job:
         self.page = self._hear_from_all("joined", deadline)[in_order[0]]["page"]
         if not (self._directory / "node.sock").exists():
             say("this host has no node: start the workers on the job's hosts, with srun or mpirun")
+
+    def _start_arbiter(self, address: str, logs: str | None) -> LocalNode:
+        parent = Supervisor()
+        settings = self._settings | {"secret_file": parent.keep_secret(self._secret)}
+        folder = Path(logs or parent.directory)
+        folder.mkdir(parents=True, exist_ok=True)
+        self._arbiter = found_on_arbiter(parent, address, folder, settings)
+        start_thread(self._watch, self._arbiter)
+        return self._arbiter
+
+    def _watch(self, arbiter: LocalNode) -> None:
+        while not self._is_over.wait(WATCH_SECONDS):
+            if not arbiter.running and not self._is_over.is_set():
+                say(last_words(arbiter))
+                self._stop_nodes()
+
+    def _stop_nodes(self) -> None:
+        self._is_over.set()
+        for channel in list(self._channels):
+            with contextlib.suppress(OSError):
+                channel.send(STOP)
+
+    def _announce(self, dead: str) -> None:
+        """Raises an OSError if it can't just now, so that whoever brought the news calls again."""
+        if self._arbiter and dead not in self._dead:
+            sockets = [self._arbiter.address]
+            if not in_background(keep_announcing_death, dead, sockets.copy, self._is_over):
+                raise BlockingIOError("could not start a thread")
+            self._dead.add(dead)
 
     def _start_supervisors(self, host: str, port: int) -> None:
         # -P keeps the user's own modules, in the current directory, from shadowing ours.
@@ -185,20 +214,26 @@ class Job:
         with channel.stream, contextlib.suppress(OSError):
             channel.shake_hands()
             self._channels.add(channel)
-            if self._is_over:
+            if self._is_over.is_set():
                 channel.send(STOP)
             while True:
                 match channel.receive():
+                    case {"ping": True}:
+                        channel.send(PING)
                     case {"dead": listen}:
-                        self._dead.append(listen)
+                        self._announce(listen)
+                        channel.send(PING)
                     case {"ended": listen}:  # From a mourner, which has then done its work.
-                        self._dead.append(listen)
+                        self._announce(listen)
                         channel.send(STOP)
                     case dict(news):
                         self._news.put((channel, news))
-                    case request:
-                        channel.send([self._registry.answer(request), self._dead])
         self._channels.discard(channel)
+
+
+def start_thread(work: Callable[..., object], *arguments: object) -> None:
+    if not in_background(work, *arguments):
+        raise Unavailable("could not start a thread; raise this user's limit on processes")
 
 
 def is_loopback(address: str) -> bool:

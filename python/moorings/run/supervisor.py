@@ -16,15 +16,14 @@ import signal
 import socket
 import subprocess
 import sys
-import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import IO, Any
 
-from .._node_command import ANNOUNCE_AGAIN_SECONDS, announce_death, executable, in_background
+from .._node_command import executable
 from ..errors import Error, Refused
-from .channel import STOP, Channel, address_of, say
+from .channel import PING, STOP, Channel, address_of, say
 from .launchers import SECRET_VARIABLE
 
 CALL_SECONDS = 20
@@ -33,6 +32,7 @@ CALL_SECONDS = 20
 DIAL_SECONDS = (0.5, 0.5, 2)
 # Well within the time for which the launcher, at the end, waits to tell each supervisor so.
 ANSWER_SECONDS = 3
+PING_SECONDS = 1
 # How long the launcher's port must refuse, or its host be out of reach, for an orphan to stop.
 REFUSED_SECONDS = 5
 UNREACHABLE_SECONDS = 900
@@ -133,7 +133,7 @@ def node(directory: Path, secret: str, flags: list[str], logs: str | None) -> It
     (directory / "secret").touch(0o600)
     (directory / "secret").write_text(secret)
     words = [executable(), "node", "--exit-with-stdin", f"--socket={directory}/node.sock", *flags]
-    words += [f"--registry=unix://{directory}/registry.sock", f"--secret-file={directory}/secret"]
+    words.append(f"--secret-file={directory}/secret")
     environment = {"MOORINGS_LOG": "info" if logs else "warn"} | os.environ
     if logs:
         os.makedirs(logs, exist_ok=True)
@@ -149,30 +149,17 @@ def node(directory: Path, secret: str, flags: list[str], logs: str | None) -> It
             process.kill()
 
 
-def serve(launcher: Launcher, registry: socket.socket, output: IO[bytes], directory: Path) -> None:
-    announced: set[str] = set()
-    has_node_ended = threading.Event()
-
-    def announce(dead: str) -> None:
-        while not announce_death(dead, directory / "node.sock"):
-            if has_node_ended.wait(ANNOUNCE_AGAIN_SECONDS):
-                return
-
-    def wait(*others: IO[bytes]) -> list[Any]:
-        """Says what is ready, once it has seen to the launcher and to a call to the registry."""
+def serve(launcher: Launcher, output: IO[bytes]) -> None:
+    def wait(seconds: float | None, *others: IO[bytes]) -> list[Any]:
+        """Says what is ready, once it has seen to an order from the launcher."""
         stream, has_unread = launcher.channel.stream, launcher.channel.has_unread
-        watched: list[socket.socket | IO[bytes]] = [stream, registry, *others]
-        ready = select.select(watched, [], [], 0 if has_unread else None)[0]
+        watched: list[socket.socket | IO[bytes]] = [stream, *others]
+        ready = select.select(watched, [], [], 0 if has_unread else seconds)[0]
         if has_unread or stream in ready:
             launcher.receive()
-        if registry in ready:
-            for dead in set(relay(registry.accept()[0], launcher)) - announced:
-                # The node needs the registry, and so this loop, to act on it.
-                if in_background(announce, dead):
-                    announced.add(dead)
         return ready
 
-    while output not in wait(output):
+    while output not in wait(None, output):
         pass
     if not (line := output.readline()):
         raise Refused("the node could not start; it says why above, or in its log")
@@ -183,35 +170,14 @@ def serve(launcher: Launcher, registry: socket.socket, output: IO[bytes], direct
     while True:
         launcher.channel.stream.settimeout(ANSWER_SECONDS)
         try:
-            if not watched:
-                # Again on each new connection, since the last may have lost it.
-                launcher.channel.send({"dead": joined["listen"]})
-            if output in wait(*watched) and not output.readline():
+            launcher.channel.send(PING if watched else {"dead": joined["listen"]})
+            launcher.receive()
+            if output in wait(PING_SECONDS, *watched) and not output.readline():
                 # Ending now could make mpirun end the other hosts' supervisors too.
                 say(f"the node on {HOST} has stopped, and its workers are expelled")
                 watched.clear()
-                has_node_ended.set()
         except OSError as error:
             launcher.call_again(error)
-
-
-def relay(caller: socket.socket, launcher: Launcher) -> list[str]:
-    """Gives the addresses of the nodes that the launcher knows to have ended."""
-    with caller, caller.makefile("rb") as lines:
-        if not (request := lines.readline()).endswith(b"\n") or has_hung_up(caller):
-            return []
-        launcher.channel.send(json.loads(request))
-        answer, dead = launcher.receive()
-        with contextlib.suppress(OSError):  # The node may have stopped waiting.
-            caller.sendall(json.dumps(answer).encode())
-        return dead
-
-
-def has_hung_up(caller: socket.socket) -> bool:
-    """Calls pile up during a cut. A write that the node has given up must not be made after it."""
-    poller = select.poll()
-    poller.register(caller, select.POLLHUP)
-    return bool(poller.poll(0))
 
 
 def keep_node(launcher: Launcher, directory: Path, secret: str, interface: str | None) -> None:
@@ -223,13 +189,10 @@ def keep_node(launcher: Launcher, directory: Path, secret: str, interface: str |
     with contextlib.ExitStack() as stack:
         stack.callback(launcher.await_mourner)
         stack.callback(shutil.rmtree, directory, ignore_errors=True)
-        registry = stack.enter_context(socket.socket(socket.AF_UNIX))
-        registry.bind(f"{directory}/registry.sock")
-        registry.listen(4096)
         launcher.channel.send({"host": HOST, "address": address})
         output = stack.enter_context(node(directory, secret, **launcher.receive()))
         try:
-            serve(launcher, registry, output, directory)
+            serve(launcher, output)
         except Stopped:
             launcher.stop_mourner()
             raise

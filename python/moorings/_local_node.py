@@ -1,0 +1,205 @@
+"""Node processes on this machine, which never outlive whoever launched them."""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import weakref
+from pathlib import Path
+from typing import Any
+
+from . import _native
+from ._node_command import START_SECONDS, executable, flags
+from .errors import Refused, Unavailable
+
+# The kernel allows a socket's path 107 bytes.
+LONGEST_DIRECTORY = 70
+# An arbiter is refused, or refuses others, unless it has these in common with the nodes.
+SHARED_SETTINGS = {
+    "secret_file",
+    "expel_after",
+    "copies",
+    "backups",
+    "no_backups",
+    "encrypt_values",
+}
+WATCH_SECONDS = 0.1
+
+
+class Supervisor:
+    """The parent of a cluster's nodes. It stops them once this object is gone, if not before.
+
+    A cluster and each of its nodes refer to this, and it to none of them. With no cycle, it goes at
+    the moment that the last of them does.
+    """
+
+    def __init__(self, grace_seconds: float = 0) -> None:
+        parent = None if len(tempfile.gettempdir()) <= LONGEST_DIRECTORY else "/tmp"
+        self.directory = directory = Path(tempfile.mkdtemp(prefix="moorings-", dir=parent))
+        self._requests, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        script = Path(__file__).with_name("_supervisor.py")
+        arguments = (script, os.getpid(), directory, grace_seconds)
+        with theirs:
+            process = subprocess.Popen(
+                [sys.executable, "-I", "-S", *map(str, arguments)],
+                stdin=theirs.fileno(),
+                stdout=subprocess.DEVNULL,
+                # Ctrl-C at a prompt is meant for the running call, not for the cluster.
+                start_new_session=True,
+            )
+        self.stop = weakref.finalize(self, _stop, os.getpid(), self._requests, process, directory)
+        """Returns whether it stopped the nodes."""
+
+    def keep_secret(self, secret: str) -> Path:
+        path = self.directory / "secret"
+        path.touch(0o600)
+        path.write_text(secret)
+        return path
+
+    def spawn(self, command: list[str], stdout: int, stderr: int) -> None:
+        if self._requests.fileno() < 0:
+            raise Refused("this cluster has been stopped; start a new one")
+        socket.send_fds(self._requests, [json.dumps(command).encode()], [stdout, stderr])
+
+
+def _stop(
+    launcher: int, requests: socket.socket, supervisor: subprocess.Popen[bytes], directory: Path
+) -> bool:
+    if os.getpid() != launcher:
+        return False
+    # Unlike closing, this is felt even while forked children have the socket too.
+    requests.shutdown(socket.SHUT_WR)
+    requests.close()
+    supervisor.wait()
+    shutil.rmtree(directory, ignore_errors=True)
+    return True
+
+
+class LocalNode:
+    """One node of a `LocalCluster`, or its arbiter."""
+
+    address: str
+    """The socket that its workers connect to. A restart keeps it."""
+    host: str
+    """Its own loopback IP address."""
+    listen: str
+    """The host and port at which other nodes reach it."""
+    log: Path
+    """The file that its log goes to."""
+    id: str
+    """Its name in the cluster. A restart gives it a new one."""
+    pid: int
+    page: str | None
+    """The URL of its web page, if it serves one."""
+
+    def __init__(
+        self, supervisor: Supervisor, name: str, host: str, logs: Path, flags: list[str]
+    ) -> None:
+        self._supervisor = supervisor
+        self._join = ""
+        self._flags = flags
+        self._stdout: socket.socket | None = None
+        self.address = str(supervisor.directory / f"{name}.sock")
+        self.host = host
+        self.listen = f"{self.host}:0"
+        self.id = ""
+        self.log = logs / f"{name}.log"
+
+    def __repr__(self) -> str:
+        state = f"pid {self.pid}" if self.running else "stopped"
+        return f"<LocalNode {self.id} at {self.address}, {state}>"
+
+    @property
+    def running(self) -> bool:
+        """Whether the process exists, even if it is paused."""
+        try:
+            while self._stdout and self._stdout.recv(4096, socket.MSG_DONTWAIT):
+                pass
+        except BlockingIOError:
+            return True
+        return False
+
+    def kill(self) -> None:
+        """Ends the node at once, like a power cut: nobody is told. Its workers are expelled."""
+        if self.running:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.pid, signal.SIGKILL)
+            deadline = time.monotonic() + START_SECONDS
+            while os.path.exists(f"/proc/{self.pid}") and time.monotonic() < deadline:
+                time.sleep(0.002)
+        self._forget()
+
+    def restart(self) -> None:
+        """Kills the node if it is running, and starts an empty one at the same address."""
+        self.kill()
+        self._launch()
+        self._await_joined(time.monotonic() + START_SECONDS)
+
+    def _found(self, voters: int) -> None:
+        self._launch("--found", f"--voters={voters}")
+        self._await_joined(time.monotonic() + START_SECONDS)
+        self._join = self.listen
+
+    def _launch(self, *founding: str) -> None:
+        command = [executable(), "node", "--listen", self.listen, "--socket", self.address]
+        command += [*(founding or ["--join", self._join]), "--exit-with-stdin", *self._flags]
+        self._stdout, theirs = socket.socketpair()
+        with theirs, open(self.log, "ab") as log:
+            self._supervisor.spawn(command, theirs.fileno(), log.fileno())
+
+    def _await_joined(self, deadline: float) -> None:
+        assert self._stdout
+        self._stdout.settimeout(max(deadline - time.monotonic(), 0.001))
+        try:
+            with self._stdout.makefile("rb") as stdout:
+                line = stdout.readline()
+        except TimeoutError:
+            raise Unavailable(self._explain(f"did not join within {START_SECONDS} s")) from None
+        finally:
+            self._stdout.settimeout(None)
+        if not line:
+            raise Refused(self._explain(f"could not start from {executable()}"))
+        joined = json.loads(line)
+        if (release := joined.get("release", "0.1")) != _native.VERSION:
+            raise Refused(
+                f"{executable()} is Moorings {release}, and this package is {_native.VERSION}; "
+                "install the same release for both"
+            )
+        self.id, self.listen, self.pid = str(joined["node"]), joined["listen"], joined["pid"]
+        self.page, self._secret_file = joined["page"], Path(joined["secret_file"])
+
+    def _explain(self, what: str) -> str:
+        return f"the node on {self.host} {what}. It said:\n{self._log_tail()}"
+
+    def _log_tail(self) -> str:
+        try:
+            return self.log.read_text(errors="replace")[-2000:]
+        except FileNotFoundError:
+            return ""
+
+    def _forget(self) -> None:
+        if self._stdout:
+            self._stdout.close()
+        self._stdout = None
+
+
+def found_on_arbiter(
+    supervisor: Supervisor, host: str, logs: Path, settings: dict[str, Any]
+) -> LocalNode:
+    """Starts a new cluster's only voter. `settings` are those that its nodes will have."""
+    shared = {name: value for name, value in settings.items() if name in SHARED_SETTINGS}
+    arbiter = LocalNode(supervisor, "arbiter", host, logs, ["--arbiter", *flags(shared)])
+    arbiter._found(voters=1)
+    return arbiter
+
+
+def last_words(arbiter: LocalNode) -> str:
+    return f"the arbiter has stopped, and so must the cluster. It said:\n{arbiter._log_tail()}"

@@ -93,7 +93,10 @@ impl Table {
                 batches.iter().for_each(|batch| self.apply_batch(batch, &mut effects));
             }
             Entry::Roster(change) => self.roster.apply(change),
-            Entry::Recovered { is_whole } => self.is_in_doubt |= !is_whole,
+            Entry::Recovered { is_whole } => {
+                self.is_in_doubt |= !is_whole;
+                self.names.skip_lost_claims();
+            }
             Entry::Accepted => self.is_in_doubt = false,
         }
         effects
@@ -116,7 +119,8 @@ impl Table {
         let apply = |op: &Op| match op {
             Op::Name(op) => OpResult::Name(self.names.apply(batch.node, op, effects)),
             Op::Published(op) => {
-                OpResult::Published(self.published.apply(batch.node, op, &self.names, effects))
+                let Self { published, names, is_in_doubt, .. } = self;
+                OpResult::Published(published.apply(batch.node, op, names, *is_in_doubt, effects))
             }
         };
         let results = batch.ops.iter().map(apply).collect();
@@ -130,7 +134,7 @@ impl Table {
         for &node in old.members.keys().filter(|node| !self.view.members.contains_key(node)) {
             self.receipts.remove(&node);
             self.names.on_expelled(node, effects);
-            self.published.on_expelled(node, effects);
+            self.published.on_expelled(node);
         }
     }
 }

@@ -195,6 +195,22 @@ pub enum Flaw {
     RejoinStranded,
     /// A node believes any view with a higher number than its own.
     NoLineage,
+    /// A leader applies an entry, and feeds it to others, before a majority has it.
+    ApplyUncommitted,
+    /// A leader answers a read without making sure that it still leads.
+    ReadWithoutQuorum,
+    /// A new process at a voter's address votes in its place.
+    VoteAsPredecessor,
+    /// `init` founds a cluster although a join address does not answer.
+    FoundUnanswered,
+    /// A recovery takes a silent voter for dead.
+    RecoverOnSilence,
+    /// A whole recovery leaves out what the voters have not applied.
+    DropTail,
+    /// A recovery that is not whole adopts a voter's unapplied entries.
+    AdoptAnyTail,
+    /// A node follows a new generation although it has applied entries that this lacks.
+    FollowAnyFork,
     /// The daemon reuses memory that a reader still has pinned.
     ReusePinned,
     /// The daemon never expels a silent worker.

@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use crate::{
-    Event, Shared, dial_back, forward,
+    Event, Shared, control, dial_back, forward,
     handshake::{self, Failure, Purpose},
     path, question, serve,
 };
@@ -111,10 +111,9 @@ async fn admit(
         Purpose::Question => {
             tokio::spawn(question::answer(shared, session.into_channel()));
         }
-        Purpose::Consult => {
-            tokio::spawn(question::testify(shared, session.into_channel()));
+        Purpose::Control => {
+            shared.control_runtime.spawn(control::answer(shared.clone(), session.into_channel()));
         }
-        Purpose::Hail => (shared.on_event)(Event::Hailed { by: greeting.from }),
         Purpose::Probe => {}
         Purpose::DialBack => {
             tokio::spawn(dial_back::answer(shared, membership, session.into_channel(), greeting));

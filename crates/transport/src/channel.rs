@@ -75,6 +75,11 @@ impl Channel {
         Ok(Self { socket: TcpStream::from_std(self.socket.into_std()?)?, ..self })
     }
 
+    /// The socket, and the seals for sending and for receiving. Only for a channel that is still unused.
+    pub fn into_parts(self) -> (TcpStream, Seals, Seals) {
+        (self.socket, self.sending, self.receiving)
+    }
+
     /// Saves a frame a packet of its own. It goes with whatever is sent next.
     pub fn queue(&mut self, message: &impl Serialize) {
         let mut hidden = [0; MESSAGE_BYTES];

@@ -30,8 +30,8 @@ use crate::{
     wire::{self, MESSAGE_BYTES},
 };
 
-/// Covers all that nodes say to each other, on links and through the registry too.
-pub const VERSION: u16 = 33;
+/// Covers all that nodes say to each other, on links and in the log too.
+pub const VERSION: u16 = 35;
 pub const TIME_LIMIT: Duration = Duration::from_secs(3);
 const COMPLAINT_GAP: Duration = Duration::from_secs(10);
 /// Ours are a few hundred bytes at most, so a longer one is not worth waiting for.
@@ -57,14 +57,12 @@ pub enum Purpose {
         to: NodeId,
         is_link: bool,
     },
-    /// Asks what the node has seen of the registry, whoever it is and whether or not it is a member.
-    Consult,
+    /// For the log, whoever the two are and whether or not they are members.
+    Control,
     /// The acceptor probes the dialer, and says how that went.
     DialBack,
     /// Like `Bulk`, but it is the acceptor that pulls.
     Reversed(Lane),
-    /// Only to show the node, whoever it is, that the dialer is running and is a member.
-    Hail,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -84,6 +82,10 @@ impl Greeting {
         let (cluster, from) = (membership.cluster, membership.me);
         let (token, encrypts_values) = (shared.token.load(SeqCst), shared.encrypts_values);
         Self { cluster, from, token, to, purpose, is_forwarded: false, encrypts_values }
+    }
+
+    pub fn for_control(shared: &Shared) -> Self {
+        Self::new(shared, &Membership::new(ClusterId(0), NodeId(0)), NodeId(0), Purpose::Control)
     }
 }
 
@@ -112,7 +114,7 @@ pub enum Failure {
     WrongVersion,
     #[error("its secret differs from this node's: give every node the same --secret-file")]
     WrongSecret,
-    #[error("it belongs to another cluster: check that both nodes have the same --registry")]
+    #[error("it belongs to another cluster: check that both nodes have the same --join")]
     WrongCluster,
     #[error("the node that was dialed is not, or not yet, the member at that address")]
     WrongNode,
@@ -195,6 +197,7 @@ pub async fn dial(
         let taken = path.take();
         let dialing = dial_through(taken.through(), shared, membership, peer, purpose);
         if let Some(outcome) = taken.guard(dialing).await {
+            path.note_dial(outcome.as_ref().err());
             let outcome = outcome.inspect_err(|why| {
                 path.doubt();
                 shared.complaints.make(&peer.address, why);
@@ -258,9 +261,7 @@ pub async fn accept(
         session.flush().await?;
         let greeting: Greeting = session.receive().await?;
         let membership = match greeting.purpose {
-            Purpose::Consult | Purpose::Hail => {
-                Some(Arc::new(Membership::new(greeting.cluster, greeting.to)))
-            }
+            Purpose::Control => Some(Arc::new(Membership::new(greeting.cluster, greeting.to))),
             _ => shared.membership(),
         };
         let verdict = match &membership {

@@ -1,20 +1,22 @@
 //! Authenticated connections between nodes, and the bulk transfer of values.
 //!
 //! This crate knows ids and blobs, and nothing of the listing protocol. It runs on threads of its
-//! own, so bulk bytes never queue in front of the node's small messages. One port serves three
+//! own, so bulk bytes never queue in front of the node's small messages. One port serves four
 //! kinds of connection, which all start with the same TLS handshake:
 //!
 //! - a **link** stays in TLS, and is handed to the node;
 //! - a **bulk** connection carries one pull at a time, and is pooled for a while between pulls;
-//! - a **question** connection carries one question and its answer.
+//! - a **question** connection carries one question and its answer;
+//! - a [`control`] connection carries the packets of the cluster's log.
 //!
-//! The last two go on as a [`channel`], under keys from that handshake. Any of them may take a detour
+//! All but a link go on as a [`channel`], under keys from that handshake. The first three may take a detour
 //! through a third member, while the direct [`path`] is cut.
 
 mod accept;
 mod ahead;
 mod channel;
 mod congestion;
+mod control;
 mod dial_back;
 mod forward;
 mod handshake;
@@ -55,13 +57,14 @@ use tokio::{
 };
 
 pub use crate::{
+    control::{ControlEvent, DialFailure, MOST_PACKET_BYTES, Packet, Route},
     dial_back::DialBack,
     handshake::VERSION,
     link::LinkStream,
     pace::{Stopwatch, paces::Pace},
     peers::Lane,
     pull::{Pull, PullId},
-    question::{Answerer, Consulted},
+    question::Answerer,
 };
 use crate::{
     forward::Forwarded,
@@ -139,22 +142,13 @@ pub enum Event {
         question: Vec<u8>,
         answer: Answerer,
     },
-    /// Some node is consulting this one.
-    Testify(Answerer),
-    /// See [`Transport::hail`].
-    Hailed {
-        by: NodeId,
-    },
-    Consulted {
-        address: String,
-        outcome: Consulted,
-    },
+    Control(ControlEvent),
 }
 
 /// No method waits for the network. Dropping it closes everything but the links that it gave out.
 pub struct Transport {
     shared: Arc<Shared>,
-    _threads: [Threads; 2],
+    _threads: [Threads; 3],
     next_pull: AtomicU64,
 }
 
@@ -169,6 +163,9 @@ struct Shared {
     /// Runs all that could keep a short transfer waiting: long ones, new callers and questions.
     /// Its blocking threads read the disk, so one that hangs holds up no dial.
     long_runtime: runtime::Handle,
+    /// One thread, so that no transfer can hold up the log.
+    control_runtime: runtime::Handle,
+    control: control::Connections,
     on_event: Box<dyn Fn(Event) + Send + Sync>,
     membership: Mutex<Option<Arc<Membership>>>,
     token: AtomicU64,
@@ -238,6 +235,7 @@ impl Transport {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (short, long) =
             (Threads::start("transport", 2)?, Threads::start("transport-long", cores.clamp(2, 8))?);
+        let control = Threads::start("transport-log", 1)?;
         let listener = {
             let _context = long.handle.enter();
             socket::listen(config.listen)?
@@ -248,6 +246,8 @@ impl Transport {
             encrypts_values: config.encrypts_values,
             short_runtime: short.handle.clone(),
             long_runtime: long.handle.clone(),
+            control_runtime: control.handle.clone(),
+            control: control::Connections::default(),
             on_event: Box::new(on_event),
             membership: Mutex::default(),
             token: AtomicU64::default(),
@@ -263,7 +263,7 @@ impl Transport {
         });
         long.handle.spawn(accept::run(shared.clone(), listener));
         long.handle.spawn(peers::sweep_pools(shared.clone()));
-        Ok(Self { shared, _threads: [short, long], next_pull: AtomicU64::default() })
+        Ok(Self { shared, _threads: [short, long, control], next_pull: AtomicU64::default() })
     }
 
     pub fn local_addr(&self) -> SocketAddr {
@@ -271,7 +271,7 @@ impl Transport {
     }
 
     /// Says who this node is. A change closes the old identity's bulk connections. With none,
-    /// nothing is accepted or dialed, and pulls wait.
+    /// only the log's connections are accepted or dialed, and pulls wait.
     pub fn set_identity(&self, identity: Option<(ClusterId, NodeId)>) {
         let mut membership = lock(&self.shared.membership);
         if membership.as_ref().map(|old| (old.cluster, old.me)) != identity {
@@ -442,19 +442,20 @@ impl Transport {
         ));
     }
 
-    /// Asks whichever node listens there to testify. It leads to one [`Event::Consulted`].
-    pub fn consult(&self, address: String) {
-        let shared = self.shared.clone();
-        self.shared.long_runtime.spawn(async move {
-            let outcome = question::consult(&shared, address.clone()).await;
-            (shared.on_event)(Event::Consulted { address, outcome });
-        });
+    /// Sends a packet of the log, unless it is lost on the way. An address is dialled if need be, which
+    /// leads to a [`ControlEvent::Dialled`].
+    pub fn send_control(&self, to: Route, packet: Vec<u8>) {
+        control::send(&self.shared, to, packet);
     }
 
-    /// Tells whichever node listens there that the member `me` is running. Nothing comes back.
-    pub fn hail(&self, me: NodeId, address: String) {
-        let shared = self.shared.clone();
-        self.shared.long_runtime.spawn(async move { question::hail(&shared, me, address).await });
+    /// While the log shows that a peer has stopped renewing its lease, no other path to it is looked for.
+    pub fn set_lapsed(&self, peer: NodeId, has_lapsed: bool) {
+        self.shared.membership().inspect(|all| all.pool(peer).path.set_lapsed(has_lapsed));
+    }
+
+    /// Why the latest dial of this peer failed, if it did.
+    pub fn dial_failure(&self, peer: NodeId) -> Option<String> {
+        self.shared.membership()?.pool(peer).path.dial_failure()
     }
 
     /// The peers that are not reached directly, each with the member that forwards for it.

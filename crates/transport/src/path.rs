@@ -12,7 +12,10 @@ use std::{
     hash::{BuildHasher, RandomState},
     io,
     pin::pin,
-    sync::Arc,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -54,6 +57,9 @@ pub type Through = Option<NodeId>;
 pub struct Path {
     through: watch::Sender<Through>,
     doubts: Notify,
+    /// The peer is silent to the log too, so it is probably dead or paused, and on every path alike.
+    has_lapsed: AtomicBool,
+    dial_failure: Mutex<Option<String>>,
 }
 
 /// The path as it was when a connection was taken into use.
@@ -70,6 +76,18 @@ impl Path {
     /// It is ignored during a search and just after one, so say it again while the wait lasts.
     pub fn doubt(&self) {
         self.doubts.notify_waiters();
+    }
+
+    pub fn set_lapsed(&self, has_lapsed: bool) {
+        self.has_lapsed.store(has_lapsed, Relaxed);
+    }
+
+    pub fn note_dial(&self, failure: Option<&Failure>) {
+        *lock(&self.dial_failure) = failure.map(Failure::to_string);
+    }
+
+    pub fn dial_failure(&self) -> Option<String> {
+        lock(&self.dial_failure).clone()
     }
 
     pub fn take(self: &Arc<Self>) -> Taken {
@@ -293,7 +311,8 @@ impl Pathfinder {
 
     /// If not, the search ends. It would be out of date by its turn, and the next doubt begins another.
     fn may_probe(&self) -> bool {
-        lock(&self.membership.congestion).admits_probe(Instant::now().into_std())
+        !self.path.has_lapsed.load(Relaxed)
+            && lock(&self.membership.congestion).admits_probe(Instant::now().into_std())
     }
 
     async fn probe(&self, through: Through) -> bool {

@@ -2,14 +2,12 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use moorings_types::{ClusterId, NodeId};
 use tokio::sync::oneshot;
 
 use crate::{
     Event, Peer, Shared,
     channel::{Channel, Cover, MOST_PIECE_BYTES},
-    handshake::{self, Failure, Purpose},
-    peers::Membership,
+    handshake::{self, Purpose},
     socket::within,
     wire,
 };
@@ -17,18 +15,6 @@ use crate::{
 const MAX_MESSAGE_BYTES: u64 = 64 << 20;
 /// How long an asker that has gone silent can make this node keep a message.
 const TRANSFER_LIMIT: Duration = Duration::from_secs(60);
-
-/// For a witness that has shaken hands.
-const TESTIFY_WITHIN: Duration = Duration::from_secs(6);
-
-/// What came of [`crate::Transport::consult`].
-#[derive(Debug)]
-pub enum Consulted {
-    Answer(Vec<u8>),
-    /// Nothing listens there, or nothing that this node could ever talk to.
-    Nobody,
-    Silent,
-}
 
 /// The way back to whoever asked. Dropping it tells them at once that there is no answer.
 #[derive(Debug)]
@@ -67,35 +53,6 @@ pub async fn answer(shared: Arc<Shared>, mut channel: Channel) -> io::Result<()>
         _hung_up = channel.receive::<()>() => return Ok(()),
     };
     within(TRANSFER_LIMIT, send(&mut channel, &answer)).await
-}
-
-/// On the direct path, since it needs no identity.
-pub async fn consult(shared: &Shared, address: String) -> Consulted {
-    let nobody = Membership::new(ClusterId(0), NodeId(0));
-    let anybody = Peer { node: NodeId(0), address };
-    match handshake::dial_through(None, shared, &nobody, &anybody, Purpose::Consult).await {
-        Ok(session) => (within(TESTIFY_WITHIN, receive(&mut session.into_channel())).await)
-            .map_or(Consulted::Silent, Consulted::Answer),
-        Err(Failure::Network(why)) if why.kind() == io::ErrorKind::ConnectionRefused => {
-            Consulted::Nobody
-        }
-        Err(Failure::WrongVersion | Failure::WrongSecret | Failure::WrongEncryption) => {
-            Consulted::Nobody
-        }
-        Err(_) => Consulted::Silent,
-    }
-}
-
-pub async fn hail(shared: &Shared, me: NodeId, address: String) {
-    let (caller, anybody) = (Membership::new(ClusterId(0), me), Peer { node: NodeId(0), address });
-    _ = handshake::dial_through(None, shared, &caller, &anybody, Purpose::Hail).await;
-}
-
-pub async fn testify(shared: Arc<Shared>, mut channel: Channel) -> io::Result<()> {
-    let (answerer, answer) = oneshot::channel();
-    (shared.on_event)(Event::Testify(Answerer(answerer)));
-    let answer = answer.await.map_err(io::Error::other)?;
-    within(TESTIFY_WITHIN, send(&mut channel, &answer)).await
 }
 
 async fn send(channel: &mut Channel, message: &[u8]) -> io::Result<()> {

@@ -2,6 +2,7 @@
 
 mod ahead;
 mod connections;
+mod control;
 mod harness;
 mod proxy;
 mod pulls;

@@ -1,0 +1,117 @@
+//! The connections of the log.
+
+use std::{
+    iter,
+    net::TcpListener,
+    sync::atomic::Ordering::SeqCst,
+    thread,
+    time::{Duration, Instant},
+};
+
+use moorings_transport::{ControlEvent, DialFailure, Event, MOST_PACKET_BYTES, Route};
+
+use crate::{
+    harness::{Host, MIB, PROMPT, SECRET, value},
+    proxy::{Lane, Proxy},
+};
+
+const QUIET: Duration = Duration::from_millis(500);
+
+fn route_to(host: &Host) -> Route {
+    Route::Address(host.peer().address)
+}
+
+fn next_packet(host: &Host) -> (Route, Vec<u8>) {
+    loop {
+        if let Event::Control(ControlEvent::Packet(from, packet)) = host.event() {
+            return (from, packet.to_vec());
+        }
+    }
+}
+
+fn next_dial(host: &Host) -> Result<(), DialFailure> {
+    match host.event() {
+        Event::Control(ControlEvent::Dialled { outcome, .. }) => outcome,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Sends it again and again, as the log would.
+fn send_until_it_arrives(from: &Host, route: &Route, to: &Host, packet: &[u8]) {
+    let began = Instant::now();
+    loop {
+        assert!(began.elapsed() < PROMPT * 10, "it never arrived");
+        from.transport.send_control(route.clone(), packet.to_vec());
+        let event = to.events.recv_timeout(Duration::from_millis(20));
+        if let Ok(Event::Control(ControlEvent::Packet(_, arrived))) = event {
+            return assert_eq!(&*arrived, packet);
+        }
+    }
+}
+
+#[test]
+fn packets_pass_both_ways_in_order_between_nodes_that_are_not_members() {
+    let [dialer, acceptor] = [1, 2].map(Host::new);
+    [&dialer, &acceptor].iter().for_each(|host| host.transport.set_identity(None));
+    let packets = [0, 1, 70_000, MOST_PACKET_BYTES, 5].map(|len| value(1, len).1);
+    for packet in &packets {
+        dialer.transport.send_control(route_to(&acceptor), packet.clone());
+    }
+    for packet in packets {
+        let (caller, arrived) = next_packet(&acceptor);
+        assert!(matches!(caller, Route::Caller(_)) && arrived == packet);
+        acceptor.transport.send_control(caller, arrived);
+        assert!(next_packet(&dialer) == (route_to(&acceptor), packet));
+    }
+}
+
+#[test]
+fn a_node_with_another_secret_or_encryption_is_refused_with_the_cause() {
+    let acceptor = Host::new(1);
+    let stranger = Host::start(2, "127.0.0.1:0", b"the tide is in");
+    for (dialer, cause) in [(stranger, "secret"), (Host::encrypting(3), "--encrypt-values")] {
+        dialer.transport.send_control(route_to(&acceptor), vec![1]);
+        let failure = next_dial(&dialer).unwrap_err();
+        assert!(failure.is_refusal && failure.cause.contains(cause), "{failure:?}");
+    }
+    assert!(acceptor.events.recv_timeout(QUIET).is_err());
+}
+
+#[test]
+fn an_address_is_dialled_less_and_less_often_until_a_node_listens_there() {
+    let address = TcpListener::bind("127.254.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let (dialer, route, began) = (Host::new(1), Route::Address(address.clone()), Instant::now());
+    while began.elapsed() < PROMPT {
+        dialer.transport.send_control(route.clone(), vec![1]);
+        thread::sleep(Duration::from_millis(1));
+    }
+    assert!(!next_dial(&dialer).unwrap_err().is_refusal);
+    assert!(dialer.events.try_iter().count() < 10);
+    send_until_it_arrives(&dialer, &route, &Host::start(2, &address, SECRET), &[1]);
+}
+
+#[test]
+fn an_altered_packet_is_never_given_out_and_a_new_connection_carries_the_next() {
+    let [dialer, acceptor] = [1, 2].map(Host::new);
+    let requests = Lane { flip_at: Some(50_000), ..Lane::default() };
+    let proxy = Proxy::new(acceptor.peer(), requests, Lane::default());
+    let route = Route::Address(proxy.peer.address.clone());
+    dialer.transport.send_control(route.clone(), value(1, 100_000).1);
+    assert!(matches!(acceptor.event(), Event::Control(ControlEvent::HungUp(_))));
+    send_until_it_arrives(&dialer, &route, &acceptor, b"next");
+    assert_eq!(proxy.connections.load(SeqCst), 2);
+}
+
+#[test]
+fn packets_for_a_node_that_takes_none_are_dropped_once_the_queues_are_full() {
+    let [dialer, acceptor] = [1, 2].map(Host::new);
+    for _ in 0..300 {
+        dialer.transport.send_control(route_to(&acceptor), vec![0; MIB]);
+        thread::sleep(Duration::from_millis(2));
+    }
+    let events = iter::from_fn(|| acceptor.events.recv_timeout(QUIET).ok());
+    let arrived =
+        events.filter(|it| matches!(it, Event::Control(ControlEvent::Packet(..)))).count();
+    assert!((30..120).contains(&arrived), "{arrived}");
+    send_until_it_arrives(&dialer, &route_to(&acceptor), &acceptor, b"next");
+}

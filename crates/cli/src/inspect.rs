@@ -12,18 +12,18 @@ use bytesize::ByteSize;
 use moorings_client::{Operation, Wait, operate};
 use moorings_daemon::report::{
     self, AbsentKeeper, Counts, Expulsion, Holding, HostStatus, Inventory, Member, OutOfReach,
-    PAGE, Restored, Roll, Status, Ticket, Why,
+    PAGE, Founded, Recovered, Roll, Status, Ticket, Why,
 };
 use serde::de::DeserializeOwned;
 use tabwriter::TabWriter;
 
 use crate::words::{
-    age, backups, broken_pair, holder_count, host_order, keeper, kind_of_holder, loader_of,
+    IN_DOUBT, age, backups, broken_pair, holder_count, host_order, keeper, kind_of_holder, loader_of, log_warnings, voters,
     name_or_id, repairs, size, slow_hosts,
 };
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
-const NAMES_UNREAD: &str = "the registry did not answer or may lack names, so published names may hold more that is unavailable or lost";
+const NAMES_UNREAD: &str = "the log has no leader or is in doubt, so published names may hold more that is unavailable or lost";
 const IS_LATE: &str = "is alive, but did not answer in time";
 
 #[derive(clap::Args)]
@@ -61,7 +61,7 @@ impl Target {
     }
 
     fn ask(&self, operation: Operation) -> Result<String> {
-        let may_be_long = matches!(operation, Operation::Drain | Operation::Restore { .. });
+        let may_be_long = matches!(operation, Operation::Drain | Operation::Recover { .. });
         let timeout = (!may_be_long).then_some(ANSWER_WITHIN);
         Ok(operate(Some(&self.node.socket()), operation, Wait::new(timeout))?)
     }
@@ -88,7 +88,8 @@ pub fn status(target: &Target) -> Result<()> {
     target.print(Operation::Status, |out, status: Status| {
         let mut hosts: Vec<_> = status.hosts.iter().collect();
         hosts.sort_by_key(|(id, _)| host_order(id));
-        writeln!(out, "cluster {}, view {}\n", status.cluster, status.view)?;
+        writeln!(out, "cluster {}, view {}", status.cluster, status.view)?;
+        writeln!(out, "{}; --join {}\n", voters(&status.log), status.log.join.join(","))?;
         writeln!(
             out,
             "HOST\tADDRESS\tSTATE\tWORKERS\tVALUES\tHANDLES\tSTORED\tSPILLED\tPINNED\tMEMORY"
@@ -99,6 +100,9 @@ pub fn status(target: &Target) -> Result<()> {
         for (id, keeper) in &status.absent {
             writeln!(out, "{id}\t{}\tabsent\t\t\t\t\t\t\t", keeper.address)?;
         }
+        for (id, address) in &status.log.arbiters {
+            writeln!(out, "{id}\t{address}\tarbiter\t\t\t\t\t\t\t")?;
+        }
         writeln!(out, "all\t\t\t{}\n", columns(&status.counts))?;
 
         let Counts { under_replicated, expelled, .. } = status.counts;
@@ -108,6 +112,9 @@ pub fn status(target: &Target) -> Result<()> {
             "{under_replicated} values short of a backup, {unavailable} unavailable, {lost} lost, \
              {expelled} workers expelled"
         )?;
+        for warning in log_warnings(&status.log) {
+            writeln!(out, "{warning}")?;
+        }
         if status.unavailable_groups > 0 {
             writeln!(
                 out,
@@ -152,6 +159,13 @@ pub fn status(target: &Target) -> Result<()> {
         }
         for pair in &status.broken_pairs {
             writeln!(out, "broken pair: {}; check the network between them", broken_pair(pair))?;
+        }
+        for [one, other] in &status.walled_off_pairs {
+            writeln!(
+                out,
+                "walled off: {one} and {other} pass messages, but no values; check the firewalls \
+                 and the MTU between them"
+            )?;
         }
         let silent = hosts.iter().filter(|(_, host)| !host.reachable).count();
         let advice = report::advice_when_outnumbered(silent, hosts.len());
@@ -404,11 +418,21 @@ pub fn expel(target: &Target, node: String, is_dead: bool) -> Result<()> {
     })
 }
 
-pub fn restore(target: &Target, without: Vec<String>) -> Result<()> {
-    target.print(Operation::Restore { without }, |out, Restored { view, written, removed }| {
-        Ok(writeln!(
-            out,
-            "restored view {view}: wrote {written} records, removed {removed} forged"
-        )?)
+pub fn init(target: &Target, voters: usize) -> Result<()> {
+    target.print(Operation::Init { voters }, |out, Founded { cluster }| {
+        Ok(writeln!(out, "founded cluster {cluster}")?)
+    })
+}
+
+pub fn recover(target: &Target, without: Vec<String>) -> Result<()> {
+    target.print(Operation::Recover { without }, |out, Recovered { in_doubt }| {
+        let outcome = if in_doubt { IN_DOUBT } else { "nothing was lost from the log" };
+        Ok(writeln!(out, "recovered: {outcome}")?)
+    })
+}
+
+pub fn accept(target: &Target) -> Result<()> {
+    target.print(Operation::Accept, |out, _: Recovered| {
+        Ok(writeln!(out, "accepted: the published names count as they are now")?)
     })
 }

@@ -9,7 +9,7 @@ mod words;
 
 use std::{env, ffi::OsString, os::unix::process::CommandExt, process, process::ExitCode};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use clap::{Args, Parser};
 use inspect::{NodeToAsk, Target};
 
@@ -26,6 +26,14 @@ enum Command {
     Up(InPython),
     /// Run this host's node.
     Node(Box<node::Options>),
+    /// Found a cluster of the nodes that wait at the --join addresses. Run it once, on the first of them.
+    Init {
+        /// How many nodes keep the cluster's log. With three arbiters, give 3.
+        #[arg(long, value_name = "N", default_value_t = node::VOTERS, value_parser = node::voters())]
+        voters: u8,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Free a node's memory after its end. Each node starts its own.
     #[command(hide = true)]
     Janitor,
@@ -85,16 +93,27 @@ enum Command {
         #[command(flatten)]
         target: Target,
     },
-    /// Mend a registry that was emptied, rolled back or tampered with, from what the nodes remember.
-    Restore {
-        // Gains a restore that does not wait for those hosts; the time saved was not measured. Off,
-        // since they may know what the others don't. Use it only for hosts that won't answer. See
-        // journal/bug-021-view-of-another-history.md.
-        /// Hosts that are known to be gone. They are expelled.
-        #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
+    /// Start the cluster's log again after the loss of most of its voters.
+    ///
+    /// It is refused if the log has a leader, if a node that is named answers, or if another does not.
+    Recover {
+        // Gains a recovery that does not wait for those nodes; there is nothing to measure. Off,
+        // since they may know what the others don't. Use it only for nodes that won't answer.
+        /// The ids or addresses of the nodes and arbiters that are known to be gone.
+        #[arg(long, value_name = "NODES", value_delimiter = ',')]
         without: Vec<String>,
+        // Gains published names that can be used again; there is nothing to measure. Off, since
+        // only an operator can know whether a program depends on a change that was lost.
+        /// Accept that an earlier recovery may have lost the latest changes to published names.
+        #[arg(long, conflicts_with = "without")]
+        accept: bool,
         #[command(flatten)]
         target: Target,
+    },
+    #[command(hide = true)]
+    Restore {
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        arguments: Vec<OsString>,
     },
     /// Run a benchmark.
     Bench(InPython),
@@ -123,7 +142,10 @@ fn main() -> ExitCode {
         Command::Unpublish { name, target } => inspect::unpublish(&target, name),
         Command::Drain(target) => inspect::drain(&target),
         Command::Expel { host, dead, target } => inspect::expel(&target, host, dead),
-        Command::Restore { without, target } => inspect::restore(&target, without),
+        Command::Init { voters, target } => inspect::init(&target, voters.into()),
+        Command::Recover { accept: true, target, .. } => inspect::accept(&target),
+        Command::Recover { without, target, .. } => inspect::recover(&target, without),
+        Command::Restore { .. } => Err(anyhow!("`restore` is gone: {}", node::NO_REGISTRY)),
         Command::Up(_) => run_in_python("up"),
         Command::Run(_) => run_in_python("run"),
         Command::Demo(_) => run_in_python("demo"),

@@ -16,9 +16,9 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use moorings_daemon::{Config, Daemon, Stopper, memory::Limits};
+use clap::builder::RangedI64ValueParser;
+use moorings_daemon::{Arbiter, Config, Daemon, Start, Stopper, memory::Limits};
 use moorings_protocol::Settings;
-use moorings_registry::{Registry, Tls};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::{
     consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2},
@@ -30,19 +30,42 @@ use crate::{outlet::Outlet, secret, watch::http};
 
 const NO_THREAD: &str = "can't start a thread; raise `ulimit -u`, or the job's limit on processes";
 
+pub const NO_REGISTRY: &str = "there is no registry any more, since the nodes keep the cluster's log \
+    themselves. Start each with `moorings node --join HOST:PORT,...`, and run `moorings init` once. \
+    After the loss of most voters, run `moorings recover`";
+
+pub const VOTERS: u8 = 5;
+
+pub fn voters() -> RangedI64ValueParser<u8> {
+    clap::value_parser!(u8).range(1..=9)
+}
+
 #[derive(clap::Args)]
 pub struct Options {
     /// Where other nodes connect. Port 0 picks a port. Anywhere but loopback needs --secret-file.
     #[arg(long, value_name = "HOST:PORT")]
     listen: String,
-    /// file:///DIR, or etcd://HOST:PORT,HOST:PORT,...
-    #[arg(long, value_name = "URL")]
-    registry: String,
+    /// Where some of the cluster's nodes or arbiters listen. Give every node the same, and run
+    /// `moorings init` once on the first.
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = address)]
+    join: Vec<String>,
+    // Gains a log that outlives any loss of hosts; there is nothing to measure. Off, since it needs
+    // a machine that is no host. Turn it on for one or three such machines, where there are any.
+    /// Only help to keep the cluster's log. An arbiter has no store and no workers.
+    #[arg(long, conflicts_with_all = ["memory", "reserve", "spill_directory"])]
+    arbiter: bool,
+    /// Found a new cluster at once. For launchers, and never for a restart.
+    #[arg(long, hide = true)]
+    found: bool,
+    #[arg(long, hide = true, requires = "found", value_parser = voters())]
+    voters: Option<u8>,
+    #[arg(long, hide = true, aliases = ["etcd-ca", "etcd-cert", "etcd-key"])]
+    registry: Vec<String>,
     /// Where this host's workers connect.
     #[arg(long, value_name = "PATH", default_value_os_t = moorings_ipc::default_socket())]
     socket: PathBuf,
     /// Where other nodes reach this one, if that is not where it listens.
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     advertise: Option<String>,
     /// Room for values, such as 16GiB [default: half of this host's memory]
     #[arg(long, value_name = "SIZE", value_parser = store_size)]
@@ -110,18 +133,6 @@ pub struct Options {
     /// needs the token in the URL that the node prints.
     #[arg(long, value_name = "HOST:PORT", num_args = 0..=1, default_missing_value = "7480")]
     http: Option<String>,
-    // With the next two, gains an etcd that can keep strangers out. Its cost was not measured. Off,
-    // since the certificates must come from whoever runs etcd. Turn it on whenever others can reach
-    // etcd. See journal/registry.md and journal/sealed-registry.md.
-    /// For an etcd that demands TLS: the authority that signed its certificate.
-    #[arg(long, value_name = "PEM", requires_all = ["etcd_cert", "etcd_key"])]
-    etcd_ca: Option<PathBuf>,
-    /// This node's client certificate.
-    #[arg(long, value_name = "PEM", requires = "etcd_ca")]
-    etcd_cert: Option<PathBuf>,
-    /// The certificate's private key.
-    #[arg(long, value_name = "PEM", requires = "etcd_ca")]
-    etcd_key: Option<PathBuf>,
     // Gains a node that ends with its launcher; there is nothing to measure. Off, since a service's
     // input is closed from the start, and it would stop at once. Turn it on in a launcher that
     // holds a pipe to the node. See journal/local-cluster.md.
@@ -143,6 +154,14 @@ fn seconds(text: &str) -> Result<Duration> {
     Ok(seconds)
 }
 
+fn address(text: &str) -> Result<String> {
+    let (text, advice) = (text.trim(), "give HOST:PORT, such as node1:7400");
+    let (host, port) = text.rsplit_once(':').context(advice)?;
+    let is_host = !host.is_empty() && !host.contains(['/', ' ']);
+    ensure!(is_host && port.parse::<u16>().is_ok_and(|port| port > 0), advice);
+    Ok(text.into())
+}
+
 fn store_size(text: &str) -> Result<ByteSize> {
     let size: ByteSize = text.parse().ok().context("give a size, such as 16GiB")?;
     // To Slurm, a bare number is megabytes.
@@ -154,6 +173,11 @@ fn store_size(text: &str) -> Result<ByteSize> {
 }
 
 pub fn run(options: Options) -> Result<()> {
+    ensure!(options.registry.is_empty(), "--registry and --etcd-* are gone: {NO_REGISTRY}");
+    ensure!(
+        options.found || !options.join.is_empty(),
+        "give --join with the addresses of some of the cluster's nodes, which may include this one"
+    );
     let log = Outlet::start("log", io::stderr()).context(NO_THREAD)?;
     log_to(log.clone());
     abort_on_panic(log.clone());
@@ -169,20 +193,25 @@ fn serve(options: Options) -> Result<()> {
 
     let (socket, exit_with_stdin) = (options.socket.clone(), options.exit_with_stdin);
     let (http, secret_file) = (options.http.clone(), options.secret_file()?);
+    let is_arbiter = options.arbiter;
     let config = options.into_config(&secret_file)?;
     let page = http.map(|at| http::serve(&at, socket.clone(), &config.secret)).transpose()?;
-    let mut daemon = Daemon::start(config)?;
-    daemon.start_janitor(&["janitor"]);
-    stop_when_asked(daemon.stopper(), exit_with_stdin)?;
-    let listen = daemon.listening_on();
-    Ok(daemon.run(move |node| {
-        let node = node.to_string();
+    let announce = move |node: String, listen: SocketAddr| {
         let ready = serde_json::json!({
             "node": node, "listen": listen, "socket": socket, "pid": process::id(), "page": page,
             "secret_file": secret_file.to_string_lossy(), "release": env!("CARGO_PKG_VERSION"),
         });
         stdout.send(format!("{ready}\n").as_bytes());
-    })?)
+    };
+    if is_arbiter {
+        let arbiter = Arbiter::start(config)?;
+        stop_when_asked(arbiter.stopper(), exit_with_stdin)?;
+        return Ok(arbiter.run(announce)?);
+    }
+    let mut daemon = Daemon::start(config)?;
+    daemon.start_janitor(&["janitor"]);
+    stop_when_asked(daemon.stopper(), exit_with_stdin)?;
+    Ok(daemon.run(announce)?)
 }
 
 /// The signals that warn a job or stop its node leave this process to end by itself.
@@ -208,8 +237,10 @@ fn abort_on_panic(log: Arc<Outlet>) {
         let (thread, backtrace) = (thread::current(), Backtrace::capture());
         let name = thread.name().unwrap_or("unnamed");
         log.send(format!("thread '{name}' {panic}\n{backtrace}\n").as_bytes());
-        log.drain();
-        process::abort();
+        if !moorings_daemon::survives_panic() {
+            log.drain();
+            process::abort();
+        }
     }));
 }
 
@@ -255,17 +286,15 @@ impl Options {
         ensure!(self.expel_after.as_secs_f64() >= 0.5, "--expel-after must be at least 0.5 s");
         ensure!(self.window.as_secs() < 2, "--window must be under 2 s, or memory comes back late");
         let listen = self.listen()?;
-        let has_port =
-            |address: &str| address.rsplit_once(':').is_some_and(|a| a.1.parse::<u16>().is_ok());
-        ensure!(self.advertise.as_deref().is_none_or(has_port), "--advertise needs HOST:PORT");
-        let tls = (self.etcd_ca.zip(self.etcd_cert).zip(self.etcd_key))
-            .map(|((ca, cert), key)| Tls { ca, cert, key });
         Ok(Config {
             listen,
             advertise: self.advertise,
             secret: secret::read(secret_file)?,
-            registry: Registry::open(&self.registry, tls)?,
-            registry_url: self.registry,
+            join: self.join,
+            start: match self.found {
+                true => Start::Found { voters: self.voters.unwrap_or(VOTERS).into() },
+                false => Start::Join,
+            },
             socket: self.socket,
             memory_bytes: self.memory.map_or_else(
                 || Limits::of_this_process().default_bytes(self.nodes_here),

@@ -3,7 +3,26 @@
 use std::collections::BTreeSet;
 
 use bytesize::ByteSize;
-use moorings_daemon::report::{BrokenPair, HolderKind, SilentWorker, Status, Ticket, Value};
+use moorings_daemon::report::{BrokenPair, HolderKind, Log, SilentWorker, Status, Ticket, Value};
+
+pub const IN_DOUBT: &str = "the latest changes to published names may be lost, so calls about those \
+    fail until you run `moorings recover --accept`";
+
+pub fn voters(log: &Log) -> String {
+    let leader = log.leader.as_ref().map_or("no leader".into(), |id| format!("leader {id}"));
+    format!("voters {}, {leader}", log.voters.join(" "))
+}
+
+pub fn log_warnings(log: &Log) -> Vec<String> {
+    let in_doubt = log.in_doubt.then(|| format!("in doubt after a recovery: {IN_DOUBT}"));
+    let weak = (!log.log_stops_without.is_empty()).then(|| {
+        format!(
+            "the loss of {} would stop the log; add hosts in other racks, or an arbiter",
+            log.log_stops_without.join(" or ")
+        )
+    });
+    [log.log_trouble.clone(), in_doubt, weak].into_iter().flatten().collect()
+}
 
 pub fn kind_of_holder(kind: HolderKind) -> &'static str {
     match kind {

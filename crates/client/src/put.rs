@@ -175,7 +175,7 @@ fn await_pin(allocating: Pending, wait: Wait) -> Result<Pin> {
 fn await_saved(saving: Pending, had_lease: bool, wait: Wait) -> Result<Outcome> {
     saving.finish(WHAT, wait).map_err(|error| match error.kind {
         ErrorKind::NotSaved if !had_lease => {
-            wait.start().next_sleep("this host's node to reach the registry").err().unwrap_or(error)
+            wait.start().next_sleep("this host's node to reach the voters").err().unwrap_or(error)
         }
         _ => error,
     })

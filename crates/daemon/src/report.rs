@@ -11,6 +11,8 @@ use crate::spare_room::SpareRoom;
 pub struct Status {
     pub cluster: String,
     pub view: u64,
+    #[serde(flatten)]
+    pub log: Log,
     /// Summed over the hosts that answered.
     #[serde(flatten)]
     pub counts: Counts,
@@ -26,8 +28,7 @@ pub struct Status {
     /// The published names that hold such values. Those counts are then only the least that there can be.
     pub unavailable_names: u64,
     pub lost_names: u64,
-    /// The registry did not answer, has gone back or has unsettled names, so what only names hold may be
-    /// missing from all these.
+    /// The log has no leader or is in doubt, so what only names hold may be missing from all these.
     pub names_unread: bool,
     pub hosts: BTreeMap<String, HostStatus>,
     pub absent: BTreeMap<String, AbsentKeeper>,
@@ -35,6 +36,39 @@ pub struct Status {
     /// The hosts whose copies would not fit on the others.
     pub irreplaceable: Vec<String>,
     pub broken_pairs: Vec<BrokenPair>,
+    /// Hosts between which short messages pass, and the bytes of values don't.
+    pub walled_off_pairs: BTreeSet<[String; 2]>,
+}
+
+/// Who keeps the cluster's log, as the node that was asked sees it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Log {
+    pub voters: Vec<String>,
+    pub leader: Option<String>,
+    /// The voters that don't answer.
+    pub missing_voters: Vec<String>,
+    /// The address of each.
+    pub arbiters: BTreeMap<String, String>,
+    /// Addresses to give to `--join` now.
+    pub join: Vec<String>,
+    /// A recovery may have lost entries, and nobody has accepted that yet.
+    pub in_doubt: bool,
+    /// The racks and hosts whose loss alone would stop the log.
+    pub log_stops_without: Vec<String>,
+    /// Why it stands still, if it does.
+    pub log_trouble: Option<String>,
+}
+
+pub(crate) fn walled_off_pairs(hosts: &BTreeMap<String, HostStatus>) -> BTreeSet<[String; 2]> {
+    let found = hosts.iter().flat_map(|(id, host)| host.walled_off.iter().map(move |it| (id, it)));
+    let live = found.filter(|(_, peer)| hosts.get(*peer).is_some_and(|peer| peer.reachable));
+    live.map(|(id, peer)| pair_of(id, peer)).collect()
+}
+
+fn pair_of(one: &str, other: &str) -> [String; 2] {
+    let mut pair = [one, other].map(String::from);
+    pair.sort_by_key(|id| id.parse::<NodeId>().ok());
+    pair
 }
 
 /// Two hosts that both answer, and of which one at least can't reach the other directly.
@@ -51,9 +85,7 @@ impl BrokenPair {
         for (id, host) in hosts {
             for (peer, third) in &host.cut_from {
                 if hosts.get(peer).is_some_and(|peer| peer.reachable) {
-                    let mut pair = [id.clone(), peer.clone()];
-                    pair.sort_by_key(|id| id.parse::<NodeId>().ok());
-                    pairs.entry(pair).or_default().extend(third.clone());
+                    pairs.entry(pair_of(id, peer)).or_default().extend(third.clone());
                 }
             }
         }
@@ -116,6 +148,8 @@ pub struct HostStatus {
     pub expelled_workers: Vec<String>,
     /// The members that it can't reach directly, each with the one that forwards for it, if any does.
     pub cut_from: BTreeMap<String, Option<String>>,
+    /// The members with which it can exchange short messages, and no values.
+    pub walled_off: Vec<String>,
     /// Only on its way from that host to the one that was asked.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) spare_room: Option<SpareRoom>,
@@ -358,11 +392,14 @@ pub fn advice_when_outnumbered(silent: usize, members: usize) -> Option<String> 
     })
 }
 
-/// What `moorings restore` did, in records of the registry.
+/// What `moorings init` did.
 #[derive(Serialize, Deserialize)]
-pub struct Restored {
-    pub view: u64,
-    pub written: usize,
-    /// Those that were forged.
-    pub removed: usize,
+pub struct Founded {
+    pub cluster: String,
+}
+
+/// How `moorings recover` has left the log.
+#[derive(Serialize, Deserialize)]
+pub struct Recovered {
+    pub in_doubt: bool,
 }

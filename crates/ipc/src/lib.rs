@@ -19,7 +19,7 @@ use moorings_types::{
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 20;
+pub const VERSION: u32 = 22;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
@@ -96,9 +96,15 @@ pub enum Operation {
         node: String,
         is_dead: bool,
     },
-    Restore {
+    Init {
+        voters: usize,
+    },
+    Recover {
+        /// By their ids or addresses.
         without: Vec<String>,
     },
+    /// Accepts what a recovery may have lost.
+    Accept,
     Unpublish {
         name: String,
     },
@@ -299,6 +305,8 @@ pub enum Notice {
     NameInDoubt(WorkerId),
     /// Another worker has taken this one's name.
     Replaced,
+    /// Why the cluster's log stands still, as far as the node can tell, or that it runs again.
+    LogTrouble(Option<String>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

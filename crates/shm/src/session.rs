@@ -205,6 +205,7 @@ impl NodeSession {
 
     pub fn excuse_long_pause(&self) {
         self.shared.standing.woke_boottime_ns.store(0, Release);
+        self.shared.standing.news.notify();
     }
 
     fn time(&self, place: &AtomicU64) -> Option<Duration> {
@@ -212,9 +213,17 @@ impl NodeSession {
         (nanos > 0).then(|| Duration::from_nanos(nanos.saturating_add_signed(self.clock_offset_ns)))
     }
 
-    /// Lets the worker use its handles until [`boottime`](crate::boottime) reaches `deadline`.
+    /// Lets the worker use its handles until [`boottime`](crate::boottime) reaches `deadline`. It is
+    /// woken if the last lease has lapsed.
     pub fn set_lease(&self, deadline: Duration) {
-        self.set_deadline(&self.shared.standing.lease_boottime_ns, deadline);
+        let Standing { lease_boottime_ns, news, .. } = &self.shared.standing;
+        let last = self.time(lease_boottime_ns);
+        self.set_deadline(lease_boottime_ns, deadline);
+        // The clock is read after the store, so later than by any worker that missed that.
+        fence(SeqCst);
+        if last.is_none_or(|last| last <= boottime()) {
+            news.notify();
+        }
     }
 
     /// The same for the names that it remembers, once it has read the notices written so far.
@@ -290,13 +299,18 @@ impl WorkerSession {
     pub fn beat(&self) -> bool {
         let standing = &self.shared.standing;
         let nanos = (boottime().as_nanos() as u64).saturating_add_signed(-self.clock_offset_ns);
-        let has_overslept = nanos >= self.overslept_at_ns() && !self.awaits_excuse();
+        let is_late = nanos >= self.overslept_at_ns();
+        let has_overslept = is_late && !self.awaits_excuse();
         if has_overslept {
             let last = standing.heartbeat_boottime_ns.load(Relaxed);
             standing.paused_boottime_ns.store(last, Relaxed);
             standing.woke_boottime_ns.store(nanos, Release);
         }
         standing.heartbeat_boottime_ns.store(nanos, Release);
+        if is_late {
+            // The node may have excused the pause already, and then this gives the lease back.
+            standing.news.notify();
+        }
         has_overslept
     }
 
@@ -354,7 +368,7 @@ impl WorkerSession {
         &self.shared.to_worker[NOTICES].reader.signal
     }
 
-    /// Notified with each of the last two.
+    /// Notified with each of the last two, and when a lease that had lapsed is back.
     pub fn news_signal(&self) -> &Signal {
         &self.shared.standing.news
     }

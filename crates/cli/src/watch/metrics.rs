@@ -15,6 +15,16 @@ const FOR_THE_CLUSTER: &[Metric<Status>] = &[
     ("absent_keepers", "Expelled hosts whose copies still count.", |s| s.absent.len() as u64),
     ("repairs", "Groups that are being copied to a new keeper.", |s| s.repairs.len() as u64),
     ("broken_pairs", "Pairs of hosts with no direct path.", |s| s.broken_pairs.len() as u64),
+    ("walled_off_pairs", "Pairs of hosts that pass messages, but no values.", |s| {
+        s.walled_off_pairs.len() as u64
+    }),
+    ("voters", "Nodes that keep the log.", |s| s.log.voters.len() as u64),
+    ("missing_voters", "Voters that don't answer.", |s| s.log.missing_voters.len() as u64),
+    ("has_leader", "0 while the log stands still.", |s| s.log.leader.is_some().into()),
+    ("in_doubt", "Whether a recovery awaits `recover --accept`.", |s| s.log.in_doubt.into()),
+    ("log_weak_points", "Racks and hosts whose loss alone would stop the log.", |s| {
+        s.log.log_stops_without.len() as u64
+    }),
 ];
 
 const FOR_EVERY_HOST: &[Metric] =

@@ -51,8 +51,6 @@ pub(crate) use self::{
 use self::{notices::Notices, pins::Pins};
 use crate::{Error, ErrorKind, Result, Wait, task};
 
-/// The node renews a lease without waking anyone, so a lapsed one is polled.
-const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Why a worker can do no more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -279,22 +277,22 @@ impl Session {
 
     #[cold]
     fn await_lapsed_lease(&self, wait: Wait) -> Result<()> {
-        let mut timer = wait.start();
-        loop {
+        let look = || {
             self.check()?;
-            if self.has_lease() {
-                return Ok(());
+            let news = self.shared.news_signal();
+            Ok(if self.has_lease() { Step::Ready(()) } else { Step::Await(news) })
+        };
+        self.wait_until_due("the node", wait, || self.has_lease(), look).map_err(|error| {
+            if error.kind != ErrorKind::Timeout {
+                return error;
             }
-            match timer.next_sleep("the node") {
-                Ok(sleep) => task::sleep(sleep.min(LEASE_POLL_INTERVAL))?,
-                Err(error) if error.kind != ErrorKind::Timeout => return Err(error),
-                Err(_) => {
-                    let message = "this host's node can't show that it is still in the cluster: \
-                        it is paused or can't reach the registry; try again later";
-                    return Err(Error::new(ErrorKind::Unavailable, message));
-                }
-            }
-        }
+            let trouble = self.notices().log_trouble.clone();
+            let why = trouble.as_deref().unwrap_or("it is paused or can't reach the voters");
+            let message = format!(
+                "this host's node can't show that it is still in the cluster: {why}; try again later"
+            );
+            Error::new(ErrorKind::Unavailable, message)
+        })
     }
 
     /// Repeats `look` until it is ready. Each thread sleeps on the ring that it needs and reads it

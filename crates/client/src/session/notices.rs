@@ -35,6 +35,7 @@ pub(crate) struct Notices {
     /// For each live peer, the calls in the background that end when it goes. The node knows nothing of them.
     pub watches: FxHashMap<WorkerId, Vec<CallId>>,
     pub peers: Peers,
+    pub log_trouble: Option<String>,
 }
 
 impl Notices {
@@ -52,6 +53,7 @@ impl Notices {
             completed: VecDeque::new(),
             watches: FxHashMap::default(),
             peers: Peers::default(),
+            log_trouble: None,
         }
     }
 
@@ -83,6 +85,7 @@ impl Notices {
             }
             Notice::NameInDoubt(peer) => self.peers.doubt_name_of(peer),
             Notice::Replaced => session.replaced.store(true, Relaxed),
+            Notice::LogTrouble(trouble) => self.log_trouble = trouble,
         }
     }
 

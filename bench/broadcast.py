@@ -24,9 +24,10 @@ import moorings
 def start_node(host: int, options: argparse.Namespace, folder: Path) -> subprocess.Popen:
     add_host(host)
     limit(host, options.mbit, queue_ms=20)
+    joining = "--join 10.9.0.1:7000" if host else "--found --voters 1"
     command = f"""
         ip netns exec h{host} {options.binary} node --listen 10.9.0.{host + 1}:7000 --memory 2GB
-        --registry file://{folder}/registry --socket {folder}/{host}.sock
+        {joining} --socket {folder}/{host}.sock
         --secret-file {folder}/secret --exit-with-stdin
     """
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}

@@ -1,4 +1,4 @@
-"""What published names cost, in milliseconds: published.py [REGISTRY_URL]"""
+"""What published names cost, in milliseconds: published.py [VOTERS]"""
 
 import sys
 import threading
@@ -20,8 +20,8 @@ def report(what, call, count=CALLS):
     print(f"{what}: p50 {np.median(times):.1f}, p99 {np.quantile(times, 0.99):.1f}", flush=True)
 
 
-def main(registry=None):
-    with moorings.LocalCluster(4, registry=registry) as cluster:
+def main(voters=None):
+    with moorings.LocalCluster(4, voters=voters) as cluster:
         a = moorings.connect(cluster.nodes[0].address, name="publisher")
         b = moorings.connect(cluster.nodes[2].address)
 
@@ -48,4 +48,4 @@ def main(registry=None):
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main(*map(int, sys.argv[1:]))

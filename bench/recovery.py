@@ -36,7 +36,7 @@ FAULTS = ("killed", "paused", "cut")
 class Network:
     """A relay in front of each node, so that hosts can be cut off without root.
 
-    A host that is cut off still reaches the registry, so its lease does not give it away.
+    A host that is cut off still reaches the arbiter, so its renewals do not give it away.
     """
 
     def __init__(self, start, hosts, **settings):

@@ -33,9 +33,10 @@ def start_host(host: int, options: argparse.Namespace, folder: Path) -> list[sub
     add_host(host)
     limit(host, options.mbit)
     inside, socket = ["ip", "netns", "exec", f"h{host}"], f"{folder}/{host}.sock"
+    joining = "--join 10.9.0.1:7000" if host else "--found --voters 1"
     node = f"""
         {options.binary} node --listen 10.9.0.{host + 1}:7000 --memory 2GB --socket {socket}
-        --registry file://{folder}/registry --secret-file {folder}/secret
+        {joining} --secret-file {folder}/secret
     """
     node = subprocess.Popen([*inside, *node.split()], stdout=subprocess.PIPE)
     node.stdout.readline()

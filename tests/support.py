@@ -59,6 +59,15 @@ def available_memory(**where):
 CORES = available_cores()
 
 
+class WrongAnswer(Exception):
+    """Only this is expected, so that a test which fails for another reason is noticed."""
+
+
+def demand(is_right, answer):
+    if not is_right:
+        raise WrongAnswer(answer)
+
+
 def note_left_out(what):
     """Adds a line to the list that `make test` ends with."""
     if path := os.environ.get("LEFT_OUT"):
@@ -90,10 +99,10 @@ FOUND = ["--found", "--voters=1"]
 
 
 @contextlib.contextmanager
-def arbiter(directory, *flags, listen="127.0.0.1:0"):
+def arbiter(directory, *flags, listen="127.0.0.1:0", how=FOUND):
     """Founds a cluster for nodes that are started by hand. Its `listen` is their `--join`."""
     address = f"{directory}/arbiter.sock"
-    words = [MOORINGS, "node", "--arbiter", *FOUND, f"--listen={listen}", f"--socket={address}"]
+    words = [MOORINGS, "node", "--arbiter", *how, f"--listen={listen}", f"--socket={address}"]
     with (
         open(f"{directory}/arbiter.log", "a") as log,
         subprocess.Popen([*words, *flags], stdout=subprocess.PIPE, stderr=log) as process,
@@ -111,6 +120,12 @@ def arbiter(directory, *flags, listen="127.0.0.1:0"):
             )
         finally:
             process.kill()
+
+
+def arbiter_of(launcher):
+    children = psutil.Process(launcher.pid).children(recursive=True)
+    (found,) = (child for child in children if "--arbiter" in child.cmdline())
+    return found
 
 
 def eventually(condition, seconds=RECLAIM_SECONDS, explain=lambda: ""):

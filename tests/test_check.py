@@ -18,7 +18,7 @@ import pytest
 import moorings
 from moorings_check import loss, plan
 from moorings_check.record import Clock
-from support import ROOT, available_cores, etcd_program, leave_out
+from support import ROOT, available_cores, leave_out
 
 pytestmark = [pytest.mark.heavy, pytest.mark.timeout(900)]
 
@@ -29,21 +29,29 @@ WORKER_FAULTS = [*plan.WORKER_FAULTS, "join", "delay"]
 CLEAN_SECONDS = 180
 CLEAN = {
     "lost-hosts": ["restart", "lose-in-turn", "drain", "corrupt"],
-    "pauses": ["pause-host-29", "pause-host-33", "registry-outage"],
+    "pauses": ["pause-host-29", "pause-host-33", "arbiter-outage"],
     "partitions": ["isolate", "isolate-long", "one-way", "partial"],
-    "two-at-once": ["lose-two", "isolate-two", "registry-for-one"],
+    "two-at-once": ["lose-two", "isolate-two", "arbiter-for-one"],
     "early-repair": ["lose-two-apart", "partial-long"],
     "detours": ["detour", "detour-one-way", "suspend", "stranded"],
     "slow-hosts": ["slow", "slow-and-lose", "starve"],
     "disks": ["disk-full", "disk-slow", "disk-damage"],
     # Twice, so once when every host has long had values, as is not so in "early-repair".
     "parted-keepers": ["partial-long"],
+    "paused-arbiter": ["pause-arbiter", "restart"],
 }
+# These are run with `--voters 5`, and with calls about published names.
+VOTING = {
+    "leaders-lost": ["kill-leader", "kill-leaders", "isolate-leader", "lose-two"],
+    "leaders-paused": ["pause-leader-29", "pause-leader-33", "isolate-leader-long"],
+    "voters-parted": ["partial", "one-way", "drain", "suspend", "restart", "corrupt"],
+}
+CLEAN |= VOTING
 CROWD = ["--handles", 1000 * CORES, "--forwards", 100 * CORES]
 CROWD += ["--faults", ",".join(["restart,isolate-long,partial,pause-host-33", *WORKER_FAULTS])]
 AIMED = ["restart", "pause-host-33", "isolate", "partial", "drain"]
 BROADCAST_SECONDS, BROADCAST = 130, ["lossy", "slow", "starve"]
-PUBLISHED = ["restart", "pause-host-33", "isolate", "registry-outage"]
+PUBLISHED = ["restart", "pause-host-33", "isolate", "arbiter-outage"]
 BROKEN = {
     "SavedWithoutBackup": ("1", "restart,delay"),
     "ReusePinned": ("2", "crash"),
@@ -61,6 +69,7 @@ RUNS += ["detours"]
 RUNS += ["slow-hosts", "disks"]
 RUNS += ["published", "broadcasts"]
 RUNS += ["parted-keepers"]
+RUNS += ["paused-arbiter", *VOTING]
 # They take a quarter of an hour.
 RUNS_PER_CORE = 5
 
@@ -81,11 +90,12 @@ def runs_with_time(session):
 
 @pytest.fixture(scope="module")
 def verdict_of(request, tmp_path_factory):
-    etcd = etcd_program()
     runs = {
         name: ["--seconds", CLEAN_SECONDS, "--faults", ",".join(faults + WORKER_FAULTS)]
         for name, faults in CLEAN.items()
     }
+    for name in VOTING:
+        runs[name] += ["--voters", 5, "--published", 20]
     binary = debug_build()
     for flaw, (_, faults) in BROKEN.items():
         runs[flaw] = ["--seconds", 90, "--faults", faults, "--flaw", flaw, "--binary", binary]
@@ -108,7 +118,7 @@ def verdict_of(request, tmp_path_factory):
 
     def run(name):
         seed = RUNS.index(name) + 1
-        options = [*runs[name], "--seed", seed, "--etcd", etcd, "--record", folder / name]
+        options = [*runs[name], "--seed", seed, "--record", folder / name]
         command = [*CHECK, *LOAD, "--json", *map(str, options)]
         if name == "broadcasts" and not loss.is_allowed():
             command[:0] = loss.IN_OWN_NETWORK

@@ -78,7 +78,7 @@ def test_an_open_ticket_outlasts_the_absence_of_both_hosts(violations, error, at
     made = [*put(1), [1, "ticket", "t", KEY, "open", None, None], [1, "issued", "t", True]]
     subject = {"id": "t", "key": KEY, "kind": "open", "turn": "first"}
     events = {0: made, 2: [[at, "fail", "loads", subject, at, error, ""]]}
-    cuts = [Fault("cut", 10, end, [host], registry=True) for host, end in [(0, 50), (1, 70)]]
+    cuts = [Fault("cut", 10, end, [host], arbiter=True) for host, end in [(0, 50), (1, 70)]]
     assert violations(events, cuts) == [f"loads {error}"] * (not explained)
 
 
@@ -214,14 +214,14 @@ def failed_fetch(error, at, took_s=0, **value):
 
 
 def cut_off(host, start, end):
-    return Fault("cut", start, end, [host], registry=True)
+    return Fault("cut", start, end, [host], arbiter=True)
 
 
 def death(host, at, back=100):
     return Fault("kill-node", at, back, [host])
 
 
-NO_REPAIR = Fault("cut-registry", 35, 58)
+NO_REPAIR = Fault("cut-arbiter", 35, 58)
 
 
 @pytest.mark.parametrize(
@@ -280,7 +280,7 @@ def test_a_ticket_waits_for_a_silent_keeper_only_until_its_repair_is_due(
     ("obstacles", "explained"),
     [
         ([NO_REPAIR], True),
-        ([Fault("cut-registry", 20, 32)], False),
+        ([Fault("cut-arbiter", 20, 32)], False),
         ([cut_off(2, 20, 60), cut_off(3, 20, 60)], True),
         ([cut_off(2, 20, 60)], False),
         ([cut_off(2, 43.5, 60)], True),
@@ -510,7 +510,7 @@ def test_a_listed_fault_with_no_end_is_over_once_a_worker_connects(violations, k
         (Fault("cut", 30.5, 60, [2]), True),
         (Fault("cut", 29.5, 60, [2], one_way="out"), True),
         (Fault("kill-node", 30.5, 60, [2]), True),
-        (Fault("cut-registry", 30.5, 50, [2]), True),
+        (Fault("cut-arbiter", 30.5, 50, [2]), True),
     ],
 )
 def test_contents_may_not_wait_for_a_backup_that_their_containers_put_went_round(
@@ -533,7 +533,7 @@ def test_no_number_of_losses_lets_a_ticket_that_has_ended_hold_its_value(
     """But a host that is cut off lists what it last knew."""
     events = {0: ticket_waits()[0], 3: [[45, *ending]], 4: []}
     events[host].append([at + 1.5, "open", at, ["v1"]])
-    cuts = [Fault("cut", 10 + 20 * n, 80 + 20 * n, [n], registry=True) for n in range(3)]
+    cuts = [Fault("cut", 10 + 20 * n, 80 + 20 * n, [n], arbiter=True) for n in range(3)]
     assert violations(events, cuts) == ["ticket back"] * back
 
 
@@ -610,6 +610,6 @@ def test_a_lone_message_is_late_if_its_mailbox_was_empty_after_three_seconds(
 
 
 @pytest.mark.parametrize(("put_at", "late"), [(72, False), (74, True)])
-def test_a_host_that_reaches_only_the_registry_must_be_expelled(violations, put_at, late):
+def test_a_host_that_reaches_only_the_arbiter_must_be_expelled(violations, put_at, late):
     events = {0: [*put(put_at), [80, "fail", "recv", None, 80, "Expelled", ""]]}
     assert violations(events, [Fault("cut", 40, 90, [0])]) == ["not expelled"] * late

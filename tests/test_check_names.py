@@ -79,7 +79,7 @@ def test_an_edition_is_held_until_it_is_replaced_and_then_freed(judge, listed_at
     ("error", "faults", "is_explained"),
     [
         ("Unavailable", [], False),
-        ("Unavailable", [Fault("cut-registry", 15, 40)], True),
+        ("Unavailable", [Fault("cut-arbiter", 15, 40)], True),
         ("Unavailable", [Fault("kill-node", 15, 60, [0])], False),
         ("ValueLost", [Fault("kill-node", 15, 16, [0])], False),
         ("ValueLost", [Fault("kill-node", 15, 16, [host]) for host in (0, 3)], True),

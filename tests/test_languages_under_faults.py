@@ -13,16 +13,16 @@ from moorings_check import machine
 from moorings_check.cluster import Cluster
 from moorings_check.plan import Plan
 from moorings_check.record import Clock, Fault
-from support import MB, MOORINGS, await_empty, etcd_program, eventually
+from support import MB, MOORINGS, await_empty, eventually
 from toolchain import PROGRAMS
 
 pytestmark = pytest.mark.slow
 
 HOSTS, VICTIM, SECONDS = 4, 3, 110
 FAULTS = [
-    Fault("cut", 2, 10, [VICTIM], registry=True, reset=True),
+    Fault("cut", 2, 10, [VICTIM], arbiter=True, reset=True),
     Fault("cut", 16, 24, [VICTIM], one_way="in"),
-    Fault("cut", 32, 72, [VICTIM], registry=True),  # expels it
+    Fault("cut", 32, 72, [VICTIM], arbiter=True),  # expels it
     Fault("kill-node", 92, 96, [VICTIM]),  # and so does this
 ]
 # As in moorings.h. For a comparison, anything but OK is wrong bytes.
@@ -71,7 +71,6 @@ def test_they_get_right_bytes_or_the_right_error_through_partitions_and_losses(t
         tools.compile_c(PROGRAMS / "stream.c", tmp_path / "c"),
         tools.compile_fortran(PROGRAMS / "stream.f90", tmp_path / "fortran"),
     ]
-    etcd_program()
     record = tmp_path / "record"
     tools.run(sys.executable, __file__, record, *programs)
     assert len(list(record.glob("*.empty"))) == HOSTS
@@ -89,6 +88,4 @@ def test_they_get_right_bytes_or_the_right_error_through_partitions_and_losses(t
 if __name__ == "__main__":
     folder = Path(sys.argv[1])
     plan = Plan(0, HOSTS, 0, 0, 0, 0, 0, begin=0, stop=SECONDS, faults=FAULTS)
-    Streams(
-        plan, folder, Clock.of(folder), str(MOORINGS), 512 * MB, etcd_program(), True, None
-    ).run()
+    Streams(plan, folder, Clock.of(folder), str(MOORINGS), 512 * MB, True, None).run()

@@ -13,7 +13,7 @@ import pytest
 
 import moorings
 from moorings._cluster import await_acquainted
-from support import MB, MOORINGS, eventually, is_gone, script
+from support import FOUND, MB, MOORINGS, arbiter_of, command, eventually, is_gone, script
 
 
 def await_nothing_left(pids, directory):
@@ -26,20 +26,23 @@ def descendants(pid):
 
 
 @pytest.mark.both_shapes
-def test_a_cluster_starts_acquainted_and_stops_without_a_trace(registry):
-    with moorings.LocalCluster(5, registry=registry) as cluster:
-        assert registry or (
-            cluster.secret_file.exists() and cluster.directory.stat().st_mode & 0o77 == 0
-        )
+def test_a_cluster_starts_acquainted_and_stops_without_a_trace(voters):
+    with moorings.LocalCluster(5, voters=voters) as cluster:
+        assert cluster.secret_file.exists() and cluster.directory.stat().st_mode & 0o77 == 0
         assert len({node.host for node in cluster.nodes}) == 5
         for node in cluster.nodes:
             with moorings.connect(node.address) as worker:
                 assert set(worker.stats()["hosts"]) == {node.id for node in cluster.nodes}
+                voting = [cluster.arbiter] if cluster.arbiter else cluster.nodes
+                assert sorted(worker.stats()["voters"]) == sorted(node.id for node in voting)
                 assert worker.put(b"at once", timeout=5).fetch() == b"at once"
             for mapping in psutil.Process(node.pid).memory_maps():
                 assert not mapping.path.startswith(("/dev/shm", "/SYSV"))
         os.kill(cluster.nodes[0].pid, signal.SIGSTOP)
-    assert all(is_gone(node.pid) for node in cluster.nodes) and not cluster.directory.exists()
+    assert (
+        all(is_gone(node.pid) for node in (*cluster.nodes, *voting))
+        and not cluster.directory.exists()
+    )
 
 
 def test_a_start_does_not_wait_for_a_node_that_has_joined_and_ended(cluster):
@@ -77,6 +80,39 @@ def test_up_prints_its_nodes_and_stops_them_all(stop):
     await_nothing_left(processes, Path(nodes[0]["address"]).parent)
 
 
+def test_up_ends_the_cluster_when_its_arbiter_ends():
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+    with subprocess.Popen([MOORINGS, "up", "--json"], text=True, **pipes) as up:
+        try:
+            nodes = json.loads(up.stdout.readline())["nodes"]
+            processes = descendants(up.pid)
+            arbiter_of(up).kill()
+            assert up.wait(10) == 1 and "the arbiter has stopped" in up.stderr.read()
+        finally:
+            up.kill()
+    await_nothing_left(processes, Path(nodes[0]["address"]).parent)
+
+
+@pytest.mark.both_shapes
+def test_a_second_launcher_adds_hosts_to_a_cluster_and_takes_them_away(cluster, a):
+    with moorings.LocalCluster(2, join=cluster.join, secret_file=cluster.secret_file) as more:
+        assert more.arbiter is None
+        eventually(lambda: len(a.stats()["hosts"]) == 5)
+        with moorings.connect(more.nodes[1].address) as worker:
+            worker.send("a", "aboard")
+            assert a.recv(timeout=10).body == "aboard"
+    eventually(lambda: len(a.stats()["hosts"]) == 3)
+    a.publish("after", 1, timeout=10)
+
+
+@pytest.mark.parametrize("words", [["up"], ["run", "true"]])
+def test_a_registry_is_refused_with_the_upgrade_step(words):
+    done = command(words[0], "--registry", "etcd://127.0.0.1:1", *words[1:], check=False)
+    assert done.returncode == 2 and "--join" in done.stderr
+    with pytest.raises(moorings.Refused, match="join="):
+        moorings.LocalCluster(registry="etcd://127.0.0.1:1")
+
+
 def test_a_killed_launcher_leaves_nothing_despite_its_forks_and_a_stopped_node():
     program = """
         import os, signal, sys, time, moorings
@@ -97,7 +133,9 @@ def test_a_killed_launcher_leaves_nothing_despite_its_forks_and_a_stopped_node()
         processes = set(descendants(launcher.pid)) - {int(lingering)}
         try:
             launcher.kill()
-            assert len(processes) == 7, "the supervisor, and three nodes with their janitors"
+            assert len(processes) == 8, (
+                "the supervisor, the arbiter, three nodes with their janitors"
+            )
             await_nothing_left(processes, directory)
         finally:
             with contextlib.suppress(ProcessLookupError):
@@ -111,7 +149,7 @@ def test_by_default_the_hosts_share_what_one_would_have(start, connect):
 
 def test_a_node_that_is_run_by_hand_outlasts_a_batch_systems_warning(tmp_path):
     words = [MOORINGS, "node", "--listen=127.0.0.1:0", "--no-backups", "--memory=64MiB"]
-    words += [f"--registry=file://{tmp_path}/registry", f"--socket={tmp_path}/socket"]
+    words += [*FOUND, f"--socket={tmp_path}/socket"]
     with subprocess.Popen(words, stdout=subprocess.PIPE) as node:
         try:
             node.stdout.readline()

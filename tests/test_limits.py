@@ -217,13 +217,13 @@ def test_a_missing_node_is_explained(tmp_path):
 
 
 def test_bad_flags_are_explained(start):
-    done = command("node", "--listen", "127.0.0.1:0", "--registry", "zk://x", check=False)
+    done = command("node", "--listen", "127.0.0.1:0", "--join", "zk://x", check=False)
     assert done.returncode != 0 and "panicked" not in done.stderr
     with pytest.raises(moorings.Error, match="--expel-before"):
         start(2, expel_before=3)
     with pytest.raises(moorings.Error, match="--memory"):
         start(2, memory="plenty")
-    with pytest.raises(moorings.Error, match="file://"):
+    with pytest.raises(moorings.Error, match="join="):
         start(2, registry="zk://x")
 
 

@@ -16,7 +16,7 @@ from moorings_check.cluster import Cluster
 from moorings_check.plan import Plan, part
 from moorings_check.proxy import Proxy
 from moorings_check.record import Clock, Fault
-from support import MB, MOORINGS, SETTLE_SECONDS, await_empty, etcd_program, eventually, takes
+from support import MB, MOORINGS, SETTLE_SECONDS, await_empty, eventually, takes
 
 pytestmark = pytest.mark.slow
 
@@ -28,10 +28,12 @@ class Hosts(Cluster):
     """The check's cluster, with cuts that begin and end when a test says so."""
 
     def start(self):
-        self.orders = [multiprocessing.SimpleQueue() for _ in range(HOSTS)]
+        self.orders = [
+            multiprocessing.SimpleQueue() for _ in range(HOSTS + 1)
+        ]  # The last is ARBITER.
         super().start()
 
-    def run_proxy(self, host, etcd):
+    def run_proxy(self, host):
         proxy = Proxy(self.plan, host, self.clock, self.log)
 
         def obey():
@@ -42,12 +44,12 @@ class Hosts(Cluster):
                 proxy.loop.call_soon_threadsafe(proxy.change, cut, begins)
 
         threading.Thread(target=obey, daemon=True).start()
-        proxy.run(self.ip(host), etcd)
+        proxy.run(self.ip(host), self.aims)
 
     def cut(self, host, other=None):
-        """From that other host, with no way round, or else from all of them and the registry."""
+        """From that other host, with no way round, or else from all of them and the arbiter."""
         if other is None:
-            cut = [Fault("cut", time.monotonic(), hosts=[host], registry=True)]
+            cut = [Fault("cut", time.monotonic(), hosts=[host], arbiter=True)]
         else:
             cut = part(time.monotonic(), math.inf, host, other, list(range(HOSTS)))
         for queue, fault in itertools.product(self.orders, cut):
@@ -104,7 +106,7 @@ class Hosts(Cluster):
 @pytest.fixture
 def hosts(tmp_path):
     plan = Plan(0, HOSTS, 0, 0, 0, 0, 0, begin=0, stop=0)
-    settings = str(MOORINGS), 256 * MB, etcd_program(), True, None
+    settings = str(MOORINGS), 256 * MB, True, None
     cluster = Hosts(plan, tmp_path, Clock.of(tmp_path), *settings)
     with cluster.running():
         eventually(lambda: len(cluster.members(OWNER)) == HOSTS)

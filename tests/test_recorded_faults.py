@@ -11,7 +11,7 @@ from audit import record
 from audit.history import History
 from audit.judge import Judge
 from network import add_host, isolated
-from support import MB, ROOT, etcd_program, leave_out
+from support import MB, ROOT, leave_out
 from toolchain import need
 
 AUDIT = [sys.executable, "-m", "audit"]
@@ -130,7 +130,6 @@ DOCTORINGS = [
 @pytest.mark.slow
 def test_a_record_made_under_faults_keeps_every_promise_unless_it_is_doctored(tmp_path):
     need("ip")
-    etcd_program()
     if subprocess.run("unshare --map-root-user --net true".split()).returncode:
         leave_out("needs user namespaces")
     subprocess.run([*AUDIT, "short", "--records", tmp_path], env=ENVIRONMENT, check=True)
@@ -244,7 +243,6 @@ CROWDS_DOCTORINGS = [
 @pytest.mark.slow
 @isolated
 def test_a_crowd_on_several_machines_keeps_every_promise_unless_its_record_is_doctored(tmp_path):
-    etcd_program()
     (tmp_path / "secret").write_text(os.urandom(32).hex())
     addresses, entries = zip(*map(add_host, range(4)), strict=True)
     words = [*AUDIT, "short-crowd", "--secret-file", tmp_path / "secret", "--machines", *addresses]

@@ -95,9 +95,7 @@ def test_a_value_whose_keepers_are_cut_off_is_unavailable_and_then_whole(start, 
         value.assert_is_back()
 
 
-def test_keepers_that_reach_only_the_registry_are_expelled_and_return_with_the_value(
-    start, connect
-):
+def test_keepers_that_reach_only_the_arbiter_are_expelled_and_return_with_the_value(start, connect):
     with recovery.Network(start, 5, expel_after=EXPEL_AFTER_SECONDS) as network:
         value = Stranded(network.cluster, connect)
         worker = connect(value.keepers[0])

@@ -13,7 +13,7 @@ import pytest
 import moorings
 from faults import Saved, keepers, paused
 from moorings_check import disk
-from support import MB, MOORINGS, await_stats, command, eventually
+from support import MB, MOORINGS, arbiter, await_stats, command, eventually
 
 REPAIR_SECONDS = 40
 
@@ -132,6 +132,7 @@ def test_both_copies_leave_one_rack_when_the_other_answers_again(start, connect)
 
 def test_values_on_a_hung_disk_do_not_hold_up_the_repair_of_another_group(tmp_path):
     with contextlib.ExitStack() as stack:
+        join = stack.enter_context(arbiter(tmp_path)).listen
 
         def start(name, memory, *words, **options):
             words = [
@@ -141,7 +142,7 @@ def test_values_on_a_hung_disk_do_not_hold_up_the_repair_of_another_group(tmp_pa
                 f"--socket={tmp_path}/{name}",
                 *words,
             ]
-            words += [f"--registry=file://{tmp_path}/registry", f"--memory={memory}"]
+            words += [f"--join={join}", f"--memory={memory}"]
             node = stack.enter_context(subprocess.Popen(words, stdout=subprocess.PIPE, **options))
             stack.callback(node.kill)
             node.id, node.address = json.loads(node.stdout.readline())["node"], f"{tmp_path}/{name}"

@@ -1,12 +1,10 @@
 """`moorings run`, on this machine and across hosts that a real mpirun reaches."""
 
 import contextlib
-import json
 import os
 import pty
 import resource
 import signal
-import socketserver
 import subprocess
 import sys
 import textwrap
@@ -20,11 +18,10 @@ import pytest
 import moorings
 from faults import Saved, paused
 from moorings._cluster import known_to
-from moorings._node_command import announce_death, in_background
-from moorings.run.registry import Registry
+from moorings._node_command import announce_death
 from moorings.run.supervisor import ANSWER_SECONDS, REFUSED_SECONDS
 from network import isolated, shell
-from support import MB, MOORINGS, eventually, is_gone, leave_out
+from support import MB, MOORINGS, arbiter_of, eventually, is_gone, leave_out
 from toolchain import MPI_SETTINGS, need
 
 HOSTS = ["ahoy", "belay", "capstan"]
@@ -63,6 +60,13 @@ def run(*words):
 
 def descendants(process):
     return psutil.Process(process.pid).children(recursive=True)
+
+
+def living(process):
+    """The names of its descendants."""
+    found = psutil.process_iter(["name"])
+    ours = descendants(process)
+    return [it.info["name"] for it in found if it in ours]
 
 
 @pytest.fixture
@@ -285,33 +289,30 @@ def test_a_death_is_not_told_again_once_another_node_has_that_address(start):
     assert successor.id in known_to(asked)
 
 
-def test_a_jobs_registry_lists_names_a_page_at_a_time(tmp_path):
-    """All of them in one answer could outlast the node's patience, and hold up its renewals."""
-    registry, lengths = Registry(), []
-
-    class Relay(socketserver.StreamRequestHandler):
-        def handle(self):
-            answer = json.dumps(registry.answer(json.loads(self.rfile.readline())))
-            lengths.append(answer.count("ensemble/"))
-            self.wfile.write(answer.encode())
-
-    words = [MOORINGS, "node", "--listen=127.0.0.1:0", f"--socket={tmp_path}/node", "--copies=1"]
-    words += [f"--registry=unix://{tmp_path}/registry", "--memory=64MiB"]
-    with contextlib.ExitStack() as stack:
-        server = stack.enter_context(socketserver.UnixStreamServer(f"{tmp_path}/registry", Relay))
-        in_background(server.serve_forever)
-        stack.callback(server.shutdown)
-        node = stack.enter_context(subprocess.Popen(words, stdout=subprocess.PIPE))
-        stack.callback(node.kill)
-        assert node.stdout.readline()
-        worker = stack.enter_context(moorings.connect(f"{tmp_path}/node"))
-        names = ["ensemble/" + "aé😀\uffff"[n % 4] + str(n) for n in range(1100)]
+def test_a_job_lists_more_names_than_fit_in_a_page():
+    program = """
+        import moorings
+        worker = moorings.connect()
+        names = ["ensemble/" + "aé😀\\uffff"[n % 4] + str(n) for n in range(1100)]
         for name in names:
             worker.publish(name, 1)
         for name in names[::11]:
             assert worker.unpublish(name)
         assert worker.published() == sorted(set(names) - set(names[::11]))
-        assert max(lengths) <= 500
+    """
+    assert run("--no-backups", "--", *python(program)) == (0, "", "")
+
+
+def test_the_cluster_ends_when_its_arbiter_does_and_the_command_runs_on(where):
+    with launched(*where, "--", *python(WAITER)) as launcher:
+        launcher.stdout.readline()
+        arbiter_of(launcher).kill()
+        assert any("the arbiter has stopped" in line for line in launcher.stderr)
+        eventually(lambda: "moorings" not in living(launcher))
+        if "--host-list" in where:
+            eventually(lambda: not list(where[-1].parent.glob("*/moorings-*")))
+        launcher.communicate("3\n", timeout=60)
+    assert launcher.returncode == 3
 
 
 def test_the_secret_is_on_no_command_line_and_hidden_from_the_command(hosts):
@@ -392,6 +393,12 @@ def job_in(base, *options):
         yield launcher, int((base / "port").read_text()), sorted(base.glob("?/node.sock"))
 
 
+def ports_of(launcher, port):
+    """Its own and its arbiter's, as nft takes them."""
+    listening = (it for it in arbiter_of(launcher).net_connections() if it.status == "LISTEN")
+    return f"'{{ {port}, {next(listening).laddr.port} }}'"
+
+
 def refuse_calls_to(port, verdict="reject"):
     need("nft")
     shell(f"""
@@ -406,23 +413,23 @@ def refuse_calls_to(port, verdict="reject"):
 def test_nodes_keep_their_values_while_the_launchers_port_refuses_them(tmp_path):
     with job_in(Path("/run")) as (launcher, port, nodes):
         saved = Saved.put(moorings.connect(nodes[0]), MB)
-        refuse_calls_to(port)
+        refuse_calls_to(ports_of(launcher, port))
         time.sleep(ANSWER_SECONDS + REFUSED_SECONDS + 4)
         shell("nft delete table inet cut")
         assert all(node.exists() for node in nodes)
         saved.check()
-        moorings.connect(nodes[1], name="claimed through the launcher")
+        moorings.connect(nodes[1], name="claimed through the arbiter")
         launcher.communicate("", timeout=60)
     assert launcher.returncode == 0 and not any(node.parent.exists() for node in nodes)
 
 
 @pytest.mark.slow
 @isolated
-def test_nodes_have_the_registry_soon_after_a_cut_that_dropped_packets(tmp_path):
+def test_nodes_have_the_log_soon_after_a_cut_that_dropped_packets(tmp_path):
     """By then Linux leaves 8 s between two tries of one call, for which a host can be expelled."""
     with job_in(Path("/run")) as (launcher, port, nodes):
         worker = moorings.connect(nodes[0])
-        refuse_calls_to(port, "drop")
+        refuse_calls_to(ports_of(launcher, port), "drop")
         time.sleep(ANSWER_SECONDS + 12.5)
         shell("nft delete table inet cut")
         assert worker.published(timeout=4) == []
@@ -431,10 +438,10 @@ def test_nodes_have_the_registry_soon_after_a_cut_that_dropped_packets(tmp_path)
 
 @pytest.mark.slow
 @isolated
-def test_nodes_have_the_registry_again_though_each_dial_takes_a_second(tmp_path):
+def test_nodes_have_the_log_again_though_each_dial_takes_a_second(tmp_path):
     with job_in(Path("/run")) as (launcher, port, nodes):
         worker = moorings.connect(nodes[0])
-        refuse_calls_to(port, "drop")
+        refuse_calls_to(port := ports_of(launcher, port), "drop")
         time.sleep(ANSWER_SECONDS + 2)
         # The first packet of each new connection is lost.
         shell(f"""
@@ -469,7 +476,10 @@ def test_a_launcher_answers_again_after_a_moment_without_threads(tmp_path):
         resource.prlimit(launcher.pid, resource.RLIMIT_AS, usual)
         with paused(launcher.pid):  # So that every supervisor calls again.
             time.sleep(ANSWER_SECONDS + 2)
-        moorings.connect(nodes[0], name="claimed through the launcher")
+        worker = moorings.connect(nodes[0])
+        nodes_at(launcher, nodes[1:2])[0].kill()
+        # Only the launcher's word can have it expelled so soon.
+        eventually(lambda: len(worker.stats()["hosts"]) == 2)
 
 
 def nodes_at(launcher, sockets):

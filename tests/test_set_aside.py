@@ -9,8 +9,7 @@ import numpy as np
 import pytest
 
 import moorings
-from support import await_empty
-from test_unnoticed_rollbacks import WrongAnswer, demand
+from support import WrongAnswer, await_empty, demand
 from test_waiting_for_room import await_arrival, swap_carried_values
 
 pytestmark = pytest.mark.slow

@@ -51,7 +51,7 @@ def use_a_full_disk(monkeypatch, has_another_writer):
 
 
 @isolated
-def test_spilling_leaves_room_for_a_registry_on_the_same_disk(tmp_path, monkeypatch):
+def test_spilling_leaves_room_for_other_files_on_the_same_disk(tmp_path, monkeypatch):
     use_a_full_disk(monkeypatch, has_another_writer=False)
 
 

@@ -20,6 +20,7 @@ from network import isolated, shell
 from support import (
     MB,
     MOORINGS,
+    arbiter,
     await_empty,
     await_stats,
     command,
@@ -45,10 +46,12 @@ def spilling(start, directory):
 
 
 def start_on_faulty_disk(stack, tmp_path, directory, index, *flags):
-    """Gives a worker, the disk that its node has, and that node's process."""
+    """Gives a worker, the disk that its node has, and that node's process. Start 0 first."""
     faulty, socket = disk.Disk(directory), tmp_path / f"{index}"
     words = [MOORINGS, "node", "--listen=127.0.0.1:0", f"--socket={socket}"]
-    words += [f"--registry=file://{tmp_path}/registry", f"--memory={MEMORY}"]
+    if index == 0:
+        (tmp_path / "join").write_text(stack.enter_context(arbiter(tmp_path, *flags)).listen)
+    words += [f"--join={(tmp_path / 'join').read_text()}", f"--memory={MEMORY}"]
     words += [f"--spill-directory={directory}", *flags]
     threading.Thread(target=faulty.serve, daemon=True).start()
     node = subprocess.Popen(words, stdout=subprocess.PIPE, preexec_fn=faulty.enter)

@@ -11,9 +11,9 @@ import threading
 import pytest
 
 import moorings
-from faults import Etcd, Saved
+from faults import Saved, paused
 from moorings_check import disk
-from support import MB, MOORINGS, eventually, free_port
+from support import MB, MOORINGS, arbiter, eventually, free_port
 
 MEMORY = 16 * MB
 CLONE, CLONE3 = {"x86_64": 56, "aarch64": 220}[platform.machine()], 435
@@ -33,15 +33,21 @@ class ThreadLimit(disk.Disk):
 
 
 @pytest.fixture
-def add_host(tmp_path):
+def voter(tmp_path):
+    with arbiter(tmp_path, "--copies=1") as voter:
+        yield voter
+
+
+@pytest.fixture
+def add_host(tmp_path, voter):
     """Gives a node's process and a worker. From then on that node can start no thread."""
     with contextlib.ExitStack() as stack:
 
-        def add(advertised="127.0.0.1", registry=f"file://{tmp_path}/registry", flags=()):
+        def add(advertised="127.0.0.1", join=voter.listen):
             limit, port = ThreadLimit(tmp_path), free_port()
-            words = [MOORINGS, "node", f"--listen=127.0.0.1:{port}", f"--registry={registry}"]
+            words = [MOORINGS, "node", f"--listen=127.0.0.1:{port}", f"--join={join}"]
             words += [f"--advertise={advertised}:{port}", f"--socket={tmp_path}/{port}"]
-            words += [f"--memory={MEMORY}", f"--spill-directory={tmp_path}/spill", *flags]
+            words += [f"--memory={MEMORY}", f"--spill-directory={tmp_path}/spill", "--copies=1"]
             threading.Thread(target=limit.serve, daemon=True).start()
             node = subprocess.Popen(words, stdout=subprocess.PIPE, preexec_fn=limit.enter)
             stack.enter_context(node)
@@ -56,8 +62,8 @@ def add_host(tmp_path):
 
 @pytest.mark.parametrize("need", ["long pull", "disk", "host name"])
 def test_values_move_between_nodes_that_can_start_no_thread(add_host, need):
-    first, a = add_host(flags=["--copies=1"])
-    second, b = add_host("localhost" if need == "host name" else "127.0.0.1", flags=["--copies=1"])
+    first, a = add_host()
+    second, b = add_host("localhost" if need == "host name" else "127.0.0.1")
     value = Saved.put(b, 8 * MB if need == "long pull" else MB).hand(b, a)
     if need == "disk":
         b.create(MEMORY - MB // 2, "u1")
@@ -65,20 +71,16 @@ def test_values_move_between_nodes_that_can_start_no_thread(add_host, need):
     assert first.poll() is second.poll() is None
 
 
-def test_a_node_that_can_start_no_thread_looks_for_etcd_by_name(add_host, tmp_path):
-    with Etcd(tmp_path / "etcd", 1) as etcd:
-        registry = f"{etcd.url},localhost:{free_port()}"
-        node, worker = add_host(registry=registry, flags=["--copies=1"])
-        value = Saved.put(worker, MB)
-        etcd.kill()
-        with pytest.raises(moorings.Error):
-            worker.lookup("anything", timeout=1)
-        etcd.start()
+def test_a_node_that_can_start_no_thread_looks_for_the_log_by_name(add_host, voter):
+    node, worker = add_host(join=f"{voter.listen},localhost:{free_port()}")
+    value = Saved.put(worker, MB)
+    with paused(voter.pid), pytest.raises(moorings.Error):
+        worker.lookup("anything", timeout=3)
 
-        def publishes():
-            assert node.poll() is None
-            with contextlib.suppress(moorings.Unavailable):
-                worker.publish("kept", value.handle)
-                return True
+    def publishes():
+        assert node.poll() is None
+        with contextlib.suppress(moorings.Unavailable):
+            worker.publish("kept", value.handle)
+            return True
 
-        eventually(publishes)
+    eventually(publishes)

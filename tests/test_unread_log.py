@@ -6,7 +6,7 @@ import subprocess
 
 import moorings
 from faults import Saved
-from support import MB, MOORINGS, eventually
+from support import FOUND, MB, MOORINGS, eventually
 
 
 def test_a_node_whose_output_is_not_read_works_and_stops(tmp_path):
@@ -18,7 +18,7 @@ def test_a_node_whose_output_is_not_read_works_and_stops(tmp_path):
                 os.write(filler, b"!")
         os.close(filler)
         words = [MOORINGS, "node", "--listen=127.0.0.1:0", f"--socket={tmp_path}/node"]
-        words += [f"--registry=file://{tmp_path}/registry", "--memory=16MiB", "--copies=1"]
+        words += [*FOUND, "--memory=16MiB", "--copies=1"]
         with subprocess.Popen(words, stdout=output, stderr=output) as node:
             try:
                 eventually((tmp_path / "node").exists)

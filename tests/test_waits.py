@@ -45,7 +45,7 @@ def test_every_call_about_a_ticket_gives_up_and_leaves_nothing(network, connect)
         lambda: worker.dumps(saved.handle),
         lambda: worker.dumps(saved.handle, to=owner.id),
     ]
-    # Neither half of a cluster expels the other, while both have the registry.
+    # Neither half of a cluster expels the other, while both reach the arbiter.
     with ThreadPoolExecutor(len(calls)) as pool, network.cut_off(*hosts):
         waits = list(pool.map(seconds_until_it_gives_up, calls, timeout=GIVE_UP_SECONDS + 10))
     assert min(waits) > GIVE_UP_SECONDS - 1

@@ -114,7 +114,7 @@ contains
 
     status = c_watch(worker, trim(other) // c_null_char, 0.0_c_double)
     moorings_is_gone = status == moorings_ok
-    ! A registry that is slow to say who has a name is no news of a death either.
+    ! A log that is slow to say who has a name is no news of a death either.
     if (status == moorings_timeout .or. status == moorings_unavailable) status = moorings_ok
     call report(status, stat)
   end function

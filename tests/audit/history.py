@@ -68,17 +68,17 @@ class History:
 
     @staticmethod
     def silences_hosts(fault):
-        return fault.kind in ("dead", "frozen", "cut", "no-registry")
+        return fault.kind in ("dead", "frozen", "cut")
 
     def near(self, start, end, faults=None):
         faults = self.faults if faults is None else faults
         return [fault for fault in faults if fault.overlaps(start - GRACE, end)]
 
     def stops_repair(self, start, end):
-        """The registry is out, or too few hosts answer."""
+        """The log is stopped, or too few hosts answer."""
         silent = {host for fault in self.near(start, end, self.silences) for host in fault.hosts}
         answering = self.run.hosts - len(silent)
-        is_down = any(fault.kind == "registry-down" for fault in self.near(start, end))
+        is_down = any(fault.kind == "log-down" for fault in self.near(start, end))
         return is_down or answering <= len(silent) or answering < self.run.copies
 
     def fate(self, worker):
@@ -94,7 +94,7 @@ class History:
                 # Its slot's next worker starts at once, sooner than the clocks' error may be.
                 is_later = fault.end < born.end < inf
             # Unless it met the node in the moment before that learned of its own expulsion.
-            is_away = is_hit and fault.kind in ("frozen", "cut", "no-registry")
+            is_away = is_hit and fault.kind in ("frozen", "cut")
             if is_away and any(
                 id.startswith(node) and c.end < fault.start + LEASE
                 for id, c in self.workers.items()
@@ -103,13 +103,13 @@ class History:
             if not is_hit or is_later:
                 continue
             start, length = fault.start, fault.end - fault.start
-            is_cut_off = fault.kind in ("no-registry", "cut")
+            is_cut_off = fault.kind == "cut"
             limit = LEASE if is_cut_off else NEVER_EXPELLED
             if fault.kind in ("dead", "killed-worker"):
                 fates.append((start, start + SURELY_EXPELLED))
             elif (is_cut_off or fault.kind.startswith("frozen")) and length > limit:
-                # A host that still has the registry must first be found stranded, and then be told.
-                is_stranded = fault.kind == "cut" and not fault.registry
+                # A host that still has an arbiter must first be found stranded, and then be told.
+                is_stranded = fault.kind == "cut" and not fault.arbiters
                 sure = SURELY_EXPELLED + (GRACE if is_stranded else 0.5)
                 is_sure = (
                     born.end < start
@@ -127,9 +127,7 @@ class History:
         born = self.workers[call.worker]
         for fault in self.near(call.start, call.end):
             is_long = min(call.end, fault.end) - fault.start > LEASE
-            if fault.kind == "registry-down" and is_long:
-                return True
-            if fault.kind == "no-registry" and born.host in fault.hosts and is_long:
+            if fault.kind == "log-down" and is_long:
                 return True
             if (
                 fault.kind in ("dead", "frozen", "cut", "slow", "disk-full")
@@ -154,12 +152,9 @@ class History:
             for fault in near
         )
 
-    def lacks_registry(self, call):
-        return any(
-            fault.kind == "registry-down"
-            or (fault.kind == "no-registry" and self.host(call.worker) in fault.hosts)
-            for fault in self.near(call.start, call.end)
-        )
+    def lacks_log(self, call):
+        """A host that has lost only the arbiters has no excuse, since other hosts relay for it."""
+        return any(fault.kind == "log-down" for fault in self.near(call.start, call.end))
 
     def duration(self, start, end):
         """No time counts while the whole job is suspended."""
@@ -225,9 +220,7 @@ class History:
         """A fault has begun or ended too recently for its repair to be due, or none can start."""
         for fault in (fault for fault in self.faults if fault.hosts and fault.start < end):
             due = self.repair_times[fault.start]
-            # A host that has lost only the registry answers until it is expelled.
-            expelled = [LEASE, NEVER_EXPELLED, SURELY_EXPELLED] * (fault.kind == "no-registry")
-            for time in (fault.start, fault.end, *(fault.start + after for after in expelled)):
+            for time in (fault.start, fault.end):
                 if time < end and start < time + due:
                     return True
             is_hindered = fault.kind == "disk-full" and fault.overlaps(start, end)
@@ -240,8 +233,7 @@ class History:
         silent = {
             host
             for fault in self.silences
-            if fault.kind != "no-registry"
-            and fault.overlaps(listing.start - self.repair_times[fault.start], listing.end)
+            if fault.overlaps(listing.start - self.repair_times[fault.start], listing.end)
             for host in fault.hosts
         }
         return bool(keepers) and set(keepers) <= silent
@@ -413,8 +405,8 @@ class History:
             is_involved = hosts & set(fault.hosts) and fault.kind != "pair"
             if fault.kind == "suspended":
                 deadline += fault.end - fault.start
-            elif fault.kind == "registry-down" or (fault.hosts and (is_involved or others)):
-                can_expel = fault.registry or fault.kind in ("dead", "frozen", "no-registry")
+            elif fault.kind == "log-down" or (fault.hosts and (is_involved or others)):
+                can_expel = fault.arbiters or fault.kind in ("dead", "frozen")
                 is_expelled = can_expel and not self.stops_repair(fault.start, fault.end)
                 over = min(fault.end, fault.start + SURELY_EXPELLED if is_expelled else inf)
                 deadline = max(deadline, over + RECLAIM)

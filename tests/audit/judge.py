@@ -149,9 +149,9 @@ class Judge:
             case "StoreFull":
                 is_prompt = history.duration(call.start, call.end) < ROOM + 1
                 near = history.near(call.start, call.end)
-                # A node that has been without the registry for too long frees nothing meanwhile.
+                # A node that has been without the log for too long frees nothing meanwhile.
                 is_full = any(fault.kind == "disk-full" for fault in near) or (
-                    history.lacks_registry(call) and history.lacks_room(call)
+                    history.lacks_log(call) and history.lacks_room(call)
                 )
                 return is_full and history.own_trouble(call) and is_prompt
             case "NotFound":
@@ -230,10 +230,10 @@ class Judge:
             case "publish" | "lookup" | "unpublish":
                 silent = {h for f in near if history.silences_hosts(f) for h in f.hosts}
                 is_down = len(silent) >= history.run.copies
-                return history.lacks_registry(call) or is_down or waits_for_keeper
+                return history.lacks_log(call) or is_down or waits_for_keeper
             case "workers":
                 is_apart = any(history.is_apart(call, worker) for worker in history.workers)
-                return is_apart or history.lacks_registry(call)
+                return is_apart or history.lacks_log(call)
         return False
 
     def expulsions(self):

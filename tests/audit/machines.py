@@ -1,4 +1,4 @@
-"""The stage on separate machines, each of which is one host. The first has the registry too.
+"""The stage on separate machines, each of which is one host. The first has the arbiters too.
 
 All go through the same plan, meet before and after each fault, and do their own part of it. They
 meet at a hub on the first machine, on a port that no cut touches. It also gives them one clock,
@@ -17,10 +17,10 @@ from network import shell
 from support import eventually
 
 from . import record
-from .stage import REGISTRY, Stage
+from .stage import ARBITERS, Stage
 
 HUB_PORT = 7500
-PORTS = collections.defaultdict(lambda: "7400", {REGISTRY: "7100-7102"})
+PORTS = collections.defaultdict(lambda: "7400", {ARBITERS: "7100-7102"})
 # The number of our routing rules, and of their table, whose only route leads nowhere.
 TABLE = 7400
 
@@ -76,7 +76,7 @@ class Machine(Stage):
         self.first_comparison = self.compare_clocks()
         record.set_clock(self.first_comparison[1])
         super().__init__(folder, run)
-        self.here = [rank, REGISTRY] if rank == 0 else [rank]
+        self.here = [rank, ARBITERS] if rank == 0 else [rank]
 
     def meet(self, news=None):
         return self.hub.meet(self.rank, news)
@@ -99,17 +99,17 @@ class Machine(Stage):
             ip route add default dev audit-sink src {self.addresses[self.rank]} table {TABLE}
         """)
         places = {host: (address, []) for host, address in enumerate(self.addresses)}
-        return {REGISTRY: places[0], **places}
+        return {ARBITERS: places[0], **places}
 
     def clear_network(self):
         script = f"while ip rule del pref {TABLE}; do :; done; ip link del audit-sink"
         subprocess.run(["sh", "-c", script], stderr=subprocess.DEVNULL)
 
     def rerouting_commands(self, source, target, is_dropped):
-        assert {source, target} != {0, REGISTRY}, "these two are on one machine"
+        assert {source, target} != {0, ARBITERS}, "these two are on one machine"
         rule = f"pref {TABLE} to {self.places[target][0]} ipproto tcp table {TABLE}"
-        ends = [f"dport {PORTS[target]}"] * (source != REGISTRY)
-        ends += [f"sport {PORTS[source]}"] * (target != REGISTRY)
+        ends = [f"dport {PORTS[target]}"] * (source != ARBITERS)
+        ends += [f"sport {PORTS[source]}"] * (target != ARBITERS)
         return [f"ip rule {'add' if is_dropped else 'del'} {rule} {end}" for end in ends]
 
     def start_clients(self):

@@ -89,7 +89,7 @@ def back_then_fellow_dies(stage):
 def one_of_two_returns(stage):
     """Both keepers are expelled, and one dies out there. The other's copies must be enough."""
     hosts = stage.fellow_keepers()[:2]
-    with stage.cut(hosts[:1], registry=True), stage.frozen(hosts[1]):
+    with stage.cut(hosts[:1], arbiters=True), stage.frozen(hosts[1]):
         sleep(42)
         stage.out.subtract(hosts[1:])
         death = stage.dead(hosts[1])
@@ -104,7 +104,7 @@ def flapping(stage):
     hosts = stage.fellow_keepers()
     for turn in range(10):
         host = hosts[turn % len(hosts)]
-        with stage.frozen(host) if turn % 3 else stage.cut([host], registry=True):
+        with stage.frozen(host) if turn % 3 else stage.cut([host], arbiters=True):
             sleep(stage.random.uniform(1.5, 4))
         sleep(stage.random.uniform(0, 1.5))
 
@@ -117,8 +117,8 @@ def keepers_parted(seconds, way):
     return during(seconds, fault)
 
 
-def death_without_registry(stage):
-    with stage.registry_down():
+def death_without_log(stage):
+    with stage.log_down():
         sleep(3)
         death = stage.dead(*stage.pick())
         death.__enter__()
@@ -128,7 +128,7 @@ def death_without_registry(stage):
 
 
 def leader_dies(stage):
-    stage.kill_registry_leader()
+    stage.kill_leader()
 
 
 def drain_and_stop(stage):
@@ -155,11 +155,11 @@ def storm(seconds, deaths):
             other = dice.choice([each for each in stage.hosts if each != host])
             faults = [
                 stage.frozen(host),
-                stage.cut([host], registry=True, way=way),
+                stage.cut([host], arbiters=True, way=way),
                 stage.cut([host], way=way),
                 stage.cut([host], [other], way=way),
-                stage.no_registry(host),
-                *[stage.registry_down()] * (number == 1),
+                stage.no_arbiters(host),
+                *[stage.log_down()] * (number == 1),
             ]
             is_death = deaths and number == 0
             with stage.dead(host, power=way == "both") if is_death else dice.choice(faults):
@@ -189,8 +189,8 @@ def slow(seconds, mbit):
     return during(seconds, lambda stage: stage.slow(stage.fellow_keepers()[0], mbit))
 
 
-def suspended(seconds, registry=False):
-    return during(seconds, lambda stage: stage.suspended(registry))
+def suspended(seconds, arbiters=False):
+    return during(seconds, lambda stage: stage.suspended(arbiters))
 
 
 def damage(count):
@@ -227,12 +227,12 @@ def cut_from_most(stage):
         sleep(10)
 
 
-def registry_down(seconds, **how):
-    return during(seconds, lambda stage: stage.registry_down(**how))
+def log_down(seconds, **how):
+    return during(seconds, lambda stage: stage.log_down(**how))
 
 
-def no_registry(seconds):
-    return during(seconds, lambda stage: stage.no_registry(*stage.pick()))
+def no_arbiters(seconds):
+    return during(seconds, lambda stage: stage.no_arbiters(*stage.pick()))
 
 
 def many_workers_fail(stage):
@@ -255,36 +255,36 @@ def one_disk_is_damaged(stage):
 
 
 def crowded_passes(hosts=8, share=1.0):
-    """The last host has the busiest owner, and the first may have the registry."""
+    """The last host has the busiest owner, and the first may have the arbiters."""
     last = hosts - 1
     in_memory = [
         during(12, lambda stage: stage.dead(last, power=True)),
         many_workers_fail,
         keepers_parted(12, "both"),
         during(10, lambda stage: stage.frozen(1)),
-        during(38, lambda stage: stage.cut([last - 1], registry=True)),
+        during(38, lambda stage: stage.cut([last - 1], arbiters=True)),
         dead(4, 2),
     ]
     spilling = [
         one_disk_fills,
         leader_dies,
-        registry_down(35),
-        death_without_registry,
-        registry_down(3, emptied=True),
+        log_down(35),
+        death_without_log,
+        log_down(3, lost=True),
         one_disk_is_damaged,
     ]
     # About 12 GiB are alive, with every copy.
     roomy, tight = (f"--memory={int(mib * max(share, 0.4) / hosts)}MiB" for mib in (40960, 8192))
     common = {"hosts": hosts, "crowd": share, "rest": 16}
     brief = [
-        during(6, lambda stage: stage.cut([last], registry=True)),
+        during(6, lambda stage: stage.cut([last], arbiters=True)),
         during(2, lambda stage: stage.dead(last, power=True)),
     ]
     return {
         "short-crowd": [Run("short-crowd", brief, hosts, load=0.1, rest=3, crowd=0.012)],
         "full": [
             Run("full-hosts", in_memory, flags=(roomy,), **common),
-            Run("full-disks-registry", spilling, flags=(tight,), spills=True, **common),
+            Run("full-disks-log", spilling, flags=(tight,), spills=True, **common),
         ],
     }
 
@@ -299,21 +299,21 @@ PASSES = {
         Run("apart", [keepers_die(10, 30), keepers_die(10, 8, True, False), back_then_fellow_dies]),
         Run("both-die", [dead(40, 2), keepers_said_dead, keepers_die(2.5, 5, power=True)]),
         Run("frozen", [frozen(27), frozen(55), frozen(12, workers=False), flapping]),
-        Run("both-away", [frozen(45, 2), isolated(45, 2, registry=True), one_of_two_returns]),
+        Run("both-away", [frozen(45, 2), isolated(45, 2, arbiters=True), one_of_two_returns]),
         Run(
             "cuts",
-            [isolated(40), isolated(20, way="in"), isolated(40, way="out", registry=True)],
+            [isolated(40), isolated(20, way="in"), isolated(40, way="out", arbiters=True)],
             flags=ENCRYPTED,
         ),
         Run("pairs", [keepers_parted(45, "both"), keepers_parted(20, "in"), isolated(20, 2)]),
         Run(
-            "registry",
+            "arbiters",
             [
                 leader_dies,
-                registry_down(45),
-                no_registry(40),
-                death_without_registry,
-                registry_down(5, emptied=True),
+                log_down(45),
+                no_arbiters(40),
+                death_without_log,
+                log_down(5, lost=True),
             ],
         ),
         Run("three-copies", [two_of_three_die, frozen(40, 3), flapping, dead(5, 3)], copies=3),
@@ -321,7 +321,7 @@ PASSES = {
     ],
     "second": [
         Run(
-            "suspended", [suspended(60), suspended(40, registry=True), suspended(3), suspended(12)]
+            "suspended", [suspended(60), suspended(40, arbiters=True), suspended(3), suspended(12)]
         ),
         Run("detours", [cut_from_most, keepers_parted(20, "out"), keepers_parted(5, "both")]),
         Run("spill-deaths", [keepers_die(10, 8), frozen(40, 2), flapping], **SPILLING),

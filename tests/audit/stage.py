@@ -1,4 +1,4 @@
-"""Real nodes in network namespaces, a real etcd, their clients, and all that can be done to them.
+"""Real nodes in network namespaces, three arbiters, the clients, and all that can befall them.
 
 It runs inside namespaces of its own. Every fault is recorded from before it starts until after it
 has ended.
@@ -19,7 +19,7 @@ import time
 from pathlib import Path
 from types import SimpleNamespace
 
-from faults import Etcd, paused
+from faults import paused
 from network import SWITCH, add_host, shell
 from support import MOORINGS, eventually, shared_bytes
 
@@ -28,7 +28,8 @@ from .client import NAMES
 from .deputy import ROLES
 from .record import Recorder, now
 
-REGISTRY = "registry"
+ARBITERS = "arbiters"
+VOTERS = 3
 # The last on each host is its deputy.
 WORKERS_PER_HOST = 3
 # Nobody has this hardware address, so what is sent to it vanishes without an error.
@@ -53,7 +54,7 @@ class Stage:
     def __init__(self, record, run):
         self.record, self.run, self.random = record, run, random.Random(run.name)
         self.hosts, self.nodes, self.clients = list(range(run.hosts)), {}, {}
-        self.here = [*self.hosts, REGISTRY]
+        self.here, self.arbiters, self.arbiter_ids = [*self.hosts, ARBITERS], {}, {}
         self.folder, self.recorder = Path("/run/audit"), Recorder(record)
         self.out, self.host_of, self.listing = collections.Counter(), {}, []
         self.dropped, self.rerouting = collections.Counter(), threading.Lock()
@@ -65,7 +66,7 @@ class Stage:
 
     @property
     def leads(self):
-        return REGISTRY in self.here
+        return ARBITERS in self.here
 
     def meet(self, news=None):
         """Waits for the other machines, and gives the news of the one that leads."""
@@ -82,7 +83,7 @@ class Stage:
             ip address add {SWITCH}/24 dev switch
             ip link set switch up
         """)
-        return {REGISTRY: (SWITCH, []), **{host: add_host(host) for host in self.hosts}}
+        return {ARBITERS: (SWITCH, []), **{host: add_host(host) for host in self.hosts}}
 
     def start(self):
         shell(f"""
@@ -93,12 +94,15 @@ class Stage:
         (self.folder / "secret").touch(0o600)
         (self.folder / "secret").write_bytes(self.secret or os.urandom(32).hex().encode())
         self.places = self.lay_network()
-        self.etcd = Etcd(self.folder / "etcd", 3)
-        self.etcd.clients = [f"{self.places[REGISTRY][0]}:{7100 + member}" for member in range(3)]
+        self.seeds = [f"{self.places[ARBITERS][0]}:{7100 + number}" for number in range(VOTERS)]
         if self.leads:
             run = self.run
             self.recorder.note("run", name=run.name, hosts=run.hosts, copies=run.copies)
-            self.etcd.start()
+            for number in range(VOTERS):
+                self.launch_arbiter(number)
+            eventually(lambda: len(list(self.folder.glob("arbiter-?"))) == VOTERS)
+            self.command("init", f"--voters={VOTERS}", arbiter=0)
+            self.await_arbiters(*self.arbiters)
         self.meet()
         for host in self.local(self.hosts):
             self.disk(host).mkdir()
@@ -125,15 +129,30 @@ class Stage:
     def disk(self, host):
         return self.folder / f"disk-{host}"
 
+    def launch(self, name, prefix, *flags):
+        words = [*prefix, MOORINGS, "node", *flags, f"--join={','.join(self.seeds)}"]
+        words += [f"--socket={self.folder}/{name}", f"--secret-file={self.folder}/secret"]
+        with open(self.record / f"{name}.log", "a") as log:
+            words.append(f"--copies={self.run.copies}")
+            return subprocess.Popen(words, stdout=subprocess.PIPE, stderr=log)
+
     def start_node(self, host):
         address, prefix = self.places[host]
-        words = [*prefix, MOORINGS, "node", f"--listen={address}:7400", *self.run.flags]
-        words += [f"--registry=etcd://{','.join(self.etcd.clients)}", f"--copies={self.run.copies}"]
-        words += [f"--socket={self.folder}/node-{host}", f"--secret-file={self.folder}/secret"]
-        words += [f"--spill-directory={self.disk(host)}"] * self.run.spills
-        with open(self.record / f"node-{host}.log", "a") as log:
-            self.nodes[host] = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=log)
+        flags = [f"--listen={address}:7400", *self.run.flags]
+        flags += [f"--spill-directory={self.disk(host)}"] * self.run.spills
+        self.nodes[host] = self.launch(f"node-{host}", prefix, *flags)
         assert self.nodes[host].stdout.readline(), f"node {host} did not start"
+
+    def launch_arbiter(self, number):
+        flags = ["--arbiter", f"--listen={self.seeds[number]}"]
+        flags += [flag for flag in self.run.flags if flag == "--encrypt-values"]
+        self.arbiters[number] = self.launch(f"arbiter-{number}", [], *flags)
+
+    def await_arbiters(self, *numbers):
+        for number in numbers:
+            line = self.arbiters[number].stdout.readline()
+            assert line, f"arbiter {number} did not start"
+            self.arbiter_ids[number] = json.loads(line)["node"]
 
     def start_clients(self):
         for slot in self.loaders:
@@ -164,11 +183,14 @@ class Stage:
         while not self.is_done.wait(1):
             crowd.write_roll(self.folder)
 
-    def command(self, *words, host=None):
+    def command(self, *words, host=None, arbiter=None):
         """Asks a node that no fault touches, if there is one."""
         well = [each for each in self.nodes if not self.out[each]] or list(self.nodes)
-        host = random.choice(well) if host is None else host
-        words = [MOORINGS, *words, f"--node={self.folder}/node-{host}"]
+        if arbiter is None:
+            name = f"node-{random.choice(well) if host is None else host}"
+        else:
+            name = f"arbiter-{arbiter}"
+        words = [MOORINGS, *words, f"--node={self.folder}/{name}"]
         return subprocess.run(words, capture_output=True, text=True, timeout=90, check=True).stdout
 
     def watch(self):
@@ -216,8 +238,8 @@ class Stage:
 
     def finish(self):
         """The clients let go of everything but stay, since closing would hide a leaked hold."""
-        ended = [each for each in (*self.nodes.values(), *self.clients.values()) if each.poll()]
-        for process in ended:
+        everyone = (*self.nodes.values(), *self.clients.values(), *self.arbiters.values())
+        for process in [each for each in everyone if each.poll()]:
             self.recorder.note("crash", why=f"{process.args} ended with {process.poll()}")
         with self.call("ending"):
             self.meet()
@@ -293,7 +315,7 @@ class Stage:
         change(-1)
 
     def rerouting_commands(self, source, target, is_dropped):
-        entry = f"{self.places[target][0]} dev {'switch' if source == REGISTRY else 'eth0'}"
+        entry = f"{self.places[target][0]} dev {'switch' if source == ARBITERS else 'eth0'}"
         change = f"replace {entry} lladdr {NOWHERE} nud permanent" if is_dropped else f"del {entry}"
         return [" ".join([*self.places[source][1], "ip neigh", change])]
 
@@ -302,13 +324,13 @@ class Stage:
         return out * (way != "in") + [pair[::-1] for pair in out] * (way != "out")
 
     @contextlib.contextmanager
-    def cut(self, hosts, others=None, registry=False, way="both"):
+    def cut(self, hosts, others=None, arbiters=False, way="both"):
         """`hosts` is the smaller side. With `others`, the rest still reach both."""
         kind = "cut" if others is None else "pair"
         others = [host for host in self.hosts if host not in hosts] if others is None else others
         with (
-            self.fault(kind, hosts, others=others, registry=registry, way=way),
-            self.dropping(self.routes(hosts, others + [REGISTRY] * registry, way)),
+            self.fault(kind, hosts, others=others, arbiters=arbiters, way=way),
+            self.dropping(self.routes(hosts, others + [ARBITERS] * arbiters, way)),
         ):
             yield
 
@@ -341,9 +363,10 @@ class Stage:
             yield
 
     @contextlib.contextmanager
-    def suspended(self, registry):
+    def suspended(self, arbiters):
         """The whole job, in any order, as a batch scheduler does it."""
-        processes = [*self.nodes.values(), *self.clients.values(), *self.etcd.processes * registry]
+        processes = [*self.nodes.values(), *self.clients.values()]
+        processes += self.arbiters.values() if arbiters else []
         self.random.shuffle(processes)
         with self.fault("suspended"), paused(*(process.pid for process in processes)):
             yield
@@ -403,29 +426,44 @@ class Stage:
             self.start_client(slot)
 
     @contextlib.contextmanager
-    def no_registry(self, *hosts):
-        with self.fault("no-registry", hosts), self.dropping(self.routes(hosts, [REGISTRY])):
+    def no_arbiters(self, *hosts):
+        with self.fault("no-arbiters", hosts), self.dropping(self.routes(hosts, [ARBITERS])):
             yield
 
     @contextlib.contextmanager
-    def registry_down(self, emptied=False):
-        with self.fault("registry-down"):
-            self.etcd.kill()
+    def log_down(self, lost=False):
+        """Every arbiter is paused. If they are `lost`, an operator recovers without them."""
+        with self.fault("log-down"):
+            if not lost:
+                with paused(*(arbiter.pid for arbiter in self.arbiters.values())):
+                    yield
+                return
+            self.kill_arbiters(*self.arbiters)
             yield
-            if emptied and self.leads:
-                shutil.rmtree(self.etcd.data)
             if self.leads:
-                self.etcd.start()
-            if emptied and self.leads:
-                self.command("restore")
+                self.command("recover", f"--without={','.join(self.arbiter_ids.values())}")
+                self.command("recover", "--accept")
+                self.restart_arbiters(*self.arbiters)
 
-    def kill_registry_leader(self):
-        with self.fault("registry-down"):
+    def kill_arbiters(self, *numbers):
+        for number in numbers:
+            self.arbiters[number].kill()
+            self.arbiters[number].wait()
+
+    def restart_arbiters(self, *numbers):
+        for number in numbers:
+            self.launch_arbiter(number)
+        self.await_arbiters(*numbers)
+
+    def leader(self):
+        return json.loads(self.command("status", "--json"))["leader"]
+
+    def kill_leader(self):
+        with self.fault("log-down"):
             if not self.leads:
                 return
-            leader = self.etcd.leader()
-            leader.kill()
-            eventually(self.etcd.leader, 60)
-        self.etcd.processes[self.etcd.processes.index(leader)] = subprocess.Popen(
-            leader.args, stderr=subprocess.DEVNULL
-        )
+            id = self.leader()
+            (number,) = (number for number, its in self.arbiter_ids.items() if its == id)
+            self.kill_arbiters(number)
+            eventually(lambda: self.leader() not in (id, None), 60)
+        self.restart_arbiters(number)

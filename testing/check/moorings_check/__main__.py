@@ -23,9 +23,9 @@ from .record import Clock, Fault, Log
 
 HAND_WRITTEN_SLACK_S = 2.0
 HAND_WRITTEN_KINDS = {
-    *("kill-node", "stop-node", "absent", "drain", "pause-host", "cut", "cut-registry"),
+    *("kill-node", "stop-node", "absent", "drain", "pause-host", "cut", "cut-arbiter"),
     *("kill-worker", "pause-worker", "corrupt", "delay", "clock-jump", "cut-direct"),
-    *("slow", "starve", "lossy"),
+    *("slow", "starve", "lossy", "pause-arbiter"),
 }
 
 
@@ -81,8 +81,7 @@ def parser() -> argparse.ArgumentParser:
     add("--faults", help=f"none, or some of {','.join(plan.NAMES)} (all that are possible)")
     add("--series", type=int, default=1, help="of episodes at once, each on its own hosts (1)")
     add("--record", type=Path, help="a new folder to keep the record and the logs in")
-    etcd = shutil.which("etcd", path=f".tools:{os.environ.get('PATH', '')}")
-    add("--etcd", default=etcd, help="the etcd program, or '' for the file registry")
+    add("--voters", type=int, help="how many hosts vote, with no arbiter (one arbiter votes)")
     # Gains the disk's faults: one run met 2,915 refused writes and 204 damaged copies. Off, since
     # it needs a disk. Turn it on after a change to spilling. See journal/spilling.md.
     add("--spill-directory", type=Path, help="for the nodes; the disk's faults need it")
@@ -107,6 +106,7 @@ def make_plan(options: argparse.Namespace, names: list[str], series: int = 1) ->
     shape = options.hosts, options.workers, options.puts, options.handoffs
     crowd = options.handles, options.forwards
     new = Plan(options.seed, *shape, *crowd, begin=0, stop=options.seconds, copies=options.copies)
+    new.voters = getattr(options, "voters", None)
     new.aimed, new.fills = options.aimed, options.fill
     new.name_calls_per_s, new.broadcasts_per_s = options.published, options.broadcasts
     plan.draw_faults(new, names, series)
@@ -122,7 +122,10 @@ def fault_names(text: str | None, possible: list[str]) -> list[str]:
 
 def run_here(options: argparse.Namespace) -> int:
     """start a cluster on this machine, inject faults, and judge it (the default)"""
-    possible = [name for name in plan.NAMES if options.etcd or plan.needs(name) != "etcd"]
+    if options.voters is not None and options.voters < 5:
+        sys.exit("Some faults take two hosts at once, so the check needs --voters 5 or more.")
+    lacking = "arbiter" if options.voters else "voters"
+    possible = [name for name in plan.NAMES if plan.needs(name) != lacking]
     possible = [n for n in possible if options.spill_directory or plan.needs(n) != "disks"]
     if not loss.is_allowed():
         possible.remove("lossy")
@@ -137,10 +140,10 @@ def run_here(options: argparse.Namespace) -> int:
     folder.mkdir(parents=True, exist_ok=True)
     if any(folder.iterdir()):
         sys.exit(f"{folder} is not empty.")
-    registry = "etcd" if options.etcd else "the file registry, so without the faults that need etcd"
-    note(f"Seed {options.seed}, {options.seconds:.0f} s of load, on {registry}. Record: {folder}")
-    proxies = any(plan.needs(name) in ("proxies", "etcd") for name in names)
-    settings = options.binary, options.memory, options.etcd, proxies, options.flaw
+    shape = f"{options.voters} voters" if options.voters else "one arbiter"
+    note(f"Seed {options.seed}, {options.seconds:.0f} s of load, on {shape}. Record: {folder}")
+    proxies = any(plan.needs(name) in ("proxies", "arbiter", "voters") for name in names)
+    settings = options.binary, options.memory, proxies, options.flaw
     new = make_plan(options, names, options.series)
     new.spill_directory = options.spill_directory
     Cluster(new, folder, Clock.of(folder), *settings).run()
@@ -178,6 +181,8 @@ def drain_one_host(options: argparse.Namespace) -> int:
 def judge_records(options: argparse.Namespace) -> int:
     """judge records that were written earlier"""
     listed = tomllib.loads(options.faults.read_text()).get("fault", []) if options.faults else []
+    if any("registry" in fields or fields.get("kind") == "cut-registry" for fields in listed):
+        sys.exit("There is no registry any more. In the list of faults, write `arbiter` for it.")
     faults = [Fault(**{"slack_s": HAND_WRITTEN_SLACK_S, **fields}) for fields in listed]
     if unknown := {fault.kind for fault in faults} - HAND_WRITTEN_KINDS:
         sys.exit(f"Unknown kinds of fault: {unknown}. Choose from {sorted(HAND_WRITTEN_KINDS)}.")

@@ -38,7 +38,7 @@ def asks_keepers(call: Failure) -> bool:
 class Causes:
     def __init__(self, history: History):
         self.history = history
-        self.outages = [f for f in history.faults if self.is_registry_outage(f)]
+        self.outages = [f for f in history.faults if self.is_outage(f)]
         faults = sorted([*history.faults, *felt_cuts(history)], key=lambda fault: fault.start)
         self.troubles = [t for fault in faults for t in self.troubles_of(fault)]
         self.on_host: dict[int, list[Trouble]] = defaultdict(list)
@@ -56,16 +56,18 @@ class Causes:
         self.own_faults = {w: self.faults_of(w) for w in history.workers.values()}
         self.blamed: dict[tuple, Failure] = {}  # (sender, receiver, messages sent): the flush
 
-    def is_registry_outage(self, fault: Fault) -> bool:
-        """While most hosts can't reach the registry, nobody may be expelled."""
-        parted = fault.kind == "cut-registry" or fault.kind == "cut" and fault.registry
+    def is_outage(self, fault: Fault) -> bool:
+        """While most hosts can't reach the arbiter, nobody may be expelled."""
+        if fault.kind == "pause-arbiter":
+            return True
+        parted = fault.kind == "cut-arbiter" or fault.kind == "cut" and fault.arbiter
         return parted and 2 * len(fault.hosts or range(self.history.hosts)) > self.history.hosts
 
     def troubles_of(self, fault: Fault) -> Iterator[Trouble]:
         kind = fault.kind
-        if kind not in ("kill-node", "stop-node", "pause-host", "cut", "cut-registry", "corrupt"):
+        if kind not in ("kill-node", "stop-node", "pause-host", "cut", "cut-arbiter", "corrupt"):
             return
-        if kind == "cut-registry" and fault in self.outages:
+        if kind == "cut-arbiter" and fault in self.outages:
             return
         start, end = fault.start - fault.slack_s, fault.end + fault.slack_s
         expelled_by = fault.start + fault.slack_s + EXPELLED_BY_S
@@ -75,10 +77,10 @@ class Causes:
         is_minority = 2 * len(fault.hosts) < self.history.hosts
         stranded = kind == "cut" and fault.others is None and is_minority
         total = kind == "cut" and fault.others is None and not fault.one_way
-        total = total and (fault.registry or stranded and self.is_alone_in(fault))
+        total = total and (fault.arbiter or stranded and self.is_alone_in(fault))
         certain = kind in ("kill-node", "stop-node", "pause-host") or total
-        # A host is expelled if it is cut off from the registry, or from all of a majority.
-        silent = kind == "cut-registry" or fault.registry or stranded
+        # A host is expelled if it is cut off from the arbiter, or from all of a majority.
+        silent = kind == "cut-arbiter" or fault.arbiter or stranded
         safe_s = SAFE_PAUSE_S if kind == "pause-host" else SAFE_CUT_S if silent else inf
         fatal = kind in ("kill-node", "stop-node")
         may = fatal or end - start >= safe_s
@@ -134,8 +136,8 @@ class Causes:
         for trouble in self.threats(worker):
             fault = trouble.fault
             if trouble.must_expel and worker.joined < trouble.start:
-                # A host that is cut off from the registry can learn its fate only once it is back.
-                moment = trouble.end + SETTLE_S if fault.registry else trouble.silent_until
+                # A host that is cut off from the arbiter can learn its fate only once it is back.
+                moment = trouble.end + SETTLE_S if fault.arbiter else trouble.silent_until
                 sentences.append((moment, fault))
         return min(sentences, key=lambda sentence: sentence[0])
 
@@ -167,7 +169,7 @@ class Causes:
     def isolated(self, host: int, began: float, ended: float) -> bool:
         """The host itself is down, or can't count on reaching any other."""
         for trouble in self.on_host[host]:
-            harmless = trouble.fault.kind == "cut-registry" or trouble.fault.others is not None
+            harmless = trouble.fault.kind == "cut-arbiter" or trouble.fault.others is not None
             if (trouble.may_expel or not harmless) and trouble.active(began, ended):
                 return True
         return self.under("absent", host, began, ended)
@@ -182,7 +184,7 @@ class Causes:
 
     def explains(self, failure: Failure) -> bool:
         worker, error, span = failure.worker, failure.error, (failure.began, failure.ended)
-        if error in WAITS and self.registry_silent(failure):
+        if error in WAITS and self.log_silent(failure):
             return True
         if worker is None:
             return self.isolated(failure.host, *span) or self.name_may_be_taken(failure)
@@ -206,8 +208,8 @@ class Causes:
             return any(self.explains_send(failure, receiver) for receiver in failure.subject)
         return failure.call != "recv" and self.explains_ticket(failure)
 
-    def registry_silent(self, failure: Failure) -> bool:
-        """A node that hasn't heard the registry for that long can't know that it is a member."""
+    def log_silent(self, failure: Failure) -> bool:
+        """A node that hasn't heard the log for that long can't know that it is a member."""
         grace_s = 0 if failure.call in ("connect", "greet", *NAME_CALLS) else SAFE_CUT_S
         return any(
             failure.host in (outage.hosts or [failure.host])

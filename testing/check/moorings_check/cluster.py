@@ -1,6 +1,8 @@
 """A cluster on this machine, each node on a loopback address of its own, and what befalls it."""
 
 import contextlib
+import itertools
+import json
 import os
 import random
 import select
@@ -16,13 +18,15 @@ from math import inf
 from pathlib import Path
 
 from . import disk, machine
+from .aims import Aims
 from .host import Host, drain_host
 from .plan import SLOW_DISK_S, Plan
-from .proxy import LISTEN_PORT, PROXY_PORT, REGISTRY_PORT, Proxy
+from .proxy import ARBITER, ARBITER_LAST_PART, LISTEN_PORT, PROXY_PORT, Proxy
 from .record import Clock, Fault, Log
 
 START_WITHIN_S = 60
-ETCD_PORT = 7003
+LEADER_WITHIN_S = 5
+AIM_SLACK_S = 0.05
 DAMAGED_SHARE = 0.3  # of the 64 KiB stretches, so that many values are spoilt only in the middle
 OWN_KILL_WITHIN_S = 3.5  # a worker that is to kill its node just after a put has this long
 
@@ -34,7 +38,6 @@ class Cluster:
     clock: Clock
     command: str
     memory_bytes: int
-    etcd: str | None
     proxies: bool
     flaw: str | None
 
@@ -53,7 +56,7 @@ class Cluster:
 
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
-        """The registry, the proxies and the nodes, with no load."""
+        """The proxies, the arbiter and the nodes, with no load."""
         self.log = Log(self.folder, self.clock, None)
         self.nodes: dict[int, subprocess.Popen] = {}
         self.loads: dict[int, int] = {}
@@ -66,7 +69,7 @@ class Cluster:
                 yield
 
     def ip(self, host: int) -> str:
-        return f"{self.subnet}.{host + 1}"
+        return f"{self.subnet}.{ARBITER_LAST_PART if host == ARBITER else host + 1}"
 
     def address(self, host: int) -> str:
         return str(self.scratch / f"{host}.sock")
@@ -94,61 +97,53 @@ class Cluster:
         """Also moves the plan, which was timed from 0, to when the cluster is ready."""
         (self.scratch / "secret").touch(0o600)
         (self.scratch / "secret").write_text(os.urandom(32).hex())
-        etcd = self.start_etcd() if self.etcd else None
         self.plan.postpone(self.clock.now() + 8 + self.plan.hosts / 4 + self.plan.workers / 200)
         suspensions = (fault for fault in self.plan.faults if fault.kind == "suspend")
         self.clock.suspensions.extend((fault.start + fault.end) / 2 for fault in suspensions)
-        hosts = range(self.plan.hosts)
-        for host in hosts if self.proxies else []:
-            self.fork(self.run_proxy, host, etcd)
-        for host in hosts if self.proxies else []:
-            await_port(self.ip(host), REGISTRY_PORT if etcd else PROXY_PORT)
+        self.aims = Aims(self.plan.faults)
+        places = [*([] if self.plan.voters else [ARBITER]), *range(self.plan.hosts)]
+        for host in places if self.proxies else []:
+            self.fork(self.run_proxy, host)
+        for host in places if self.proxies else []:
+            await_port(self.ip(host), PROXY_PORT)
         late = [fault.hosts[0] for fault in self.plan.faults if fault.kind == "absent"]
         # One by one, so that the seed also fixes which hosts begin by sharing values.
-        for host in (host for host in hosts if host not in late):
-            self.launch_node(host)
+        for host in (host for host in places if host not in late):
+            self.launch_node(host, founds=host == places[0])
             self.await_node(host)
 
     def run_load(self, host: int) -> None:
         arguments = (self.address(host), self.memory_bytes, self.command, self.folder)
         Host(self.plan, host, *arguments, self.clock).run()
 
-    def run_proxy(self, host: int, etcd: tuple[str, int] | None) -> None:
-        log = Log(self.folder, self.clock, host)
-        Proxy(self.plan, host, self.clock, log).run(self.ip(host), etcd)
+    def run_proxy(self, host: int) -> None:
+        log = Log(self.folder, self.clock, None if host == ARBITER else host)
+        Proxy(self.plan, host, self.clock, log).run(self.ip(host), self.aims)
 
-    def start_etcd(self) -> tuple[str, int]:
-        clients, peers = (f"http://{self.ip(0)}:{port}" for port in (ETCD_PORT, ETCD_PORT + 1))
-        settings = {
-            "data-dir": self.scratch / "etcd",
-            "listen-client-urls": clients,
-            "advertise-client-urls": clients,
-            "listen-peer-urls": peers,
-            "initial-advertise-peer-urls": peers,
-            "initial-cluster": f"default={peers}",
-        }
-        self.spawn("etcd", [str(self.etcd), *(f"--{k}={v}" for k, v in settings.items())])
-        await_port(self.ip(0), ETCD_PORT)
-        return self.ip(0), ETCD_PORT
+    def reached_at(self, host: int) -> str:
+        return f"{self.ip(host)}:{PROXY_PORT if self.proxies else LISTEN_PORT}"
 
-    def launch_node(self, host: int) -> None:
-        ip = self.ip(host)
-        etcd = f"{ip}:{REGISTRY_PORT}" if self.proxies else f"{self.ip(0)}:{ETCD_PORT}"
+    def launch_node(self, host: int, founds: bool = False) -> None:
+        seeds = range(self.plan.hosts) if self.plan.voters else [ARBITER]
         settings = {
-            "listen": f"{ip}:{LISTEN_PORT}",
-            "advertise": f"{ip}:{PROXY_PORT}" if self.proxies else None,
-            "registry": f"etcd://{etcd}" if self.etcd else f"file://{self.scratch}/registry",
+            "listen": f"{self.ip(host)}:{LISTEN_PORT}",
+            "advertise": self.reached_at(host),
             "socket": self.address(host),
-            "memory": self.memory_bytes,
             "copies": self.plan.copies,
             "secret-file": self.scratch / "secret",
             "flaw": self.flaw,
-            "spill-directory": self.plan.spill_directory,
         }
+        if founds:
+            settings["voters"] = self.plan.voters or 1
+        else:
+            settings["join"] = ",".join(map(self.reached_at, seeds))
+        if host != ARBITER:
+            settings |= {"memory": self.memory_bytes, "spill-directory": self.plan.spill_directory}
         command = [self.command, "node", *(f"--{k}={v}" for k, v in settings.items() if v)]
+        command += ["--found"] * founds + ["--arbiter"] * (host == ARBITER)
         prepare = self.give_a_faulty_disk(host) or machine.die_with_parent
         self.nodes[host] = self.spawn(
-            f"node{host}", command, stdout=subprocess.PIPE, preexec_fn=prepare
+            name_of(host), command, stdout=subprocess.PIPE, preexec_fn=prepare
         )
 
     def give_a_faulty_disk(self, host: int) -> Callable[[], None] | None:
@@ -172,17 +167,43 @@ class Cluster:
         output = self.nodes[host].stdout
         assert output
         if not (select.select([output], [], [], START_WITHIN_S)[0] and output.readline()):
-            sys.exit(f"Node {host} did not start. See {self.folder}/node{host}.log")
-        self.log("up", host)
+            sys.exit(f"A node did not start. See {self.folder}/{name_of(host)}.log")
+        if host != ARBITER:
+            self.log("up", host)
+
+    def aim(self, fault: Fault) -> None:
+        """Asks until some node names a leader that is running."""
+        deadline = time.monotonic() + LEADER_WITHIN_S
+        running = [host for host, node in self.nodes.items() if node.poll() is None]
+        for asked in itertools.cycle(running):
+            leader = self.leader_according_to(asked)
+            if leader is not None and leader in running:
+                return self.aims.aim(fault, leader)
+            if time.monotonic() > deadline:
+                break
+        sys.exit(f"The log had no leader for {LEADER_WITHIN_S} s. See the logs in {self.folder}")
+
+    def leader_according_to(self, asked: int) -> int | None:
+        command = [self.command, "status", "--json", "--node", self.address(asked)]
+        try:
+            status = json.loads(subprocess.check_output(command, timeout=LEADER_WITHIN_S))
+        except subprocess.SubprocessError:
+            return None
+        address = status["hosts"].get(status["leader"], {}).get("address")
+        return next((host for host in self.nodes if self.reached_at(host) == address), None)
 
     def steps(self) -> list[tuple[float, int, Callable[[Fault], None], Fault]]:
         steps: list[tuple[float, int, Callable[[Fault], None], Fault]] = []
         for fault in self.plan.faults:
+            if fault.at_leader:
+                steps.append((fault.start, -1, self.aim, fault))
             if fault.kind in ("kill-node", "stop-node"):
                 moment = fault.start + OWN_KILL_WITHIN_S * fault.after_put
                 steps.append((moment, 0, self.end_node, fault))
             elif fault.kind == "pause-host":
                 steps.append((fault.start, 0, self.pause_host, fault))
+            elif fault.kind == "pause-arbiter":
+                steps.append((fault.start, 0, self.pause_arbiter, fault))
             elif fault.kind == "suspend":
                 steps.append((fault.start, 0, self.suspend, fault))
             elif fault.kind == "starve":
@@ -200,6 +221,8 @@ class Cluster:
 
     def log_fault(self, fault: Fault) -> None:
         """For those that the proxies inject, and for a host that has yet to join."""
+        if fault.at_leader:
+            fault = replace(fault, start=self.clock.now(), slack_s=AIM_SLACK_S)
         self.log.fault(replace(fault, end=inf) if fault.kind == "absent" else fault)
 
     def note_if_dead(self, host: int) -> bool:
@@ -226,9 +249,17 @@ class Cluster:
         self.nodes[host].send_signal(signal.SIGCONT)
         self.log.fault(Fault(fault.kind, start, end, [host]))
 
+    def pause_arbiter(self, fault: Fault) -> None:
+        start = self.clock.now()
+        self.nodes[ARBITER].send_signal(signal.SIGSTOP)
+        self.clock.sleep_until(fault.end)
+        self.nodes[ARBITER].send_signal(signal.SIGCONT)
+        self.log.fault(Fault(fault.kind, start, self.clock.now(), fault.hosts))
+
     def suspend(self, fault: Fault) -> None:
-        """As a batch scheduler does, in any order. The registry and the network run on."""
-        pids = [-pid for pid in self.loads.values()] + [node.pid for node in self.nodes.values()]
+        """As a batch scheduler does, in any order. The arbiter and the network run on."""
+        pids = [-pid for pid in self.loads.values()]
+        pids += [node.pid for host, node in self.nodes.items() if host != ARBITER]
         for sign, moment in [(signal.SIGSTOP, fault.start), (signal.SIGCONT, fault.end)]:
             random.Random(moment).shuffle(pids)
             self.clock.sleep_until(moment)
@@ -264,6 +295,10 @@ class Cluster:
         host = fault.hosts[0]
         with open(self.folder / "drain.log", "ab") as output:
             drain_host(host, self.address(host), self.command, self.log, output)
+
+
+def name_of(host: int) -> str:
+    return "arbiter" if host == ARBITER else f"node{host}"
 
 
 def await_port(ip: str, port: int) -> None:

@@ -10,7 +10,10 @@ from .history import History
 from .record import Fault
 
 DETOUR_S = 3.0
-SILENCES = ("kill-node", "stop-node", "absent", "pause-host", "corrupt", "cut-registry")
+SILENCES = (
+    *("kill-node", "stop-node", "absent", "pause-host", "corrupt"),
+    *("cut-arbiter", "pause-arbiter"),
+)
 
 
 def pairs_of(history: History) -> Iterator[Fault]:

@@ -29,6 +29,7 @@ class Plan:
     begin: float
     stop: float
     copies: int = 2
+    voters: int | None = None  # of the hosts; None is one arbiter
     aimed: float = 0  # the share of puts that name their consumers
     fills: bool = False
     spill_directory: Path | None = None
@@ -84,7 +85,11 @@ class Episode:
 
 
 def _isolate(seconds: float, host: int) -> list[Fault]:
-    return [Fault("cut", 0, seconds, [host], registry=True)]
+    return [Fault("cut", 0, seconds, [host], arbiter=True)]
+
+
+def _at_leader(kind: str, start: float, end: float) -> Fault:
+    return Fault(kind, start, end, at_leader=True)
 
 
 def part(start: float, end: float, one: int, other: int, everyone: list[int]) -> list[Fault]:
@@ -119,8 +124,8 @@ EPISODES = {
     "pause-host-29": Episode(46, lambda a, b, _: [Fault("pause-host", 0, 29, [a])]),
     "pause-host-33": Episode(50, lambda a, b, _: [Fault("pause-host", 0, 33, [a])]),
     "isolate": Episode(29, lambda a, b, _: _isolate(12, a), "proxies"),
-    "isolate-long": Episode(57, lambda a, b, _: _isolate(40, a), "etcd"),
-    "isolate-two": Episode(69, lambda a, b, _: _isolate(38, a) + _isolate(52, b), "etcd"),
+    "isolate-long": Episode(57, lambda a, b, _: _isolate(40, a), "proxies"),
+    "isolate-two": Episode(69, lambda a, b, _: _isolate(38, a) + _isolate(52, b), "proxies"),
     "one-way": Episode(
         29,
         lambda a, b, _: [Fault("cut", 0, 12, [a], one_way="out" if a < b else "in")],
@@ -128,13 +133,13 @@ EPISODES = {
     ),
     "partial": Episode(32, lambda a, b, everyone: part(0, 15, a, b, everyone), "proxies"),
     "corrupt": Episode(27, lambda a, b, _: [Fault("corrupt", 0, 10, [a])], "proxies"),
-    "registry-outage": Episode(
-        66, lambda a, b, everyone: [Fault("cut-registry", 0, 60, everyone)], "etcd"
+    "arbiter-outage": Episode(
+        66, lambda a, b, everyone: [Fault("cut-arbiter", 0, 60, everyone)], "arbiter"
     ),
-    "registry-for-one": Episode(
+    "arbiter-for-one": Episode(
         46,
-        lambda a, b, everyone: [Fault("cut-registry", 0, 40, [h for h in everyone if h != a])],
-        "etcd",
+        lambda a, b, everyone: [Fault("cut-arbiter", 0, 40, [h for h in everyone if h != a])],
+        "arbiter",
     ),
     # Neither is expelled or restarted before the second dies, so only an early repair helps.
     "lose-two-apart": Episode(
@@ -152,7 +157,7 @@ EPISODES = {
     "disk-slow": Episode(20, lambda a, b, _: [Fault("disk-slow", 0, 15, [a])], "disks"),
     # Damage lies hidden until it is read, so it is always the same host's, and never a last copy.
     "disk-damage": Episode(12, lambda a, b, _: [Fault("disk-damage", 4, 4, [0])], "disks"),
-    # It keeps its lease, and what it held must be freed before the cut heals.
+    # It still reaches the arbiter, and what it held must be freed before the cut heals.
     "stranded": Episode(72, lambda a, b, _: [Fault("cut", 0, 55, [a])], "proxies"),
     # The check's clock stands still meanwhile, so this is short.
     "suspend": Episode(20, lambda a, b, everyone: [Fault("suspend", 0, 0.2, everyone)]),
@@ -163,6 +168,18 @@ EPISODES = {
     ),
     "starve": Episode(40, lambda a, b, _: [Fault("starve", 0, 30, [a])]),
     "lossy": Episode(40, lambda a, b, _: [Fault("lossy", 0, 30, [a])], "proxies"),
+    "pause-arbiter": Episode(
+        46, lambda a, b, everyone: [Fault("pause-arbiter", 0, 40, everyone)], "arbiter"
+    ),
+    "kill-leader": Episode(26, lambda *_: [_at_leader("kill-node", 0, 6)], "voters"),
+    # The second is the first one's successor.
+    "kill-leaders": Episode(
+        37, lambda *_: [_at_leader("kill-node", start, 20) for start in (0, 10)], "voters"
+    ),
+    "pause-leader-29": Episode(46, lambda *_: [_at_leader("pause-host", 0, 29)], "voters"),
+    "pause-leader-33": Episode(50, lambda *_: [_at_leader("pause-host", 0, 33)], "voters"),
+    "isolate-leader": Episode(29, lambda *_: [_at_leader("cut", 0, 12)], "voters"),
+    "isolate-leader-long": Episode(57, lambda *_: [_at_leader("cut", 0, 40)], "voters"),
 }
 
 # For each: the kind of fault, how long it lasts, and the share of the workers that it hits.
@@ -189,7 +206,7 @@ def draw_faults(plan: Plan, names: list[str], series: int = 1) -> None:
     if series == 1:
         _draw_rounds(plan, rng, episodes)
     else:
-        episodes = [name for name in episodes if name != "suspend"]  # it needs every host
+        episodes = [name for name in episodes if not _needs_every_host(name)]
         for first in range(series):
             _draw_series(plan, rng, episodes, list(range(first, plan.hosts, series)))
     if "delay" in names:
@@ -199,6 +216,10 @@ def draw_faults(plan: Plan, names: list[str], series: int = 1) -> None:
         if name in names:
             for _ in range(max(1 if seconds else 2, round(share * plan.workers))):
                 _draw_worker_fault(plan, rng, kind, seconds)
+
+
+def _needs_every_host(name: str) -> bool:
+    return name in ("suspend", "pause-arbiter") or needs(name) == "voters"
 
 
 def _draw_rounds(plan: Plan, rng: random.Random, names: list[str]) -> None:
@@ -227,6 +248,8 @@ def _draw_episode(
         fault.end += start
         if fault.kind == "cut":
             fault.reset = rng.random() < 0.5
+            # With no arbiter, a host that is cut off from the others has lost the log too.
+            fault.arbiter |= bool(plan.voters) and fault.others is None and not fault.one_way
         plan.faults.append(fault)
     return start + EPISODES[name].lasts_s
 
@@ -242,7 +265,7 @@ def _draw_worker_fault(plan: Plan, rng: random.Random, kind: str, seconds: float
         clashes = (
             fault.slot == slot
             or fault.slot is None
-            and fault.kind not in ("delay", "cut-registry", "cut-direct")
+            and fault.kind not in ("delay", "cut-arbiter", "pause-arbiter", "cut-direct")
             and host in fault.hosts
             and fault.overlaps(start - 6, start + seconds + 3)
             for fault in plan.faults

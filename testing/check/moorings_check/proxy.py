@@ -3,28 +3,31 @@
 import asyncio
 import random
 from collections import deque
+from collections.abc import Callable
+from functools import partial
 from typing import cast
 
 from . import loss
+from .aims import Aims
 from .plan import Plan
 from .record import Clock, Fault, Log
 
-LISTEN_PORT, PROXY_PORT, REGISTRY_PORT = 7001, 7000, 7002
+LISTEN_PORT, PROXY_PORT = 7001, 7000
 DELAY_S = 0.15
 SLOW_BYTES_PER_S = 12.5e6
 SLOW_QUEUE_BYTES = 256 << 10
 LOST_SHARE = 0.05
 CORRUPT_EVERY_S = 0.1
 QUEUE_LIMIT_BYTES = 16 << 20
-REGISTRY = -1
-KINDS = ("cut", "cut-direct", "cut-registry", "delay", "corrupt", "slow", "lossy")
+ARBITER = -1  # in place of a host's number, which is one less than its address's last part
+ARBITER_LAST_PART = 254
+AIM_POLL_S = 0.005
+KINDS = ("cut", "cut-direct", "cut-arbiter", "delay", "corrupt", "slow", "lossy")
 
 
 def blocks(fault: Fault, source: int, target: int) -> bool:
-    if REGISTRY in (source, target):
-        return (fault.registry or fault.kind == "cut-registry") and max(
-            source, target
-        ) in fault.hosts
+    if ARBITER in (source, target):
+        return (fault.arbiter or fault.kind == "cut-arbiter") and max(source, target) in fault.hosts
     outward = fault.one_way != "in" and fault.faces(source, target)
     inward = fault.one_way != "out" and fault.faces(target, source)
     return fault.kind in ("cut", "cut-direct") and (outward or inward)
@@ -47,7 +50,7 @@ class End(asyncio.Protocol):
         faults = self.proxy.active
         cuts = [fault for fault in faults if blocks(fault, self.source, self.target)]
         ends = {self.source, self.target}
-        kinds = {f.kind for f in faults if ends & set(f.hosts) and REGISTRY not in ends}
+        kinds = {f.kind for f in faults if ends & set(f.hosts) and ARBITER not in ends}
         self.blocked, self.doomed = bool(cuts), any(fault.reset for fault in cuts)
         self.delay_s = DELAY_S if "delay" in kinds else 0
         self.corrupting, self.slow = "corrupt" in kinds, "slow" in kinds
@@ -119,14 +122,14 @@ class End(asyncio.Protocol):
 
 
 class Accepted(End):
-    def __init__(self, proxy: "Proxy", target: int, destination: tuple[str, int]):
-        super().__init__(proxy, proxy.host, target)
+    def __init__(self, proxy: "Proxy", destination: tuple[str, int]):
+        super().__init__(proxy, proxy.host, proxy.host)
         self.destination = destination
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         caller = transport.get_extra_info("peername")[0]
-        if self.target != REGISTRY:
-            self.source = int(caller.rsplit(".", 1)[1]) - 1
+        last_part = int(caller.rsplit(".", 1)[1])
+        self.source = ARBITER if last_part == ARBITER_LAST_PART else last_part - 1
         super().connection_made(transport)
         self.task = self.proxy.loop.create_task(self.connect(caller))
 
@@ -182,17 +185,23 @@ class Proxy:
             else:
                 end.forward()
 
-    async def serve(self, ip: str, etcd: tuple[str, int] | None) -> None:
-        listen = self.loop.create_server
+    def begin(self, fault: Fault, leader: Callable[[], int | None]) -> None:
+        if fault.at_leader:
+            if (host := leader()) is None:
+                self.loop.call_later(AIM_POLL_S, self.begin, fault, leader)
+                return
+            fault.hosts = [host]
+        self.change(fault, True)
+        self.loop.call_later(self.clock.seconds_until(fault.end), self.change, fault, False)
+
+    async def serve(self, ip: str, aims: Aims) -> None:
         node = (ip, LISTEN_PORT)
-        await listen(lambda: Accepted(self, self.host, node), ip, PROXY_PORT, backlog=1024)
-        if etcd:
-            await listen(lambda: Accepted(self, REGISTRY, etcd), ip, REGISTRY_PORT)
+        await self.loop.create_server(lambda: Accepted(self, node), ip, PROXY_PORT, backlog=1024)
         for fault in self.plan.faults:
             if fault.kind in KINDS:
-                for at, begins in [(fault.start, True), (fault.end, False)]:
-                    self.loop.call_later(self.clock.seconds_until(at), self.change, fault, begins)
+                wait_s = self.clock.seconds_until(fault.start)
+                self.loop.call_later(wait_s, self.begin, fault, partial(aims.host_of, fault))
         await asyncio.Event().wait()
 
-    def run(self, ip: str, etcd: tuple[str, int] | None) -> None:
-        self.loop.run_until_complete(self.serve(ip, etcd))
+    def run(self, ip: str, aims: Aims) -> None:
+        self.loop.run_until_complete(self.serve(ip, aims))

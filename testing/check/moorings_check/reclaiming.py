@@ -147,7 +147,7 @@ class Reclaiming:
                     yield worker, value, began, ended
 
     def edition_end(self, edition: Edition) -> float:
-        """Until a later one has taken effect, and the registry can show that to its publisher."""
+        """Until a later one has taken effect, and the log can show that to its publisher."""
         settled = edition.seen
         if settled == inf:
             # A call that failed can take effect for as long as its node is held up.

@@ -60,7 +60,8 @@ class Fault:
     end: float = inf
     hosts: list[int] = field(default_factory=list)
     others: list[int] | None = None  # the far side of a cut; None is every other host
-    registry: bool = False  # whether a cut also parts `hosts` from the registry
+    arbiter: bool = False  # whether a cut also parts `hosts` from the arbiter, or there is none
+    at_leader: bool = False  # `hosts` is whichever leads the log when it begins
     one_way: str | None = None  # "out" loses only what `hosts` send, "in" only what they hear
     slot: int | None = None
     after_put: bool = False

@@ -27,7 +27,7 @@ class Trouble:
     @property
     def partial(self) -> bool:
         """A cut from only some hosts. To the rest, this one is well."""
-        return self.fault.others is not None and not self.fault.registry
+        return self.fault.others is not None and not self.fault.arbiter
 
     def active(self, began: float, ended: float) -> bool:
         return self.start <= ended and began <= self.end + SETTLE_S
@@ -45,4 +45,4 @@ class Trouble:
     def hides_from(self, reader: int) -> bool:
         if self.fault.kind == "cut":
             return self.fault.separates(self.host, reader)
-        return self.fault.kind != "cut-registry" or self.may_expel
+        return self.fault.kind != "cut-arbiter" or self.may_expel

@@ -1,0 +1,102 @@
+"""A log whose leader is lost, whose voters are all away, or that is founded afresh."""
+
+import contextlib
+import os
+import signal
+import time
+
+import pytest
+
+import moorings
+from faults import EXPELLED_BY_SECONDS, Saved, Traffic, leader, paused
+from moorings._cluster import status_of
+from support import MB, SETTLE_SECONDS, arbiter, await_empty, await_stats, eventually, noise, takes
+
+pytestmark = pytest.mark.slow
+
+NAMES_WORK_AGAIN_SECONDS = 3
+
+
+@pytest.mark.parametrize("loss", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_losing_the_leading_arbiter_of_three_under_load_costs_nothing(
+    start, connect, tmp_path, loss
+):
+    with three_arbiters(tmp_path) as arbiters:
+        join = ",".join(it.listen for it in arbiters)
+        cluster = start(4, join=join)
+        with Traffic(cluster.nodes):
+            id = connect(cluster.nodes[1]).stats()["leader"]
+            os.kill(next(it.pid for it in arbiters if it.id == id), loss)
+            early = connect(cluster.nodes[0], "named-during-the-election")
+            time.sleep(EXPELLED_BY_SECONDS + 5)
+            connect(cluster.add_node()).send(early.name, "joined")
+            assert early.recv(timeout=10).body == "joined"
+        await_empty(early)
+        assert (early.stats()["expelled"], len(early.stats()["hosts"])) == (0, 5)
+
+
+@contextlib.contextmanager
+def three_arbiters(folder):
+    with contextlib.ExitStack() as stack:
+        started = []
+        for number in range(3):
+            (place := folder / str(number)).mkdir()
+            how = [f"--join={started[0].listen}"] if started else ["--found", "--voters=3"]
+            started.append(stack.enter_context(arbiter(place, how=how)))
+        ids = sorted(it.id for it in started)
+        eventually(lambda: sorted(status_of(started[0])["voters"]) == ids)
+        yield started
+
+
+def test_names_work_soon_after_each_death_of_a_leader_that_is_a_host(start, connect):
+    cluster = start(6, voters=5)
+    for day in range(3):
+        victim = leader(cluster)
+        worker = connect(next(node for node in cluster.nodes if node is not victim))
+        with Traffic([node for node in cluster.nodes if node is not victim][:3]):
+            victim.kill()
+            with takes(at_most=NAMES_WORK_AGAIN_SECONDS):
+                connect(cluster.nodes[cluster.nodes.index(victim) - 1], f"day {day}")
+        worker.publish(f"day/{day}", day, timeout=10)
+        victim.restart()
+        await_stats(worker, under_replicated=0)
+    assert [worker.lookup(f"day/{day}") for day in range(3)] == [0, 1, 2]
+
+
+def test_the_arbiter_may_be_away_for_a_minute_and_come_back(start, connect):
+    cluster = start(3)
+    a, b = connect(cluster.nodes[0], "a"), connect(cluster.nodes[2], "b")
+    saved = Saved.put(a, MB).hand(a, b)
+    with paused(cluster.arbiter.pid):
+        with Traffic(cluster.nodes):
+            pass
+        time.sleep(60)
+    saved.check()
+    a.send("b", "still here")
+    assert b.recv(timeout=10).body == "still here"
+    assert (b.stats()["expelled"], len(b.stats()["hosts"])) == (0, 3)
+
+
+def test_ids_and_tickets_do_not_recur_in_a_new_cluster_with_the_same_secret(
+    start, connect, tmp_path
+):
+    (secret := tmp_path / "secret").touch(0o600)
+    secret.write_text(os.urandom(32).hex())
+    ids, tickets = [], []
+    for _ in range(2):
+        cluster = start(2, secret_file=secret)
+        worker = connect(cluster.nodes[0])
+        handle = worker.put(noise(MB), timeout=10)
+        ids += [worker.id, handle.id]
+        fresh = worker.dumps(handle)
+        handle.drop()
+        for ticket in tickets:
+            with pytest.raises(moorings.Error):
+                worker.loads(ticket, timeout=10).fetch(timeout=10)
+            with contextlib.suppress(moorings.Error):
+                worker.cancel(ticket, timeout=10)
+            time.sleep(SETTLE_SECONDS)
+            assert worker.loads(fresh, timeout=10).fetch(timeout=10).nbytes == MB
+        tickets.append(fresh)
+        cluster.close()
+    assert len(set(ids)) == len(ids), ids

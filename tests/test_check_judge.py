@@ -281,6 +281,9 @@ def test_a_ticket_waits_for_a_silent_keeper_only_until_its_repair_is_due(
     [
         ([NO_REPAIR], True),
         ([Fault("cut-arbiter", 20, 32)], False),
+        ([Fault("pause-arbiter", 35, 58)], True),
+        ([Fault("cut-arbiter", 35, 58, [0, 1, 2, 3])], False),
+        ([Fault("cut-arbiter", 35, 58, [0, 2, 3, 4])], True),
         ([cut_off(2, 20, 60), cut_off(3, 20, 60)], True),
         ([cut_off(2, 20, 60)], False),
         ([cut_off(2, 43.5, 60)], True),

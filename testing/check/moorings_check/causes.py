@@ -57,17 +57,21 @@ class Causes:
         self.blamed: dict[tuple, Failure] = {}  # (sender, receiver, messages sent): the flush
 
     def is_outage(self, fault: Fault) -> bool:
-        """While most hosts can't reach the arbiter, nobody may be expelled."""
-        if fault.kind == "pause-arbiter":
-            return True
-        parted = fault.kind == "cut-arbiter" or fault.kind == "cut" and fault.arbiter
-        return parted and 2 * len(fault.hosts or range(self.history.hosts)) > self.history.hosts
+        """The log stands still, so nobody may be expelled.
+
+        One host that is well and reaches the arbiter relays for all the rest.
+        """
+        everyone = range(self.history.hosts)
+        if fault.kind == "cut-arbiter":
+            relays = set(everyone).difference(fault.hosts or everyone)
+            return not any(is_well(host, beside(self.history, fault)) for host in relays)
+        if fault.kind == "cut" and fault.arbiter:
+            return 2 * len(fault.hosts or everyone) > self.history.hosts
+        return fault.kind == "pause-arbiter"
 
     def troubles_of(self, fault: Fault) -> Iterator[Trouble]:
         kind = fault.kind
-        if kind not in ("kill-node", "stop-node", "pause-host", "cut", "cut-arbiter", "corrupt"):
-            return
-        if kind == "cut-arbiter" and fault in self.outages:
+        if kind not in ("kill-node", "stop-node", "pause-host", "cut", "corrupt"):
             return
         start, end = fault.start - fault.slack_s, fault.end + fault.slack_s
         expelled_by = fault.start + fault.slack_s + EXPELLED_BY_S
@@ -80,7 +84,7 @@ class Causes:
         total = total and (fault.arbiter or stranded and self.is_alone_in(fault))
         certain = kind in ("kill-node", "stop-node", "pause-host") or total
         # A host is expelled if it is cut off from the arbiter, or from all of a majority.
-        silent = kind == "cut-arbiter" or fault.arbiter or stranded
+        silent = fault.arbiter or stranded
         safe_s = SAFE_PAUSE_S if kind == "pause-host" else SAFE_CUT_S if silent else inf
         fatal = kind in ("kill-node", "stop-node")
         may = fatal or end - start >= safe_s
@@ -169,7 +173,7 @@ class Causes:
     def isolated(self, host: int, began: float, ended: float) -> bool:
         """The host itself is down, or can't count on reaching any other."""
         for trouble in self.on_host[host]:
-            harmless = trouble.fault.kind == "cut-arbiter" or trouble.fault.others is not None
+            harmless = trouble.fault.others is not None
             if (trouble.may_expel or not harmless) and trouble.active(began, ended):
                 return True
         return self.under("absent", host, began, ended)

@@ -167,7 +167,7 @@ class Group:
         """Whether it stops this keeper from answering its fellows, so that it must be replaced."""
         if trouble.partial:
             return any(trouble.fault.separates(trouble.host, fellow) for fellow in keepers)
-        return trouble.fault.kind not in ("corrupt", "cut-arbiter")
+        return trouble.fault.kind != "corrupt"
 
     def repaired_by(self, trouble: Trouble, keepers: tuple[int, ...]) -> float:
         """A repair needs `repair_s` in which nothing is in its way."""

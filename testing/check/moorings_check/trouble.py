@@ -43,6 +43,4 @@ class Trouble:
         return self.must_expel and self.silent_until <= at < self.fault.end - self.fault.slack_s - 1
 
     def hides_from(self, reader: int) -> bool:
-        if self.fault.kind == "cut":
-            return self.fault.separates(self.host, reader)
-        return self.fault.kind != "cut-arbiter" or self.may_expel
+        return self.fault.kind != "cut" or self.fault.separates(self.host, reader)

@@ -1,0 +1,29 @@
+# Launchers on the log
+
+**The problem.** `LocalCluster`, `moorings up` and `moorings run` each supplied a registry: a directory, or a dictionary in the
+launcher's memory that every node reached through its supervisor. With the registry gone, they must found a log with no new step for
+the user, and still outlive the loss of any hosts.
+
+| option | outcome |
+| --- | --- |
+| The hosts vote, as in a cluster that is started by hand. | Not chosen. A job of two hosts would stop when one fell silent, and one of five when three did. Before, it went on after losing any. It stays as `LocalCluster(voters=5)`, for tests. |
+| The voter inside the launcher's Python process. | Not tried. The log would stall with the GIL and with Ctrl-Z, and the extension would need the whole daemon. |
+| **One arbiter, a child of the launcher.** | Chosen. It fails with the launcher's host, as the job does anyway. It is started and cleared up by the code that `LocalCluster` already had for its nodes. |
+
+**What followed from it.**
+
+- The arbiter starts only once every host has called back, since only then does the launcher know at which of its addresses they reach it.
+- Before, each answer from the registry carried the list of dead nodes, and every supervisor told its own node of each. Now the launcher
+  tells the arbiter once. That is one `expel --dead` for each death, and not one for each survivor.
+- The registry's traffic was also, by accident, how a supervisor noticed that its connection had broken. It now sends a ping each second.
+- We expected to delete the extension's `Tls`. It stays: that connection still carries the order to stop and the news of a death, and
+  either, if forged, would lose values.
+- `LocalCluster` tells nobody of a death, and does not stop when its arbiter is killed. It is the tool for trying faults, such as a
+  recovery. `up` and `run` do both.
+
+**The checker.** A run's faults are drawn from its seed before it starts, and the proxies get them when they are forked. But nobody knows
+then who will lead. Such a fault is drawn with no host. When it begins, the checker asks a node for the leader, and writes that to memory
+which the proxies share. So the seed fixes when and how, but not whom.
+
+**Its judge lost two excuses.** A host that was cut off from the registry alone could be expelled, and a cut of most hosts from it stopped
+everything. Members now relay for each other, so neither explains anything while one well host reaches the arbiter.

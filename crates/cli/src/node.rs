@@ -17,6 +17,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::builder::RangedI64ValueParser;
+use moorings_control::{DEFAULT_VOTERS, MOST_VOTERS};
 use moorings_daemon::{Arbiter, Config, Daemon, Start, Stopper, memory::Limits};
 use moorings_protocol::Settings;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -34,10 +35,10 @@ pub const NO_REGISTRY: &str = "there is no registry any more, since the nodes ke
     themselves. Start each with `moorings node --join HOST:PORT,...`, and run `moorings init` once. \
     After the loss of most voters, run `moorings recover`";
 
-pub const VOTERS: u8 = 5;
+pub const VOTERS: u8 = DEFAULT_VOTERS as u8;
 
 pub fn voters() -> RangedI64ValueParser<u8> {
-    clap::value_parser!(u8).range(1..=9)
+    clap::value_parser!(u8).range(1..=MOST_VOTERS as i64)
 }
 
 #[derive(clap::Args)]
@@ -193,7 +194,6 @@ fn serve(options: Options) -> Result<()> {
 
     let (socket, exit_with_stdin) = (options.socket.clone(), options.exit_with_stdin);
     let (http, secret_file) = (options.http.clone(), options.secret_file()?);
-    let is_arbiter = options.arbiter;
     let config = options.into_config(&secret_file)?;
     let page = http.map(|at| http::serve(&at, socket.clone(), &config.secret)).transpose()?;
     let announce = move |node: String, listen: SocketAddr| {
@@ -203,7 +203,7 @@ fn serve(options: Options) -> Result<()> {
         });
         stdout.send(format!("{ready}\n").as_bytes());
     };
-    if is_arbiter {
+    if config.is_arbiter {
         let arbiter = Arbiter::start(config)?;
         stop_when_asked(arbiter.stopper(), exit_with_stdin)?;
         return Ok(arbiter.run(announce)?);
@@ -291,6 +291,7 @@ impl Options {
             advertise: self.advertise,
             secret: secret::read(secret_file)?,
             join: self.join,
+            is_arbiter: self.arbiter,
             start: match self.found {
                 true => Start::Found { voters: self.voters.unwrap_or(VOTERS).into() },
                 false => Start::Join,

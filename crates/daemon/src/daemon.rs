@@ -1,9 +1,7 @@
 //! Starting the node's threads, and the loop that sleeps between turns.
 
 use std::{
-    env, fs,
-    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
-    io,
+    env, io,
     mem::ManuallyDrop,
     net::SocketAddr,
     os::{
@@ -15,9 +13,9 @@ use std::{
 };
 
 use mio::{Events, Poll};
-use moorings_protocol::{ClusterId, Host, NodeId, Profile, Settings};
+use moorings_protocol::{Host, Settings};
 use moorings_shm::{Doorbell, READ_AWAKE_TIME_EVERY, Store, awake_time};
-use moorings_transport::{self as transport, Transport};
+use moorings_transport::Transport;
 use tracing::warn;
 
 use crate::{
@@ -25,26 +23,14 @@ use crate::{
     allocator::{self, Allocator},
     copies::Copies,
     dispatcher::Dispatcher,
-    inbox::{Inbox, Input},
+    inbox::{Inbox, Input, Stopper},
     listener::Listener,
-    names::Names,
     poller::{Poller, Source},
-    publications::Publications,
-    registry::{self, Records},
     spills::Spills,
+    startup,
 };
 
 const MOST_EVENTS: usize = 256;
-
-/// Makes the node leave the cluster and [`Daemon::run`] return.
-#[derive(Clone)]
-pub struct Stopper(Inbox);
-
-impl Stopper {
-    pub fn stop(&self) {
-        self.0.send(Input::Stop);
-    }
-}
 
 pub struct Daemon {
     dispatcher: Dispatcher,
@@ -67,22 +53,9 @@ impl Daemon {
         poller.watch(&doorbell, Source::Bell)?;
 
         let store = allocator::open_store(&config)?;
-        let (for_store, for_transport) = (inbox.clone(), inbox.clone());
+        let for_store = inbox.clone();
         store.on_release(move || for_store.send(Input::RoomFreed));
-        let transport = Arc::new(Transport::start(
-            transport::Config {
-                listen: config.listen,
-                secret: config.secret.clone(),
-                encrypts_values: config.settings.encrypts_values,
-            },
-            move |event| for_transport.send(Input::Transport(event)),
-        )?);
-
-        let address = config.advertise.clone().unwrap_or_else(|| reachable(transport.local_addr()));
-        let random = || getrandom::u64().map_err(|error| io::Error::other(error.to_string()));
-        let seat = seat(transport.local_addr()).or_else(|_| random())?;
-        let (rack, token, store_id) = (config.rack.clone(), random()?, random()?);
-        let profile = Profile { address, rack, token, store: store_id, seat };
+        let (transport, profile, log) = startup::open_port(&config, &inbox)?;
         let start_spills = |directory| Spills::start(directory, &config, &inbox);
         let spills = config.spill_directory.as_deref().map(start_spills).transpose()?;
         let capacity = if spills.is_some() { u64::MAX } else { config.memory_bytes };
@@ -95,19 +68,16 @@ impl Daemon {
             carry_limit: config.carry_limit,
             ..config.settings.clone()
         };
-        let host = Host::new(settings, profile, ClusterId(random()?));
-        let records = Records::new(&config);
-        let names = Names::start(records.clone(), inbox.clone())?;
-        let publications = Publications::start(&config.settings, records.clone(), inbox.clone())?;
-        let registry = registry::start(records.clone(), inbox.clone())?;
-        let listener = Listener::open(&config, records, &store, &doorbell, inbox.clone())?;
+        let host = Host::new(settings, profile.clone());
+        let listener =
+            Listener::open(&config, Some((&store, &doorbell)), log.log.clone(), inbox.clone())?;
+        let log = log.start(&config, profile, transport.clone(), inbox.clone())?;
         let dispatcher = Dispatcher::new(
             &config,
             host,
             Copies::new(Allocator::new(store.clone()), spills, transport.clone()),
             transport.clone(),
-            registry,
-            (names, publications),
+            log,
             poller,
         )?;
         Ok(Self { dispatcher, transport, poll, inbox, inputs, doorbell, listener, store })
@@ -134,30 +104,28 @@ impl Daemon {
         command.process_group(0).spawn().map(drop)
     }
 
-    pub fn listening_on(&self) -> SocketAddr {
-        self.transport.local_addr()
-    }
-
     pub fn stopper(&self) -> Stopper {
         Stopper(self.inbox.clone())
     }
 
-    /// Runs until stopped, calling `on_joined` once. The process should exit when this returns.
-    pub fn run(self, on_joined: impl FnOnce(NodeId)) -> io::Result<()> {
+    /// Runs until stopped, calling `on_joined` once with its id and where it listens. The process
+    /// should exit when this returns.
+    pub fn run(self, on_joined: impl FnOnce(String, SocketAddr)) -> io::Result<()> {
         // Dropping the daemon would free its blobs under the arrays that workers still have.
         ManuallyDrop::new(self).take_turns(on_joined)
     }
 
-    fn take_turns(&mut self, on_joined: impl FnOnce(NodeId)) -> io::Result<()> {
+    fn take_turns(&mut self, on_joined: impl FnOnce(String, SocketAddr)) -> io::Result<()> {
         let mut on_joined = Some(on_joined);
         let mut events = Events::with_capacity(MOST_EVENTS);
         while self.dispatcher.is_running() {
             self.await_work(&mut events)?;
             self.dispatcher.take_turn(&events, &self.inputs);
-            if let Some(node) = self.dispatcher.joined_as()
+            if on_joined.is_some()
+                && let Some(node) = self.dispatcher.joined_as()
                 && let Some(on_joined) = on_joined.take()
             {
-                on_joined(node);
+                on_joined(node.to_string(), self.transport.local_addr());
             }
         }
         self.listener.close();
@@ -176,20 +144,4 @@ impl Daemon {
         // A process that has been stopped and continued finds its wait interrupted.
         outcome.or_else(|e| if e.kind() == io::ErrorKind::Interrupted { Ok(()) } else { Err(e) })
     }
-}
-
-/// An address for peers, when the node listens on every interface too.
-fn reachable(listening: SocketAddr) -> String {
-    if listening.ip().is_unspecified() {
-        format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), listening.port())
-    } else {
-        listening.to_string()
-    }
-}
-
-/// See [`Profile::seat`].
-fn seat(listening: SocketAddr) -> io::Result<u64> {
-    let boot = fs::read("/proc/sys/kernel/random/boot_id")?;
-    let network = fs::read_link("/proc/self/ns/net")?;
-    Ok(BuildHasherDefault::<DefaultHasher>::default().hash_one((boot, network, listening)))
 }

@@ -162,7 +162,7 @@ pub fn carried_value_spilled() -> Failure {
 }
 
 pub fn not_a_member() -> Failure {
-    let message = "the node is not in a cluster now; check its log, and that it reaches the registry \
+    let message = "the node is not in a cluster now; check its log, and that it reaches the voters \
          and the other hosts";
     Failure::new(Kind::Unavailable, message)
 }

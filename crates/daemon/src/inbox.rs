@@ -10,7 +10,7 @@ use std::{
 use mio::{Poll, Waker};
 use moorings_ipc::{Failure, Outcome};
 use moorings_protocol::{
-    Change, NodeId, Objection, RegistryReply, SentMail, View, WorkerId, published::News,
+    Change, NodeId, SentMail, View, WorkerId, published::News, table::FromLog,
 };
 
 use crate::{
@@ -20,7 +20,6 @@ use crate::{
     names::Verdict,
     poller::Source,
     publications::Finding,
-    restore::Recollection,
     spills::DiskEvent,
     survey::Question,
     workers::Attached,
@@ -28,7 +27,11 @@ use crate::{
 
 pub enum Input {
     Transport(moorings_transport::Event),
-    Registry(RegistryReply),
+    Log(FromLog),
+    /// `Log::standing` is not what it was.
+    LogChanged,
+    /// Gets its reply once this node has all that the log has now.
+    Read(mpsc::Sender<()>),
     /// What the registry says that a name means.
     Name(String, Result<Option<moorings_ipc::Holder>, moorings_registry::Error>),
     /// The registry no longer names the holder that was last reported.
@@ -60,8 +63,6 @@ pub enum Input {
     Unpublish(String, Commander, mpsc::Sender<Result<Outcome, Failure>>),
     /// Gets no reply while the node is not a member.
     Hear(Subject, Asker),
-    /// Gives the count of a renewal of the lease that was sent from now on, once it is written.
-    Renew(mpsc::Sender<u64>),
     RoomFreed,
     Disk(DiskEvent),
     Attach {
@@ -79,10 +80,6 @@ pub enum Input {
     IsReplaced(WorkerId, mpsc::Sender<bool>),
     /// Gets no reply while the node is not a member.
     Membership(mpsc::Sender<(NodeId, Arc<View>)>),
-    /// Gets a reply only while the node is stalled, and is no member.
-    RecollectOutside(mpsc::Sender<Recollection>),
-    /// Gets a reply from the next stalled member that hails this host.
-    AwaitHail(mpsc::Sender<NodeId>),
     /// Gets one reply for each node, as soon as it is known.
     Ask {
         nodes: Vec<NodeId>,
@@ -91,16 +88,12 @@ pub enum Input {
     },
     /// For each of these members, what `Host::sound_out` says.
     SoundOut(Vec<NodeId>, mpsc::Sender<Vec<Option<u64>>>),
-    SpreadView(mpsc::Sender<Option<u64>>),
-    HasSpread(u64, mpsc::Sender<bool>),
+    /// For a drain.
+    UnreachableTargets(mpsc::Sender<Vec<String>>),
     SentMail(mpsc::Sender<SentMail>),
     HasDelivered(SentMail, mpsc::Sender<bool>),
     Order(Change),
-    /// An operator says that this node is dead.
-    ReportDeath(NodeId),
-    /// Why that has not been acted on.
-    ObjectionToDeath(NodeId, mpsc::Sender<Option<Objection>>),
-    /// The command that gave this order, or reported this death, has ended.
+    /// The command that gave this order has ended.
     Withdraw(Change),
     /// Leave the cluster, and then stop.
     Stop,
@@ -110,6 +103,16 @@ pub enum Input {
 
 /// A node's JSON, if it came in time.
 pub type Answer = (NodeId, Option<Vec<u8>>);
+
+/// Makes the node leave the cluster, and its `run` return.
+#[derive(Clone)]
+pub struct Stopper(pub(crate) Inbox);
+
+impl Stopper {
+    pub fn stop(&self) {
+        self.0.send(Input::Stop);
+    }
+}
 
 #[derive(Clone)]
 pub struct Inbox {
@@ -129,6 +132,14 @@ impl Inbox {
         // These fail only once the loop has ended.
         _ = self.sender.send(input);
         _ = self.waker.wake();
+    }
+
+    /// With one wake-up for them all.
+    pub fn send_all(&self, mut inputs: Vec<Input>) {
+        if let Some(last) = inputs.pop() {
+            inputs.into_iter().for_each(|input| _ = self.sender.send(input));
+            self.send(last);
+        }
     }
 
     /// Sends an input, and waits for its reply.

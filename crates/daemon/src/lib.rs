@@ -2,20 +2,20 @@
 //!
 //! One thread owns the protocol and never blocks. It reads workers' rings and peers' links, and acts
 //! on the protocol's events. All else has other threads, which reach it as an `Input`: every transfer
-//! of a value, the disk, the registry, and each new connection to the Unix socket.
+//! of a value, the disk, the cluster's log, and each new connection to the Unix socket.
 //!
 //! `daemon` sleeps and `dispatcher` takes a turn. Each other module has one type that owns its state,
 //! and knows nothing of those two.
 
 mod absence;
-mod acquaintances;
 mod allocator;
-mod annals;
+mod arbiter;
 mod asking;
 mod call_handler;
 mod calls;
 mod claim;
 mod commander;
+mod control;
 mod copies;
 mod daemon;
 mod dial_backs;
@@ -41,15 +41,14 @@ mod precedence;
 mod publications;
 mod questions;
 mod reading;
-mod registry;
 mod repairs;
 pub mod report;
-mod restore;
 mod rounds;
 mod session;
 mod spare_room;
 mod spill_order;
 mod spills;
+mod startup;
 mod steering;
 mod stops;
 mod survey;
@@ -58,10 +57,19 @@ mod workers;
 
 use std::{net::SocketAddr, path::PathBuf};
 
-pub use daemon::{Daemon, Stopper};
+pub use arbiter::Arbiter;
+pub use control::survives_panic;
+pub use daemon::Daemon;
+pub use inbox::Stopper;
 use moorings_protocol::Settings;
-use moorings_registry::Registry;
 pub use moorings_shm::janitor::run as run_janitor;
+
+#[derive(Clone, Copy)]
+pub enum Start {
+    Join,
+    /// Founds a cluster at once, which only a launcher may do.
+    Found { voters: usize },
+}
 
 pub struct Config {
     pub listen: SocketAddr,
@@ -69,8 +77,11 @@ pub struct Config {
     pub advertise: Option<String>,
     /// What every node of the cluster knows, and nobody else.
     pub secret: Vec<u8>,
-    pub registry: Registry,
-    pub registry_url: String,
+    /// The `host:port` of some of the cluster's nodes.
+    pub join: Vec<String>,
+    pub start: Start,
+    /// It has no store and no workers.
+    pub is_arbiter: bool,
     /// Where workers connect.
     pub socket: PathBuf,
     pub memory_bytes: u64,

@@ -28,10 +28,10 @@ use crate::{
     Config,
     claim::{Claim, Request},
     commander::Commander,
+    control::Log,
     failures::{not_a_member, refused},
     inbox::{Inbox, Input},
     operations,
-    registry::Records,
     workers::{Newcomer, mailbox_carried_bytes},
 };
 
@@ -41,7 +41,7 @@ pub const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 /// At each heartbeat a worker also lets go of what late answers have brought it.
 const LONGEST_HEARTBEAT: Duration = Duration::from_millis(500);
 
-/// How long a worker waits for its node to join, or for the registry to answer.
+/// How long a worker waits for its node to join, or for the log to answer.
 pub const ADMIT_WITHIN: Duration = Duration::from_secs(10);
 
 pub struct Listener {
@@ -50,21 +50,20 @@ pub struct Listener {
 
 struct Porter {
     inbox: Inbox,
-    records: Records,
+    log: Log,
     searches: operations::Searches,
     settings: Settings,
     carry_limit: u64,
     mailbox_bytes: u64,
-    /// The arena and the doorbell, which every worker gets after its own.
-    descriptors: [OwnedFd; 3],
+    /// The arena and the doorbell, which every worker gets after its own. An arbiter has none.
+    descriptors: Vec<OwnedFd>,
 }
 
 impl Listener {
     pub fn open(
         config: &Config,
-        records: Records,
-        store: &Store,
-        doorbell: &Doorbell,
+        for_workers: Option<(&Store, &Doorbell)>,
+        log: Log,
         inbox: Inbox,
     ) -> io::Result<Self> {
         let listener = listen(&config.socket).map_err(|error| {
@@ -74,19 +73,18 @@ impl Listener {
                 format!("can't listen at {path}: {error}; try another --socket"),
             )
         })?;
-        let [bell, sleep] = doorbell.descriptors();
+        let descriptors = for_workers.into_iter().flat_map(|(store, doorbell)| {
+            let [bell, sleep] = doorbell.descriptors();
+            [store.as_fd(), bell, sleep].map(|descriptor| descriptor.try_clone_to_owned())
+        });
         let porter = Arc::new(Porter {
             inbox,
-            records,
+            log,
             searches: Default::default(),
             settings: config.settings.clone(),
             carry_limit: config.carry_limit,
             mailbox_bytes: mailbox_carried_bytes(config.memory_bytes),
-            descriptors: [
-                store.as_fd().try_clone_to_owned()?,
-                bell.try_clone_to_owned()?,
-                sleep.try_clone_to_owned()?,
-            ],
+            descriptors: descriptors.collect::<io::Result<_>>()?,
         });
         thread::Builder::new().name("listener".into()).spawn(move || {
             for stream in listener.incoming() {
@@ -158,13 +156,17 @@ impl Porter {
         match postcard::from_bytes::<Hello>(&body).map_err(io::Error::other)?.purpose {
             Purpose::Operate(operation) => {
                 let commander = Commander(Arc::new(stream));
-                let Self { inbox, records, searches, .. } = self;
-                let answer = operations::perform(inbox, records, searches, operation, &commander);
+                let Self { inbox, log, searches, .. } = self;
+                let answer = operations::perform(inbox, log, searches, operation, &commander);
+                let answer = answer.map_err(|failure| log.standing().explain(failure));
                 (&*commander.0).write_all(&framed(&answer))
+            }
+            Purpose::Work { .. } if self.descriptors.is_empty() => {
+                refuse(stream, refused("this is an arbiter, which has no workers; connect to a node"))
             }
             Purpose::Work { name, replace } => match self.admit(&stream, name, replace) {
                 Ok((attached, claim)) => self.welcome(&stream, attached, claim),
-                Err(failure) => refuse(stream, failure),
+                Err(failure) => refuse(stream, self.log.standing().explain(failure)),
             },
         }
     }

@@ -1,37 +1,41 @@
 //! Operators' commands. Each runs on its connection's thread, and asks the nodes that it needs.
 
+mod draining;
+mod expelling;
+mod voting;
+
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     str::FromStr,
-    sync::{Arc, Mutex, mpsc},
+    sync::{Arc, mpsc},
     thread,
     time::{Duration, Instant},
 };
 
+use moorings_control::Command;
 use moorings_ipc::{Failure, FailureKind, Operation, Outcome, check_published_name};
 use moorings_protocol::{
-    Change, Group, Missing, NODE_ITSELF, NodeId, Objection, ParseIdError, TicketId, ValueId, View,
+    Group, Missing, NODE_ITSELF, NodeId, ParseIdError, TicketId, ValueId, View,
     WorkerId,
 };
-use moorings_shm::awake_time;
 use rustc_hash::FxHashMap;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 
+pub use self::draining::unreachable_targets;
 use crate::{
+    arbiter::NOBODY,
     asking::{self, Answers},
     commander::Commander,
+    control::Log,
     failures::{not_a_member, refused},
     inbox::{Inbox, Input},
     out_of_reach::{Held, Reach},
-    publications,
-    registry::Records,
     report::{
-        AbsentKeeper, BrokenPair, Counts, Expulsion, HolderKind, Holding, HostStatus, Inventory,
-        Member, OutOfReach, PAGE, Repair, Restored, Roll, Status, Ticket, Value, Why, page_of,
+        AbsentKeeper, BrokenPair, Counts, HolderKind, Holding, HostStatus, Inventory,
+        Member, OutOfReach, PAGE, Repair, Roll, Status, Ticket, Value, Why, page_of, walled_off_pairs,
     },
-    restore::{Plan, Recollection},
     rounds::Rounds,
     spare_room::{self, Carried, SpareRoom},
     survey::{Cancellation, Question, Share, Topic},
@@ -52,12 +56,8 @@ const AGREE_INTERVAL: Duration = Duration::from_millis(20);
 /// After that they are given the newest to go by. This many may turn out to be too old already.
 const COMMON_VIEWS_TRIED: u32 = 8;
 
-/// How long a host that is said to be dead has to stop showing signs of life, and how long the registry
-/// then has. The command waits 15 s.
-const FALL_SILENT_WITHIN: Duration = Duration::from_secs(6);
-const EXPEL_WITHIN: Duration = Duration::from_secs(10);
-/// Long enough for several hails of a stalled member.
-const LISTEN_FOR_MEMBERS: Duration = Duration::from_secs(4);
+/// For a read of the log. Without one, an answer goes by what this node has, and says so.
+const READ_WITHIN: Duration = Duration::from_secs(1);
 
 type Result<T> = std::result::Result<T, Failure>;
 
@@ -73,7 +73,7 @@ pub struct Search {
 /// Gives the answer as JSON.
 pub fn perform(
     inbox: &Inbox,
-    records: &Records,
+    log: &Log,
     searches: &Searches,
     operation: Operation,
     commander: &Commander,
@@ -81,73 +81,39 @@ pub fn perform(
     fn text(answer: impl Serialize) -> String {
         serde_json::to_string(&answer).expect("reports are plain data")
     }
-    if let Operation::Restore { without } = &operation
-        && let Some(own) = inbox.ask(Input::RecollectOutside)
-    {
-        return restore_from_outside(inbox, records, &own, without, commander).map(text);
-    }
-    let mut cluster = Cluster::reach(inbox)?;
+    let reach = || Cluster::reach(inbox, log).and_then(|it| commander.check_waits().map(|()| it));
     commander.check_waits()?;
     match operation {
-        Operation::Status => cluster.status(records).map(text),
-        Operation::Workers => Ok(text(cluster.roll(records))),
-        Operation::List { limit } => cluster.inventory(records, limit).map(text),
-        Operation::ValuesAfter { nbytes, value } => {
-            cluster.values_after(nbytes, cluster.parse(&value)?).map(text)
+        Operation::Init { voters } => voting::init(log, voters).map(text),
+        Operation::Recover { without } => {
+            voting::recover(log, Command::Recover { without }).map(text)
         }
-        Operation::TicketsAfter { ticket } => {
-            cluster.tickets_after(ticket.map(|id| cluster.parse(&id)).transpose()?).map(text)
-        }
-        Operation::Why { value } => cluster.why(cluster.parse(&value)?, searches).map(text),
+        Operation::Accept => voting::recover(log, Command::Accept).map(text),
+        Operation::Status => reach()?.status().map(text),
+        Operation::Workers => reach()?.roll().map(text),
+        Operation::List { limit } => reach()?.inventory(limit).map(text),
+        Operation::ValuesAfter { nbytes, value } => reach()?.values_after(nbytes, &value).map(text),
+        Operation::TicketsAfter { ticket } => reach()?.tickets_after(ticket.as_deref()).map(text),
+        Operation::Why { value } => reach()?.why(&value, searches).map(text),
         Operation::Holders { value } => {
+            let mut cluster = reach()?;
             cluster.holders(cluster.parse(&value)?).map(|(why, _)| text(why))
         }
-        Operation::Cancel { ticket } => cluster.cancel(cluster.parse(&ticket)?).map(text),
+        Operation::Cancel { ticket } => reach()?.cancel(&ticket).map(text),
         Operation::Drain => {
+            let mut cluster = reach()?;
             cluster.drain().map(|()| text(json!({ "drained": cluster.me.to_string() })))
         }
-        Operation::Expel { node, is_dead } => {
-            cluster.expel(&node, is_dead, || commander.waits()).map(text)
-        }
-        Operation::Restore { without } => cluster.restore(records, &without, commander).map(text),
-        Operation::Unpublish { name } => cluster.unpublish(name, commander).map(text),
+        Operation::Expel { node, is_dead } => reach()?.expel(&node, is_dead, commander).map(text),
+        Operation::Unpublish { name } => reach()?.unpublish(name, commander).map(text),
     }
-}
-
-/// For an expelled keeper, which can't join again until the registry has been restored.
-fn restore_from_outside(
-    inbox: &Inbox,
-    records: &Records,
-    own: &Recollection,
-    without: &[String],
-    commander: &Commander,
-) -> Result<Restored> {
-    let seen = own.seen().map_err(|error| refused(error.to_string()))?;
-    let members = seen.view.members.iter().map(|(node, member)| (node, &member.profile));
-    let me = members.chain(&seen.view.absent).find(|(_, profile)| profile.store == seen.store);
-    let (&me, _) = me.ok_or_else(not_a_member)?;
-    commander.check_waits()?;
-    let cluster = Cluster { inbox, me, view: seen.view.clone() };
-    let without = without.iter().map(|node| cluster.parse(node)).collect::<Result<Vec<_>>>()?;
-    let plan = Plan::of_an_outsider(me, own, &without).map_err(|why| refused(why.to_string()))?;
-    // This host knows nothing of those that have joined since it last read the registry.
-    let (reply, hail) = mpsc::channel();
-    inbox.send(Input::AwaitHail(reply));
-    if let Ok(member) = hail.recv_timeout(LISTEN_FOR_MEMBERS) {
-        return Err(refused(format!(
-            "{member} is running, and is a member; run this on that host"
-        )));
-    }
-    let records = records.for_a_restore().map_err(|why| refused(why.to_string()))?;
-    plan.carry_out(&records, inbox, commander).map_err(|error| refused(error.to_string()))
 }
 
 /// True unless the worker is known to have gone.
 pub fn may_be_alive(inbox: &Inbox, worker: WorkerId) -> bool {
-    Cluster::reach(inbox).ok().is_none_or(|cluster| {
+    inbox.ask(Input::Membership).is_none_or(|(_, view)| {
         let ask = || asking::ask(inbox, vec![worker.node], Question::IsAlive(worker));
-        !cluster.view.has_expelled(worker.node)
-            && ask().given.into_values().all(|is_alive| is_alive)
+        !view.has_expelled(worker.node) && ask().given.into_values().all(|is_alive| is_alive)
     })
 }
 
@@ -183,39 +149,33 @@ fn names(missing: &[Missing], is_silent: bool) -> Vec<String> {
     missing.iter().filter(|m| m.is_silent == is_silent).map(|m| m.node.to_string()).collect()
 }
 
-fn not_dead(node: NodeId, objection: Objection) -> Failure {
-    refused(match objection {
-        Objection::Answers => format!(
-            "{node} answers, so it is not dead; run `moorings drain` there, and stop its node"
-        ),
-        Objection::RenewsLease => format!(
-            "{node} still renews its lease, so it is not dead; check the network between it and \
-             this host"
-        ),
-        Objection::CutOff => format!(
-            "this host is cut off from others that live, so it can't tell whether {node} is dead; \
-             try again on one of them"
-        ),
-        Objection::NoRegistry => return unconfirmed(),
-    })
-}
-
-fn unconfirmed() -> Failure {
-    let message = "the registry has not answered, so the order is withdrawn; when it is back, look \
-                   at `moorings status` and try again";
-    Failure::new(FailureKind::Unavailable, message)
-}
-
 struct Cluster<'a> {
     inbox: &'a Inbox,
+    log: &'a Log,
+    /// [`NOBODY`] on an arbiter.
     me: NodeId,
     view: Arc<View>,
 }
 
 impl<'a> Cluster<'a> {
-    fn reach(inbox: &'a Inbox) -> Result<Self> {
+    fn reach(inbox: &'a Inbox, log: &'a Log) -> Result<Self> {
         let found = inbox.ask(Input::Membership);
-        found.map(|(me, view)| Self { inbox, me, view }).ok_or_else(not_a_member)
+        found.map(|(me, view)| Self { inbox, log, me, view }).ok_or_else(not_a_member)
+    }
+
+    /// Fails once the membership in which the command began has ended.
+    fn view_now(&self) -> Result<Arc<View>> {
+        let now = self.inbox.ask(Input::Membership).filter(|(me, _)| *me == self.me);
+        now.map(|(_, view)| view).ok_or_else(not_a_member)
+    }
+
+    /// Says whether this node now has all that the log had before.
+    fn read_log(&self) -> bool {
+        self.log.standing().has_leader() && {
+            let (reply, answer) = mpsc::channel();
+            self.inbox.send(Input::Read(reply));
+            answer.recv_timeout(READ_WITHIN).is_ok()
+        }
     }
 
     /// Accepts an id with or without its cluster in front.
@@ -295,7 +255,7 @@ impl<'a> Cluster<'a> {
                     return Err(Failure::new(FailureKind::Unavailable, message));
                 }
             }
-            *self = Self::reach(self.inbox)?;
+            *self = Self::reach(self.inbox, self.log)?;
             newest = shares.values().map(|share| share.view).fold(self.view.number, u64::max);
         }
     }
@@ -340,9 +300,9 @@ impl<'a> Cluster<'a> {
         self.view.group_of(value).is_some_and(|g| g.keepers.iter().any(|k| is_late(missing, *k)))
     }
 
-    /// Adds what published names hold. The registry is read only if something is out of reach, and
+    /// Adds what published names hold. The log is read only if something is out of reach, and
     /// this says whether it may have had less than the truth.
-    fn add_names<T>(&self, records: &Records, surveyed: &mut Surveyed<T>) -> bool {
+    fn add_names<T>(&self, surveyed: &mut Surveyed<T>) -> bool {
         let reach = |group| Reach::of(group, &self.view, &surveyed.missing);
         let is_held_out = |value: &ValueId| {
             let all = [&surveyed.undescribed, &surveyed.unavailable, &surveyed.lost];
@@ -354,7 +314,12 @@ impl<'a> Cluster<'a> {
         {
             return false;
         }
-        let Ok((editions, are_settled)) = publications::editions(records) else { return true };
+        let is_read = self.read_log();
+        let found = self.log.look(|table| {
+            let editions = table.published.editions("").map(|(name, it)| (name.into(), it.clone()));
+            (Vec::<(String, _)>::from_iter(editions), table.is_in_doubt)
+        });
+        let Some((editions, is_in_doubt)) = found else { return true };
         for (name, edition) in &editions {
             for value in
                 surveyed.tickets_without_bytes.get(&edition.ticket.id).into_iter().flatten()
@@ -374,12 +339,12 @@ impl<'a> Cluster<'a> {
                 }
             }
         }
-        !are_settled
+        is_in_doubt || !is_read
     }
 
-    fn status(&mut self, records: &Records) -> Result<Status> {
+    fn status(&mut self) -> Result<Status> {
         let mut surveyed = self.survey::<HostStatus>(Topic::Status, |_, _| true)?;
-        let names_unread = self.add_names(records, &mut surveyed);
+        let names_unread = self.add_names(&mut surveyed);
         let (view, mut counts) = (&self.view, Counts::default());
         let answers = surveyed.findings.iter_mut();
         let room =
@@ -409,7 +374,9 @@ impl<'a> Cluster<'a> {
         let status = Status {
             cluster: view.cluster.to_string(),
             view: view.number,
+            log: self.log.standing().report(),
             broken_pairs: BrokenPair::among(&hosts),
+            walled_off_pairs: walled_off_pairs(&hosts),
             hosts,
             counts,
             undescribed: surveyed.undescribed.count(),
@@ -454,12 +421,12 @@ impl<'a> Cluster<'a> {
         spare_room::irreplaceable(&self.view, &hosts)
     }
 
-    /// A host that has joined, by the word of the registry or of any member, can't be asked until this
-    /// node has heard so. Until then it is late.
-    fn roll(&self, records: &Records) -> Roll {
-        let recorded = records.view().ok().flatten().filter(|v| v.cluster == self.view.cluster);
-        let mut hosts =
-            BTreeSet::from_iter(recorded.into_iter().flat_map(|v| v.members.into_keys()));
+    /// A host that has joined, by the word of any member, can't be asked until this node has heard so.
+    /// Until then it is late.
+    fn roll(&mut self) -> Result<Roll> {
+        self.read_log();
+        *self = Self::reach(self.inbox, self.log)?;
+        let mut hosts = BTreeSet::new();
         let Answers { given, mut missing } =
             self.ask_all::<(Vec<NodeId>, Vec<Member>)>(Question::Workers);
         let mut workers = Vec::new();
@@ -470,14 +437,14 @@ impl<'a> Cluster<'a> {
         hosts
             .retain(|node| !self.view.members.contains_key(node) && !self.view.has_expelled(*node));
         missing.extend(hosts.into_iter().map(|node| Missing { node, is_silent: false }));
-        Roll { workers, silent_hosts: names(&missing, true), late_hosts: names(&missing, false) }
+        Ok(Roll { workers, silent_hosts: names(&missing, true), late_hosts: names(&missing, false) })
     }
 
-    fn inventory(&mut self, records: &Records, limit: usize) -> Result<Inventory> {
+    fn inventory(&mut self, limit: usize) -> Result<Inventory> {
         let page = limit.min(PAGE);
         let mut surveyed =
             self.survey::<Inventory>(Topic::Inventory { limit: page }, |_, _| true)?;
-        let names_unread = self.add_names(records, &mut surveyed);
+        let names_unread = self.add_names(&mut surveyed);
         let [unavailable_names, lost_names] = [&surveyed.unavailable, &surveyed.lost]
             .map(|held| held.names.iter().take(limit).cloned().collect());
         let (mut values, mut tickets, mut published) = (Vec::new(), Vec::new(), Vec::new());
@@ -507,7 +474,8 @@ impl<'a> Cluster<'a> {
         })
     }
 
-    fn values_after(&mut self, nbytes: u64, value: ValueId) -> Result<Inventory> {
+    fn values_after(&mut self, nbytes: u64, value: &str) -> Result<Inventory> {
+        let value = self.parse(value)?;
         let surveyed = self.survey::<Inventory>(Topic::ValuesAfter(nbytes, value), |_, _| true)?;
         let values = surveyed.findings.into_values().flat_map(|part| part.values).collect();
         let (values, late_hosts) = (self.largest(values, PAGE), names(&surveyed.missing, false));
@@ -515,7 +483,8 @@ impl<'a> Cluster<'a> {
     }
 
     /// Gives every part of each ticket, with the published ones among the rest.
-    fn tickets_after(&mut self, after: Option<TicketId>) -> Result<Inventory> {
+    fn tickets_after(&mut self, after: Option<&str>) -> Result<Inventory> {
+        let after = after.map(|id| self.parse(id)).transpose()?;
         let surveyed = self.survey::<Inventory>(Topic::TicketsAfter(after), |_, _| true)?;
         let mut by_id: BTreeMap<TicketId, Vec<Ticket>> = BTreeMap::new();
         for part in surveyed.findings.into_values().flat_map(|part| part.tickets) {
@@ -537,7 +506,8 @@ impl<'a> Cluster<'a> {
     }
 
     /// A handle shows the id that its value was first saved under, which may since have been freed.
-    fn why(&mut self, id: ValueId, searches: &Searches) -> Result<Why> {
+    fn why(&mut self, id: &str, searches: &Searches) -> Result<Why> {
+        let id = self.parse(id)?;
         let (mut why, missing) = self.holders(id)?;
         let search = searches.share((id, missing), |askers| self.search(askers).map(Arc::new))?;
         self.view = search.view.clone();
@@ -565,7 +535,7 @@ impl<'a> Cluster<'a> {
         let (ids, missing): (_, Vec<_>) = askers.into_iter().unzip();
         let missing = BTreeMap::from_iter(missing.into_iter().flatten().map(|it| (it.node, it)));
         // Another asker may have seen a later view.
-        *self = Self::reach(self.inbox)?;
+        *self = Self::reach(self.inbox, self.log)?;
         let missing = missing.into_values().collect();
         let found = self.survey_without(missing, Topic::SavedAgain(ids), |_, _| true)?;
         Ok(Search { view: self.view.clone(), found })
@@ -681,14 +651,15 @@ impl<'a> Cluster<'a> {
     }
 
     /// Ends only with a round in which no host had the ticket, since it may be moving between them.
-    fn cancel(&self, ticket: TicketId) -> Result<serde_json::Value> {
+    fn cancel(&self, ticket: &str) -> Result<serde_json::Value> {
+        let ticket: TicketId = self.parse(ticket)?;
         if ticket.maker.index == NODE_ITSELF {
             let message = "that is a published name's ticket; use `moorings unpublish NAME`";
             return Err(refused(message));
         }
         let mut cancelled = false;
         for _ in 0..CANCEL_POLLS {
-            let cluster = Self::reach(self.inbox)?;
+            let cluster = Self::reach(self.inbox, self.log)?;
             // A view from before the ticket's maker joined may name none of the hosts that keep it.
             let mut is_finished = cluster.view.knows_node(ticket.maker.node);
             let Answers { given, missing } = cluster.ask_all(Question::Cancel(ticket));
@@ -712,170 +683,25 @@ impl<'a> Cluster<'a> {
             }
             thread::sleep(POLL_INTERVAL);
         }
-        let message = "a backup or the registry has not confirmed the cancellation; try again";
+        let message = "a backup has not confirmed the cancellation; try again";
         Err(Failure::new(FailureKind::Unavailable, message))
     }
 
     fn unpublish(&self, name: String, commander: &Commander) -> Result<serde_json::Value> {
         check_published_name(&name)?;
+        if self.me == NOBODY {
+            return Err(refused("this is an arbiter; run it on one of the hosts"));
+        }
         let answer = self.inbox.ask(|reply| Input::Unpublish(name, commander.clone(), reply));
         let was_published =
             matches!(answer.ok_or_else(not_a_member)??, Outcome::WasPublished(true));
         Ok(json!({ "unpublished": was_published }))
     }
 
-    /// One at a time, since one that is refused takes back the mark that another would rely on.
-    fn drain(&mut self) -> Result<()> {
-        static TURN: Mutex<()> = Mutex::new(());
-        let turn = TURN.lock().expect("a panic ends the node");
-        let now = Self::reach(self.inbox).ok().filter(|now| now.me == self.me);
-        self.view = now.ok_or_else(not_a_member)?.view;
-        self.give_up_groups()?;
-        drop(turn);
-        self.await_spread_of_view()?;
-        self.await_deliveries()
-    }
-
-    /// Otherwise a restore without this host could bring back a view in which its groups still need it.
-    fn await_spread_of_view(&self) -> Result<()> {
-        let view = self.inbox.ask(Input::SpreadView).flatten().ok_or_else(not_a_member)?;
-        self.wait_until(|_| Ok(self.inbox.ask(|reply| Input::HasSpread(view, reply)) == Some(true)))
-    }
-
-    fn give_up_groups(&self) -> Result<()> {
-        let (me, needed) = (self.me, self.view.copies);
-        let is_drained = |view: &View| view.groups.values().all(|group| !group.names(me));
-        let outcome = self.order_and_wait(Change::Drain(me), |view| {
-            if view.members.iter().filter(|(node, m)| **node != me && !m.draining).count() < needed
-            {
-                let message =
-                    format!("draining needs {needed} other hosts to take the copies; add one");
-                return Err(refused(message));
-            }
-            Ok(!view.is_staying(me) && is_drained(view))
-        });
-        if outcome.is_err() {
-            // Otherwise the host would take no more puts. That holds even if the drain has yet to land.
-            self.inbox.send(Input::Withdraw(Change::Drain(me)));
-            self.inbox.send(Input::Order(Change::Undrain(me)));
-            self.wait_until(|view| Ok(view.is_staying(me) || is_drained(view)))?;
-            // If not, it has finished after all.
-            if Self::reach(self.inbox)?.view.is_staying(me) {
-                return outcome;
-            }
+    fn wait_until(&self, mut is_done: impl FnMut(&View) -> Result<bool>) -> Result<()> {
+        while !is_done(&*self.view_now()?)? {
+            thread::sleep(POLL_INTERVAL);
         }
         Ok(())
-    }
-
-    /// Waits for the mail that has been sent so far. This host may have the only bytes of it.
-    fn await_deliveries(&self) -> Result<()> {
-        let sent = self.inbox.ask(Input::SentMail).ok_or_else(not_a_member)?;
-        loop {
-            let has_delivered = self.inbox.ask(|reply| Input::HasDelivered(sent.clone(), reply));
-            // An expulsion also leaves nothing to deliver.
-            Self::reach(self.inbox)
-                .ok()
-                .filter(|now| now.me == self.me)
-                .ok_or_else(not_a_member)?;
-            if has_delivered == Some(true) {
-                return Ok(());
-            }
-            thread::sleep(POLL_INTERVAL);
-        }
-    }
-
-    fn expel(&self, host: &str, is_dead: bool, is_awaited: impl Fn() -> bool) -> Result<Expulsion> {
-        let members = self.view.members.iter().map(|(node, member)| (node, &member.profile));
-        let mut known = members.chain(&self.view.absent);
-        let id = self.parse::<NodeId>(host).ok();
-        let found = known.find(|(node, profile)| Some(**node) == id || profile.address == host);
-        let node = found.map(|(node, _)| *node).filter(|node| *node != self.me).ok_or_else(|| {
-            refused(format!(
-                "{host} is not another member, or an absent keeper; `moorings status` lists them"
-            ))
-        })?;
-        if !is_dead {
-            self.inbox.send(Input::Order(Change::Expel(node)));
-            self.await_or_withdraw(Change::Expel(node), is_awaited, |view, _| {
-                Ok(view.has_expelled(node))
-            })?;
-            return Ok(Expulsion { expelled: node.to_string(), lost_groups: 0 });
-        }
-        let question = Question::IsAlive(WorkerId { node, index: 0 });
-        let missing = asking::ask::<bool>(self.inbox, vec![node], question).missing;
-        if missing.iter().all(|member| !member.is_silent) {
-            return Err(not_dead(node, Objection::Answers));
-        }
-        self.inbox.send(Input::ReportDeath(node));
-        self.await_or_withdraw(Change::Dead(node), is_awaited, |view, waited| {
-            let store = self.view.profile_of(node).map(|profile| profile.store);
-            if view.members.iter().any(|(id, m)| *id != node && Some(m.profile.store) == store) {
-                return Err(not_dead(node, Objection::Answers));
-            }
-            let is_struck = view.profile_of(node).is_none();
-            let ask = || self.inbox.ask(|reply| Input::ObjectionToDeath(node, reply)).flatten();
-            let objection = (!is_struck && waited >= FALL_SILENT_WITHIN).then(ask).flatten();
-            objection.map_or(Ok(is_struck), |objection| Err(not_dead(node, objection)))
-        })?;
-        let lost = &Self::reach(self.inbox)?.view.lost;
-        let kept = self.view.groups.iter().filter(|(_, group)| group.names(node));
-        let lost_groups = kept.filter(|(id, _)| lost.contains(id)).count();
-        Ok(Expulsion { expelled: node.to_string(), lost_groups })
-    }
-
-    fn restore(
-        &self,
-        records: &Records,
-        without: &[String],
-        commander: &Commander,
-    ) -> Result<Restored> {
-        let without = without.iter().map(|node| self.parse(node)).collect::<Result<Vec<_>>>()?;
-        if without.contains(&self.me) {
-            return Err(refused(format!("{} is this host; ask one that is to stay", self.me)));
-        }
-        let nodes = self.view.members.keys().copied().filter(|node| !without.contains(node));
-        let records = &records.for_a_restore().map_err(|error| refused(error.to_string()))?;
-        Plan::new(self.ask(nodes.collect(), Question::Recollect), &without)
-            .and_then(|plan| plan.carry_out(records, self.inbox, commander))
-            .map_err(|error| refused(error.to_string()))
-    }
-
-    fn order_and_wait(
-        &self,
-        change: Change,
-        is_done: impl Fn(&View) -> Result<bool>,
-    ) -> Result<()> {
-        is_done(&self.view)?;
-        self.inbox.send(Input::Order(change));
-        self.wait_until(is_done)
-    }
-
-    /// However this ends, the order ends with it. `is_done` is also told how long it has waited.
-    fn await_or_withdraw(
-        &self,
-        order: Change,
-        is_awaited: impl Fn() -> bool,
-        is_done: impl Fn(&View, Duration) -> Result<bool>,
-    ) -> Result<()> {
-        let began = awake_time();
-        let outcome = self.wait_until(|view| {
-            let waited = awake_time() - began;
-            match is_done(view, waited)? {
-                false if waited >= EXPEL_WITHIN || !is_awaited() => Err(unconfirmed()),
-                is_done => Ok(is_done),
-            }
-        });
-        self.inbox.send(Input::Withdraw(order));
-        outcome
-    }
-
-    fn wait_until(&self, is_done: impl Fn(&View) -> Result<bool>) -> Result<()> {
-        loop {
-            let now = Cluster::reach(self.inbox).ok().filter(|now| now.me == self.me);
-            if is_done(&now.ok_or_else(not_a_member)?.view)? {
-                return Ok(());
-            }
-            thread::sleep(POLL_INTERVAL);
-        }
     }
 }

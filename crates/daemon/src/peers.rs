@@ -1,11 +1,26 @@
 //! From the protocol's ids to the transport's addresses.
 
 use moorings_protocol::{Host, NodeId};
-use moorings_transport::Peer;
+use moorings_transport::{Lane, Peer, Transport};
 
 /// Those of these nodes that are members.
 pub fn among(nodes: &[NodeId], host: &Host) -> Vec<Peer> {
     let member = |node| host.node()?.view().members.get(&node);
     let peer = |&node| Some(Peer { node, address: member(node)?.profile.address.clone() });
     nodes.iter().filter_map(peer).collect()
+}
+
+/// For a pull that can't dial its source. Not of one that is unheard, on whose link the requests would
+/// only pile up.
+pub fn ask_to_dial(host: &mut Host, source: NodeId, lane: Lane) {
+    let is_member = host.node().is_some_and(|node| node.view().members.contains_key(&source));
+    if is_member && !host.health().unheard.contains(&source) {
+        host.send_aside(source, postcard::to_stdvec(&lane).expect("a lane is plain data"));
+    }
+}
+
+pub fn dial_as_asked(host: &Host, transport: &Transport, puller: NodeId, request: &[u8]) {
+    if let Some((puller, lane)) = among(&[puller], host).pop().zip(postcard::from_bytes(request).ok()) {
+        transport.dial_puller(puller, lane);
+    }
 }

@@ -53,8 +53,8 @@ pub struct Log {
     pub join: Vec<String>,
     /// A recovery may have lost entries, and nobody has accepted that yet.
     pub in_doubt: bool,
-    /// The racks and hosts whose loss alone would stop the log.
-    pub log_stops_without: Vec<String>,
+    /// A rack or machine whose loss alone would stop the log.
+    pub log_stops_without: Option<String>,
     /// Why it stands still, if it does.
     pub log_trouble: Option<String>,
 }

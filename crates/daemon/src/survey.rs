@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
 use moorings_protocol::{
-    Description, Digest, GroupSet, Health, Holder, Horizon, Host, Missing, Node, NodeId, TicketId,
+    Description, GroupSet, Health, Holder, Horizon, Host, Missing, Node, NodeId, TicketId,
     Time, Traffic, ValueId, View, WorkerId,
     published::{News, Place, Removal},
 };
@@ -20,7 +20,6 @@ use crate::{
         Counts, HolderKind, Holding, HostStatus, Inventory, Member, PAGE, SilentWorker, Ticket,
         Value, holder_id, page_of,
     },
-    restore::Recollection,
     spare_room::{Carried, SpareRoom},
     spills::Spills,
     workers::Workers,
@@ -50,8 +49,6 @@ pub enum Question {
     Runs,
     /// `(Vec<NodeId>, Vec<Member>)`: the members of its view, and its own workers.
     Workers,
-    /// `Recollection`
-    Recollect,
     /// `Page`: the published tickets in the node's store, from this one on.
     Published(Option<TicketId>),
     /// `Vec<Removal>`: a page of what the node remembers to have been unpublished, after this.
@@ -68,8 +65,6 @@ pub enum Question {
     Restored(Vec<News>),
     /// A slow reader asks that this name's replaced editions stay for so long. It needs no answer.
     Linger(String, Duration),
-    /// `annals::Page`: some of the node's entries, or none if it has no others.
-    Annals { except: BTreeSet<Digest> },
     /// `Carried`
     Carried,
     /// `Vec<(ValueId, u64)>`: those of these that the node keeps, with their sizes.
@@ -166,14 +161,10 @@ pub fn answer(
             hearings.past_names.note(news.iter().map(|it| it.clone().as_heard_in(node.view())));
             serde_json::to_vec(&())
         }
-        Question::Annals { ref except } => serde_json::to_vec(&names.records().annals.page(except)),
         Question::Carried => serde_json::to_vec(&Carried::of(part, copies)),
         Question::Kept(ref values) => {
             let kept = values.iter().filter_map(|value| Some((value, node.size_of(*value)?)));
             serde_json::to_vec(&Vec::from_iter(kept))
-        }
-        Question::Recollect => {
-            serde_json::to_vec(&Recollection::new(host, workers, names, &hearings.past_claims))
         }
     }
     .ok()
@@ -297,6 +288,10 @@ impl Survey<'_> {
             silent_workers: silent.collect(),
             expelled_workers: self.workers.tally.lately_expelled.iter().cloned().collect(),
             finds_slow: self.transport.slow_peers().iter().map(NodeId::to_string).collect(),
+            walled_off: (self.node.view().members.keys().copied())
+                .filter(|peer| self.transport.is_walled_off(*peer))
+                .map(name)
+                .collect(),
             spare_room: Some(SpareRoom::of(self.part, self.copies)),
             ..HostStatus::default()
         }

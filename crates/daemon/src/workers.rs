@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use tracing::warn;
 
 use crate::{
+    control::with_trouble,
     heirs::Heirs,
     poller::{Poller, Source},
     session::{PinUse, Session, Staged},
@@ -65,6 +66,8 @@ pub struct Workers {
     next_look: Time,
     lease: Time,
     name_lease: Duration,
+    /// Why the log stands still, while it does.
+    log_trouble: Option<String>,
     /// Sessions that have something new to write.
     written_to: Vec<WorkerId>,
 }
@@ -90,6 +93,7 @@ impl Workers {
             next_look: Time::ZERO,
             lease: Time::ZERO,
             name_lease: Duration::ZERO,
+            log_trouble: None,
             written_to: Vec::new(),
             heirs: Heirs::new()?,
             stops: Stops::new(settings),
@@ -112,6 +116,9 @@ impl Workers {
         (self.poller.watch(session.socket(), Source::Worker(worker)))
             .inspect_err(|_| node.remove_worker(worker))?;
         self.sessions.insert(worker, session);
+        if self.log_trouble.is_some() {
+            self.notify(worker, &Notice::LogTrouble(self.log_trouble.clone()));
+        }
         let (cluster, descriptors) = (node.view().cluster, [file, marks_file]);
         Ok(Some(Newcomer { cluster, worker, marks, descriptors }))
     }
@@ -222,6 +229,18 @@ impl Workers {
         members.for_each(|session| session.shared.set_lease(until));
     }
 
+    /// For the calls that fail meanwhile, here or in a worker that has no lease.
+    pub fn set_log_trouble(&mut self, trouble: Option<String>) {
+        if self.log_trouble != trouble {
+            let notice = Notice::LogTrouble(trouble.clone());
+            for (worker, session) in self.sessions.iter_mut().filter(|(_, it)| it.is_member()) {
+                session.notify(&notice);
+                self.written_to.push(*worker);
+            }
+            self.log_trouble = trouble;
+        }
+    }
+
     /// One with notices that are not yet in its ring must do without, until the next renewal.
     pub fn set_name_lease(&mut self, until: Duration) {
         if std::mem::replace(&mut self.name_lease, until) != until {
@@ -315,7 +334,12 @@ impl Workers {
 
     pub fn notify(&mut self, worker: WorkerId, notice: &Notice) {
         if let Some(session) = self.sessions.get_mut(&worker) {
-            session.notify(notice);
+            match (notice, self.log_trouble.as_deref()) {
+                (Notice::Done(call, Err(failure)), trouble @ Some(_)) => {
+                    session.notify(&Notice::Done(*call, Err(with_trouble(failure.clone(), trouble))))
+                }
+                _ => session.notify(notice),
+            }
             self.written_to.push(worker);
         }
     }

@@ -49,7 +49,7 @@ const CONNECT_WITHIN: Duration = Duration::from_millis(1500);
 const FIRST_REDIAL: Duration = Duration::from_millis(20);
 const SLOWEST_REDIAL: Duration = Duration::from_millis(320);
 /// An address that has been sent nothing for this long is forgotten.
-const IDLE_LIMIT: Duration = Duration::from_secs(60);
+const IDLE_LIMIT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Route {
@@ -62,8 +62,6 @@ pub enum Route {
 #[derive(Debug)]
 pub enum ControlEvent {
     Packet(Route, Packet),
-    /// Nothing more comes from that caller, or reaches it.
-    HungUp(u64),
     Dialled {
         address: String,
         outcome: Result<(), DialFailure>,
@@ -152,7 +150,6 @@ pub async fn answer(shared: Arc<Shared>, channel: Channel) {
         exchange(&shared, channel, &route, None, &mut queue).await;
     }
     lock(&shared.control.outboxes).remove(&route);
-    (shared.on_event)(Event::Control(ControlEvent::HungUp(number)));
 }
 
 /// Dials whenever there is a packet and no connection.

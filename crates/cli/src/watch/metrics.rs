@@ -22,8 +22,8 @@ const FOR_THE_CLUSTER: &[Metric<Status>] = &[
     ("missing_voters", "Voters that don't answer.", |s| s.log.missing_voters.len() as u64),
     ("has_leader", "0 while the log stands still.", |s| s.log.leader.is_some().into()),
     ("in_doubt", "Whether a recovery awaits `recover --accept`.", |s| s.log.in_doubt.into()),
-    ("log_weak_points", "Racks and hosts whose loss alone would stop the log.", |s| {
-        s.log.log_stops_without.len() as u64
+    ("log_has_weak_spot", "Whether the loss of one rack or machine would stop the log.", |s| {
+        s.log.log_stops_without.is_some().into()
     }),
 ];
 

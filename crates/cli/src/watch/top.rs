@@ -28,7 +28,7 @@ use ratatui::{
 use super::Snapshot;
 use crate::words::{
     age, backups, broken_pair, holder_count, host_order, keeper, kind_of_holder, loader_of,
-    name_or_id, repairs, size, slow_hosts,
+    log_warnings, name_or_id, repairs, size, slow_hosts, voters,
 };
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
@@ -137,7 +137,7 @@ impl Screen {
     }
 
     fn heading(&self) -> Text<'static> {
-        let Status { cluster, counts, hosts, .. } = &self.snapshot.status;
+        let Status { cluster, counts, hosts, log, .. } = &self.snapshot.status;
         let (used, memory) = (ByteSize(counts.used_bytes), ByteSize(counts.memory_bytes));
         let (hosts, workers, values) = (hosts.len(), counts.workers, counts.values);
         let mut totals =
@@ -145,7 +145,7 @@ impl Screen {
         if counts.spilled_bytes > 0 {
             totals += &format!(", {} spilled", ByteSize(counts.spilled_bytes));
         }
-        let title = Line::from(vec![totals.bold(), format!("  {cluster}").dim()]);
+        let title = Line::from(vec![totals.bold(), format!("  {cluster}  {}", voters(log)).dim()]);
         let failure = self.failure.iter().map(|why| format!("Out of date: {why}").red().into());
         let warnings = warnings(&self.snapshot.status).into_iter().map(|text| text.yellow().into());
         [title].into_iter().chain(failure.chain(warnings).take(MOST_WARNINGS)).collect()
@@ -262,7 +262,15 @@ fn warnings(status: &Status) -> Vec<String> {
     ];
     let broken =
         status.broken_pairs.iter().map(|pair| format!("Broken pair: {}", broken_pair(pair)));
-    warnings.into_iter().flatten().chain(broken).collect()
+    let walled =
+        status.walled_off_pairs.iter().map(|pair| format!("Walled off: {}", pair.join(" and ")));
+    let of_hosts = warnings.into_iter().flatten().chain(broken).chain(walled);
+    // A log that stands still comes first, and one that only could last.
+    let of_log = log_warnings(&status.log).into_iter();
+    match status.log.log_trouble.is_some() || status.log.in_doubt {
+        true => of_log.chain(of_hosts).collect(),
+        false => of_hosts.chain(of_log).collect(),
+    }
 }
 
 /// Part of an id or a number would pass for another. So a column of some `Length` grows to fit its

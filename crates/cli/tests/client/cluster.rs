@@ -20,8 +20,14 @@ pub const MB: usize = 1 << 20;
 /// The promised limit on reclaiming.
 pub const RECLAIM: Duration = Duration::from_secs(15);
 
+const SHARED_FLAGS: [&str; 5] =
+    ["--expel-after", "--copies", "--no-backups", "--encrypt-values", "--secret-file"];
+
 pub struct Cluster {
     nodes: Vec<Child>,
+    arbiter: Option<Child>,
+    /// Where the arbiter listens.
+    pub join: String,
     directory: TempDir,
     first_was_expelled: AtomicBool,
 }
@@ -30,28 +36,39 @@ impl Cluster {
     pub fn start(hosts: usize, flags: &[(&str, &str)]) -> Self {
         let mut cluster = Self {
             nodes: Vec::new(),
+            arbiter: None,
+            join: String::new(),
             directory: TempDir::new().unwrap(),
             first_was_expelled: false.into(),
         };
+        let shared = flags.iter().filter(|(name, _)| SHARED_FLAGS.contains(name)).copied();
+        let own = [("--arbiter", ""), ("--found", ""), ("--voters", "1")];
+        let socket = cluster.directory.path().join("arbiter.sock");
+        let (arbiter, join) = cluster.launch(socket, shared.chain(own));
+        (cluster.arbiter, cluster.join) = (Some(arbiter), join);
         (0..hosts).for_each(|_| cluster.add_host(flags));
         cluster
     }
 
     /// It carries nothing and has 256 MB, unless `flags` say otherwise. A switch's value is empty.
     pub fn add_host(&mut self, flags: &[(&str, &str)]) {
-        let registry = format!("file://{}/registry", self.directory.path().display());
         let usual = [("--memory", "268435456"), ("--carry-limit", "0")];
         let usual = usual.iter().filter(|(name, _)| flags.iter().all(|flag| flag.0 != *name));
+        let flags = usual.chain(flags).copied().chain([("--join", &*self.join)]);
+        let (node, _) = self.launch(self.address(self.nodes.len()), flags);
+        self.nodes.push(node);
+    }
+
+    /// Also gives where it listens.
+    fn launch<'a>(
+        &self,
+        socket: PathBuf,
+        flags: impl Iterator<Item = (&'a str, &'a str)>,
+    ) -> (Child, String) {
         let mut node = Command::new(env!("CARGO_BIN_EXE_moorings"))
-            .args(["node", "--listen", "127.0.0.1:0", "--exit-with-stdin"])
-            .args(["--registry", &registry, "--socket"])
-            .arg(self.address(self.nodes.len()))
-            .args(
-                usual
-                    .chain(flags)
-                    .flat_map(|&(name, value)| [name, value])
-                    .filter(|word| !word.is_empty()),
-            )
+            .args(["node", "--listen", "127.0.0.1:0", "--exit-with-stdin", "--socket"])
+            .arg(socket)
+            .args(flags.flat_map(|(name, value)| [name, value]).filter(|word| !word.is_empty()))
             // Where the nodes make up their secret.
             .env("XDG_CONFIG_HOME", self.directory.path())
             .stdin(Stdio::piped())
@@ -60,8 +77,8 @@ impl Cluster {
             .unwrap();
         let mut ready = String::new();
         BufReader::new(node.stdout.as_mut().unwrap()).read_line(&mut ready).unwrap();
-        self.nodes.push(node);
-        assert!(!ready.is_empty(), "the node did not start");
+        let ready: serde_json::Value = serde_json::from_str(&ready).expect("the node did not start");
+        (node, ready["listen"].as_str().unwrap().into())
     }
 
     pub fn address(&self, host: usize) -> PathBuf {
@@ -137,7 +154,7 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        for node in &mut self.nodes {
+        for node in self.nodes.iter_mut().chain(&mut self.arbiter) {
             let _ = node.kill().and_then(|()| node.wait());
         }
     }

@@ -85,7 +85,7 @@ fn the_death_of_a_node_ends_every_wait_and_spares_fetched_bytes() {
 }
 
 #[test]
-fn as_many_new_nodes_expel_the_dead_ones_of_an_old_registry() {
+fn as_many_new_nodes_expel_those_that_were_all_killed() {
     let flags = [("--expel-after", "2")];
     let mut cluster = Cluster::start(3, &flags);
     (0..3).for_each(|host| cluster.signal(host, Signal::KILL));

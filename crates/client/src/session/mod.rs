@@ -28,7 +28,6 @@ use std::{
             Ordering::{Relaxed, SeqCst},
         },
     },
-    time::Duration,
 };
 
 use moorings_ipc::{Call, Request, Welcome};

@@ -15,7 +15,7 @@ impl Dispatcher {
         match event {
             HostEvent::Node(event) => self.on_node_event(event),
             HostEvent::View(view) => self.on_view(view),
-            HostEvent::LeaseUntil(until) => self.workers.set_lease(until + self.behind_at_read),
+            HostEvent::LeaseUntil(until) => self.workers.set_lease(until),
             HostEvent::Expelled => {
                 if self.stop_at.is_some() {
                     self.stop_at = Some(self.now);
@@ -24,13 +24,6 @@ impl Dispatcher {
                         "this node was expelled, and its workers with it; it will join again as soon as it reaches half of the other hosts"
                     );
                 }
-                self.end_membership();
-            }
-            HostEvent::Retreated => {
-                warn!(
-                    "the cluster has gone on without views that this node had seen; it expels its workers, and will join again with its copies"
-                );
-                self.stop_at = self.stop_at.map(|_| self.now);
                 self.end_membership();
             }
             HostEvent::Seek(view, members) => {
@@ -46,11 +39,8 @@ impl Dispatcher {
                     self.transport.seek(view.cluster, peer(node), thirds.clone());
                 }
             }
-            HostEvent::Consult(addresses) => {
-                addresses.into_iter().for_each(|address| self.transport.consult(address));
-            }
             HostEvent::Aside(from, bytes) => {
-                self.hearings.on_aside(from, &bytes, &mut self.host, &self.workers);
+                peers::dial_as_asked(&self.host, &self.transport, from, &bytes)
             }
             HostEvent::Mismatch(mismatch) => self.fail(mismatch),
         }
@@ -147,7 +137,6 @@ impl Dispatcher {
             self.host.node_mut().into_iter().for_each(|node| self.copies.declare_files(node));
         }
         self.transport.set_view(view.number);
-        self.address_book.note(&self.host);
         let was_member = |node: &NodeId| old.as_ref().is_some_and(|o| o.members.contains_key(node));
         let joined: Vec<_> = view.members.keys().copied().filter(|n| !was_member(n)).collect();
         for peer in peers::among(&joined, &self.host).into_iter().filter(|peer| peer.node != me) {
@@ -184,12 +173,12 @@ impl Dispatcher {
         self.names.forget_all();
         self.publications.forget_all();
         self.hearings.forget_all();
-        self.renewing.clear();
+        self.lapsed.clear();
         self.workers.expel_all();
         self.calls.close_all();
     }
 
-    /// Stops at once, without a word to the registry.
+    /// Stops at once, without a goodbye.
     pub(super) fn fail(&mut self, why: impl ToString) {
         self.end_membership();
         (self.stop_at, self.failure) = (Some(self.now), Some(io::Error::other(why.to_string())));

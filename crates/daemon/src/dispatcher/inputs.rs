@@ -1,11 +1,9 @@
 //! What comes from peers and from the node's other threads.
 
-use std::{io, mem::replace, sync::mpsc, time::Duration};
+use std::{io, sync::mpsc};
 
-use moorings_protocol::{Change, Node, NodeId, RegistryReply, Testimony};
-use moorings_shm::boottime;
-use moorings_transport::{self as transport, Consulted};
-use tracing::warn;
+use moorings_protocol::{Node, NodeId};
+use moorings_transport as transport;
 
 use super::{Dispatcher, steps::Step};
 use crate::{
@@ -13,16 +11,11 @@ use crate::{
     hearings::{self, Asker},
     inbox::{Answer, Input},
     names::Verdict,
+    operations,
     pacing::Share,
-    peers, registry, report,
-    restore::Recollection,
+    peers,
     survey::{self, Question},
 };
-
-/// At least. A stalled member hails when it has read the registry, which is about once a second.
-const HAIL_GAP: Duration = Duration::from_millis(500);
-/// How long a node that is stopping tries to leave the cluster properly.
-const LEAVE_WITHIN: Duration = Duration::from_secs(1);
 
 impl Dispatcher {
     pub(super) fn read_link(&mut self, id: u32, is_closed: bool, is_writable: bool) {
@@ -39,7 +32,9 @@ impl Dispatcher {
     pub(super) fn on_input(&mut self, input: Input) {
         match input {
             Input::Transport(event) => self.on_transport_event(event),
-            Input::Registry(reply) => self.on_registry_reply(reply),
+            Input::Log(message) => self.on_log(message),
+            Input::LogChanged => self.on_log_changed(),
+            Input::Read(reply) => self.readers.push((self.host.read(), reply)),
             Input::Name(name, holder) => self.call_handler().on_name(name, holder),
             Input::NameChanged(holder, name) => self.on_name_changed(&name, holder),
             Input::NameLost(worker) => {
@@ -71,10 +66,6 @@ impl Dispatcher {
             Input::Hear(subject, asker) => {
                 self.hearings.begin((subject, asker), &mut self.host, &self.workers, self.now);
             }
-            Input::Renew(reply) if self.view.is_some() => {
-                self.renewing.push((self.host.renew_lease(), reply));
-            }
-            Input::Renew(_) => {}
             Input::RoomFreed => self.next_chores = self.now,
             Input::Disk(event) => {
                 self.copies.on_disk_event(event, &mut self.host, self.now);
@@ -103,30 +94,19 @@ impl Dispatcher {
             Input::Membership(reply) => {
                 self.host.node().inspect(|node| _ = reply.send((node.id(), node.view().clone())));
             }
-            Input::RecollectOutside(reply) => {
-                let Self { host, workers, names, hearings, .. } = &*self;
-                if host.node().is_none() && host.stall().is_some() {
-                    _ = reply.send(Recollection::new(host, workers, names, &hearings.past_claims));
-                    self.is_reply_outdated = true;
-                }
-            }
-            Input::AwaitHail(reply) => self.awaiting_hail.push(reply),
             Input::Ask { nodes, question, reply } => self.ask(&nodes, &question, &reply),
             Input::SoundOut(nodes, reply) => {
                 _ = reply.send(nodes.into_iter().map(|node| self.host.sound_out(node)).collect());
             }
-            Input::SpreadView(reply) => _ = reply.send(self.host.spread_view()),
-            Input::HasSpread(view, reply) => _ = reply.send(self.host.has_spread(view)),
+            Input::UnreachableTargets(reply) => {
+                _ = reply.send(operations::unreachable_targets(&self.host, &self.transport));
+            }
             Input::SentMail(reply) => {
                 self.serve_workers();
                 _ = reply.send(self.host.sent_mail());
             }
             Input::HasDelivered(mail, reply) => _ = reply.send(self.host.has_delivered(&mail)),
             Input::Order(change) => self.host.order(change),
-            Input::ReportDeath(node) => self.host.report_death(node),
-            Input::ObjectionToDeath(node, reply) => {
-                _ = reply.send(self.host.objection_to_death(node))
-            }
             Input::Withdraw(change) => self.host.withdraw(&change),
             Input::Stop => self.begin_to_stop(),
             Input::Fail(why) => self.fail(why),
@@ -148,29 +128,10 @@ impl Dispatcher {
                 self.dial_backs.on_outcome([me, peer], outcome, &mut self.host, self.now);
             }
             transport::Event::ReversalWanted { peer, lane } => {
-                hearings::ask_to_dial(&mut self.host, peer, lane);
+                peers::ask_to_dial(&mut self.host, peer, lane);
             }
             transport::Event::Reached { peer } => self.host.on_reached(peer),
-            transport::Event::Testify(answer) => {
-                answer
-                    .send(postcard::to_stdvec(&self.host.testify()).expect("a view is plain data"));
-            }
-            transport::Event::Hailed { by } => {
-                self.awaiting_hail.drain(..).for_each(|reply| _ = reply.send(by));
-            }
-            transport::Event::Consulted { address, outcome } => {
-                if let Some(view) = &self.view {
-                    self.hearings.on_consulted(&address, &outcome, view);
-                }
-                let testimony = match outcome {
-                    Consulted::Answer(bytes) => {
-                        postcard::from_bytes(&bytes).map_or(Testimony::Silent, Testimony::Seen)
-                    }
-                    Consulted::Nobody => Testimony::Nobody,
-                    Consulted::Silent => Testimony::Silent,
-                };
-                self.host.on_testimony(&address, testimony);
-            }
+            transport::Event::Control(_) => unreachable!("it goes straight to the log's thread"),
             transport::Event::Pulled { pull, blob } => {
                 if let Some(value) = self.copies.value_of(pull) {
                     self.copies.on_pulled(value, blob, &mut self.host);
@@ -196,54 +157,6 @@ impl Dispatcher {
                 self.questions
                     .push(question, Box::new(|text| answer.send(text.unwrap_or_default())));
             }
-        }
-    }
-
-    fn on_registry_reply(&mut self, mut reply: RegistryReply) {
-        let renewals = Some(self.host.renewals());
-        if self.is_reply_outdated && replace(&mut self.renewals_at_drop, renewals) != renewals {
-            reply = RegistryReply::Failed;
-        }
-        if let RegistryReply::Read { view: Some(view), leases } = &reply {
-            self.hearings.departures.on_read(view, leases);
-            // A later view may have a departure that has yet to be noted.
-            if let Some(known) = self.view.as_ref().filter(|known| known.number == view.number) {
-                self.hearings.forget_former_members(known);
-            }
-        }
-        let stalled = self.host.stall();
-        self.host.note_running(boottime());
-        self.host.handle_registry(reply);
-        registry::log_stall(stalled, self.host.stall());
-        self.hail_absent_keepers();
-        self.address_book.note(&self.host);
-        self.names.on_registry_reply(&self.host);
-        self.publish(|names, means| names.on_registry_reply(means));
-        let renewals = self.host.renewals();
-        for (_, reply) in self.renewing.extract_if(.., |(count, _)| *count <= renewals) {
-            _ = reply.send(renewals);
-        }
-        let silent: Vec<NodeId> = self.host.silent_peers().map(|(node, _)| node).collect();
-        let Some(node) = self.host.node() else { return };
-        let advice = report::advice_when_outnumbered(silent.len(), node.view().members.len());
-        if advice.is_none() {
-            // A long put would otherwise allow its backup all the time that a slow link needs.
-            for peer in silent {
-                self.host.node_mut().into_iter().for_each(|node| node.suspect(peer));
-            }
-        }
-        if !replace(&mut self.is_outnumbered, advice.is_some()) {
-            advice.inspect(|advice| warn!("{advice}"));
-        }
-    }
-
-    /// One that has never heard of this member could otherwise restore the registry without it.
-    fn hail_absent_keepers(&mut self) {
-        let is_due = self.host.stall().is_some() && self.next_hail <= self.now;
-        let Some(node) = self.host.node().filter(|_| is_due) else { return };
-        self.next_hail = self.now + HAIL_GAP;
-        for keeper in node.view().absent.values() {
-            self.transport.hail(node.id(), keeper.address.clone());
         }
     }
 
@@ -305,17 +218,8 @@ impl Dispatcher {
         if let Question::Linger(name, time) = question {
             self.publications.linger(name, *time, self.now);
         }
-        self.is_reply_outdated |= matches!(question, Question::Recollect);
         let Self { host, workers, hearings, names, copies, transport, now, .. } = self;
         let memories = (&*workers, hearings, &*names);
         survey::answer(question, host, memories, copies, transport, *now)
-    }
-
-    fn begin_to_stop(&mut self) {
-        let me = self.host.node().map(|node| node.id());
-        self.stop_at.get_or_insert(if me.is_some() { self.now + LEAVE_WITHIN } else { self.now });
-        if let Some(me) = me {
-            self.host.order(Change::Dead(me));
-        }
     }
 }

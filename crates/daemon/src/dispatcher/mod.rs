@@ -5,18 +5,19 @@
 
 mod events;
 mod inputs;
+mod log;
 mod requests;
 mod steps;
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     io,
     sync::{Arc, mpsc},
     time::Duration,
 };
 
 use mio::Events;
-use moorings_protocol::{Host, NodeId, RegistryRequest, Time, ValueId, View, WorkerId};
+use moorings_protocol::{Host, NodeId, Time, ValueId, View, WorkerId, table::ReadId};
 use moorings_shm::{Wake, awake_time, boottime};
 use moorings_transport::Transport;
 use tracing::warn;
@@ -24,9 +25,9 @@ use tracing::warn;
 use self::steps::Step;
 use crate::{
     Config,
-    acquaintances::AddressBook,
     call_handler::CallHandler,
     calls::Calls,
+    control::Log,
     copies::Copies,
     dial_backs::DialBacks,
     failures,
@@ -58,8 +59,7 @@ const WARN_OF_NO_ROOM_EVERY: Duration = Duration::from_secs(60);
 pub struct Dispatcher {
     host: Host,
     transport: Arc<Transport>,
-    registry: mpsc::Sender<RegistryRequest>,
-    address_book: AddressBook,
+    log: Log,
     links: Links,
     workers: Workers,
     calls: Calls,
@@ -67,15 +67,10 @@ pub struct Dispatcher {
     names: Names,
     publications: Publications,
     hearings: Hearings,
-    /// The threads that await a renewal of the lease, each with its count.
-    renewing: Vec<(u64, mpsc::Sender<u64>)>,
-    /// The registry's next reply may show more than this node has told a restore, which will not write it back.
-    is_reply_outdated: bool,
-    /// The renewals when a reply was last dropped for that. One for each, so that restores can't starve the lease.
-    renewals_at_drop: Option<u64>,
-    /// The restores that listen for a member's hail.
-    awaiting_hail: Vec<mpsc::Sender<NodeId>>,
-    next_hail: Time,
+    /// The commands that await a read of the log.
+    readers: Vec<(ReadId, mpsc::Sender<()>)>,
+    /// The members whose renewals the log has stopped hearing.
+    lapsed: BTreeSet<NodeId>,
     questions: Questions,
     steering: Steering,
     dial_backs: DialBacks,
@@ -83,9 +78,6 @@ pub struct Dispatcher {
     view: Option<Arc<View>>,
     /// Stands still while the process is suspended, so that nothing which waits then runs out of time.
     now: Time,
-    /// How far that was behind the host's clock when the registry was last read. A lease runs from
-    /// then, by the host's clock, since others can expel a node that is suspended alone.
-    behind_at_read: Duration,
     next_chores: Time,
     next_tidying: Time,
     next_warning_of_no_room: Time,
@@ -96,6 +88,8 @@ pub struct Dispatcher {
     /// The workers with work that have yet to be served in this round.
     ready: VecDeque<WorkerId>,
     is_outnumbered: bool,
+    /// A node that is stopping leaves once it has given up its vote, or else then.
+    leave_at: Option<Time>,
     stop_at: Option<Time>,
     failure: Option<io::Error>,
 }
@@ -103,31 +97,23 @@ pub struct Dispatcher {
 impl Dispatcher {
     pub fn new(
         config: &Config,
-        mut host: Host,
+        host: Host,
         copies: Copies,
         transport: Arc<Transport>,
-        registry: mpsc::Sender<RegistryRequest>,
-        (names, publications): (Names, Publications),
+        log: Log,
         poller: Poller,
     ) -> io::Result<Self> {
-        let (address_book, former) = AddressBook::open(config)?;
-        former.into_iter().for_each(|former| host.recall(former));
         Ok(Self {
-            address_book,
             links: Links::new(transport.clone(), poller.clone()),
             workers: Workers::new(&config.settings, config.memory_bytes, poller)?,
             calls: Calls::new(config.settings.expel_after),
             steering: Steering::new(transport.clone()),
             dial_backs: DialBacks::new(transport.clone()),
             hearings: Hearings::new(transport.clone()),
-            renewing: Vec::new(),
-            is_reply_outdated: false,
-            renewals_at_drop: None,
-            awaiting_hail: Vec::new(),
-            next_hail: Time::ZERO,
+            readers: Vec::new(),
+            lapsed: BTreeSet::new(),
             view: None,
             now: awake_time(),
-            behind_at_read: Duration::ZERO,
             next_chores: Time::ZERO,
             next_tidying: Time::ZERO,
             next_warning_of_no_room: Time::ZERO,
@@ -137,20 +123,22 @@ impl Dispatcher {
             ready: VecDeque::new(),
             questions: Questions::default(),
             is_outnumbered: false,
+            leave_at: None,
             stop_at: None,
             failure: None,
             host,
             copies,
             transport,
-            registry,
-            names,
-            publications,
+            log,
+            names: Names::default(),
+            publications: Publications::new(&config.settings),
         })
     }
 
-    /// This node's id, once it can answer workers.
+    /// This node's id, once it can answer workers and another node can safely be restarted.
     pub fn joined_as(&self) -> Option<NodeId> {
-        self.host.node().filter(|_| self.workers.has_lease()).map(|node| node.id())
+        let is_ready = || self.workers.has_lease() && self.log.standing().status.is_settled;
+        self.host.node().filter(|_| is_ready()).map(|node| node.id())
     }
 
     pub fn heirs(&mut self) -> &mut Heirs {
@@ -185,7 +173,7 @@ impl Dispatcher {
         let chores = [repairs, links].into_iter().flatten().fold(chores, Time::min);
         let chores = chores.max(self.after_chores.until);
         let timers =
-            [self.host.next_tick(), self.stop_at, self.next_release(), self.next_roll_call()];
+            [self.host.next_tick(), self.leave_at, self.stop_at, self.next_release(), self.next_roll_call()];
         timers.into_iter().flatten().chain(self.dial_backs.next_at()).fold(chores, Time::min)
     }
 
@@ -221,7 +209,10 @@ impl Dispatcher {
         }
         self.copies.forget_largest();
         self.tick();
-        self.call_registry();
+        if self.leave_at.is_some_and(|at| at <= self.now) {
+            self.step(Step::Leave);
+        }
+        self.step(Step::TellLog);
         if self.names.remembers_any() {
             self.step(Step::TendNameLease);
         }
@@ -239,7 +230,7 @@ impl Dispatcher {
     }
 
     fn take_input(&mut self, input: Input) {
-        if matches!(input, Input::Registry(_)) {
+        if matches!(&input, Input::Log(message) if log::may_expel(message)) {
             // It may expel this node. Each ticket must by then be with its maker, or withdrawn.
             self.serve_workers();
             self.write_to_workers();
@@ -283,26 +274,13 @@ impl Dispatcher {
         self.step(Step::Tick);
     }
 
-    fn call_registry(&mut self) {
-        let behind = boottime() - self.now;
-        if behind > self.behind_at_read + Duration::from_secs(1) {
-            // It has been suspended, and its workers may be waiting for a lease.
-            self.host.catch_up();
-        }
-        let Some(request) = self.host.poll_registry() else { return };
-        if request == RegistryRequest::Read {
-            self.behind_at_read = behind;
-        }
-        self.is_reply_outdated = false;
-        _ = self.registry.send(request);
-    }
-
     fn do_chores(&mut self) {
         self.next_chores = self.now + CHORE_INTERVAL;
         for worker in self.workers.look(self.now) {
             self.expel(worker, "has been silent for too long");
         }
         self.ask_who_ran_on();
+        self.step(Step::NoteSilences);
         // Saved values come first, since one death would lose those that are being repaired.
         self.start_repairs();
         self.copies.allocator.precedence.forget_unless(|call| self.calls.is_open(call));

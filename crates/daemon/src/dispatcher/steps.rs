@@ -17,6 +17,9 @@ pub(super) enum Step<'a> {
     Frame(NodeId, Frame),
     EndReading { reading: Reading, outcome: io::Result<()>, is_writable: bool },
     WriteLinks,
+    TellLog,
+    NoteSilences,
+    Leave,
     Input(Input),
     Request { worker: WorkerId, request: Request<'a> },
     MailboxFull(WorkerId, bool),
@@ -70,6 +73,9 @@ impl Dispatcher {
                 self.links.end_reading(reading, outcome, is_writable, host, now);
             }
             Step::WriteLinks => self.links.write(host, now),
+            Step::TellLog => self.tell_log(),
+            Step::Leave => self.leave(),
+            Step::NoteSilences => self.note_silences(),
             Step::Input(input) => self.on_input(input),
             Step::Request { worker, request } => self.on_request(worker, request)?,
             Step::MailboxFull(worker, is_full) => {

@@ -11,7 +11,7 @@ use std::{
 use moorings_transport::{ControlEvent, DialFailure, Event, MOST_PACKET_BYTES, Route};
 
 use crate::{
-    harness::{Host, MIB, PROMPT, SECRET, value},
+    harness::{Host, MIB, PROMPT, SECRET, eventually, value},
     proxy::{Lane, Proxy},
 };
 
@@ -97,7 +97,7 @@ fn an_altered_packet_is_never_given_out_and_a_new_connection_carries_the_next() 
     let proxy = Proxy::new(acceptor.peer(), requests, Lane::default());
     let route = Route::Address(proxy.peer.address.clone());
     dialer.transport.send_control(route.clone(), value(1, 100_000).1);
-    assert!(matches!(acceptor.event(), Event::Control(ControlEvent::HungUp(_))));
+    eventually(|| proxy.replies.ended.load(SeqCst) == 1);
     send_until_it_arrives(&dialer, &route, &acceptor, b"next");
     assert_eq!(proxy.connections.load(SeqCst), 2);
 }

@@ -1,0 +1,120 @@
+//! This node's part in the cluster's log: a thread that runs [`Control`], and the way to reach it.
+//!
+//! It has a thread of its own, so that a busy loop delays no vote. All its decisions are `Control`'s.
+
+mod standing;
+mod thread;
+
+use std::{
+    io,
+    sync::{Arc, Mutex, mpsc},
+    time::Duration,
+};
+
+use moorings_control::{Command, Control, Outcome, Refusal};
+use moorings_protocol::{
+    Profile,
+    table::{Table, ToLog},
+};
+use moorings_shm::boottime;
+use moorings_transport::{ControlEvent, Transport};
+
+pub use self::{standing::{Standing, with_trouble}, thread::survives_panic};
+use crate::{Config, Start, inbox::Inbox};
+
+/// How long a node that is stopping waits for another to take its vote.
+pub const RESIGN_WITHIN: Duration = Duration::from_secs(2);
+
+type Verdict = Result<Outcome, Refusal>;
+
+enum Order {
+    Wire(ControlEvent),
+    Host(ToLog),
+    Command(Command, mpsc::Sender<Verdict>),
+    Resign,
+    Look(Box<dyn FnOnce(&Table) + Send>),
+}
+
+/// What the thread has to say reaches the loop as an `Input`.
+#[derive(Clone)]
+pub struct Log {
+    orders: mpsc::Sender<Order>,
+    standing: Arc<Mutex<Standing>>,
+}
+
+/// A [`Log`] whose thread has yet to start. The transport needs the one, and the thread the transport.
+pub struct Unstarted {
+    pub log: Log,
+    orders: mpsc::Receiver<Order>,
+}
+
+impl Unstarted {
+    pub fn new() -> Self {
+        let (sender, orders) = mpsc::channel();
+        Self { log: Log { orders: sender, standing: Arc::default() }, orders }
+    }
+
+    pub fn start(
+        self,
+        config: &Config,
+        profile: Profile,
+        transport: Arc<Transport>,
+        inbox: Inbox,
+    ) -> io::Result<Log> {
+        let own = moorings_control::Config {
+            profile,
+            is_arbiter: config.is_arbiter,
+            join: config.join.clone(),
+            settings: config.settings.clone(),
+            seed: crate::startup::random()?,
+        };
+        let seeds = thread::Seeds::new(&own);
+        let control = match config.start {
+            Start::Join => Control::new(boottime(), own),
+            Start::Found { voters } => Control::found(boottime(), own, voters),
+        };
+        let driver = thread::Driver::new(control, seeds, transport, inbox, &self.log);
+        std::thread::Builder::new().name("control".into()).spawn(|| driver.run(self.orders))?;
+        Ok(self.log)
+    }
+}
+
+impl Log {
+    pub fn on_wire(&self, event: ControlEvent) {
+        self.order(Order::Wire(event));
+    }
+
+    pub fn send(&self, message: ToLog) {
+        self.order(Order::Host(message));
+    }
+
+    /// Gives up this node's vote for good. [`Standing::may_stop`] says when that is done.
+    pub fn resign(&self) {
+        self.order(Order::Resign);
+    }
+
+    /// Waits for the outcome. There is none if the thread has failed.
+    pub fn command(&self, command: Command) -> Option<Verdict> {
+        let (reply, verdict) = mpsc::channel();
+        self.order(Order::Command(command, reply));
+        verdict.recv().ok()
+    }
+
+    /// Waits for a look at the thread's table, which is never behind the loop's. It must be a short one.
+    pub fn look<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Table) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (reply, seen) = mpsc::channel();
+        self.order(Order::Look(Box::new(move |table| _ = reply.send(look(table)))));
+        seen.recv().ok()
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.standing.lock().expect("nothing panics under this lock").clone()
+    }
+
+    fn order(&self, order: Order) {
+        _ = self.orders.send(order);
+    }
+}

@@ -1,0 +1,92 @@
+//! How the log stands, in words for operators and programs.
+
+use moorings_control::{Party, Status};
+use moorings_ipc::{Failure, FailureKind};
+
+use crate::report;
+
+const HAS_FAILED: &str = "this node's part in the log has failed, which is a bug in Moorings; it \
+    keeps its memory, but follows the log no further";
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Standing {
+    pub status: Status,
+    pub is_in_doubt: bool,
+    /// The thread has panicked, so that status is its last.
+    pub has_failed: bool,
+}
+
+impl Standing {
+    pub fn may_stop(&self) -> bool {
+        self.status.may_stop || !self.status.has_cluster || self.has_halted()
+    }
+
+    pub fn has_leader(&self) -> bool {
+        self.status.leader.is_some() && !self.has_halted()
+    }
+
+    pub fn has_halted(&self) -> bool {
+        self.has_failed || self.status.halt.is_some()
+    }
+
+    /// Why this node gets nothing from the log, while it does not.
+    pub fn trouble(&self) -> Option<String> {
+        let Status { halt, has_cluster, leader, missing, stranger, .. } = &self.status;
+        if self.has_failed {
+            return Some(HAS_FAILED.into());
+        }
+        let trouble = match (halt, leader) {
+            (Some(halt), _) => return Some(halt.to_string()),
+            (None, Some(_)) => return None,
+            _ if !has_cluster => {
+                "this node has found no cluster at its --join addresses; for a new one, run \
+                 `moorings init`"
+                    .into()
+            }
+            _ if missing.is_empty() => "the cluster's log has no leader just now".into(),
+            _ => format!(
+                "the cluster's log has no leader that this host can reach, and there is no answer \
+                 from the voters {}; bring them back, or see `moorings recover --help`",
+                Vec::from_iter(missing.iter().map(with_address)).join(", ")
+            ),
+        };
+        Some(match stranger {
+            Some(address) => format!("{trouble} (the node at {address} is in another cluster)"),
+            None => trouble,
+        })
+    }
+
+    /// Adds that to a failure which it may have caused.
+    pub fn explain(&self, failure: Failure) -> Failure {
+        with_trouble(failure, self.trouble().as_deref())
+    }
+
+    pub fn report(&self) -> report::Log {
+        let Status { voters, leader, missing, arbiters, weak_spot, .. } = &self.status;
+        let ids = |parties: &[Party]| parties.iter().map(Party::to_string).collect();
+        report::Log {
+            voters: ids(voters),
+            leader: leader.as_ref().filter(|_| self.has_leader()).map(Party::to_string),
+            missing_voters: ids(missing),
+            arbiters: arbiters.iter().map(|it| (it.to_string(), it.address.clone())).collect(),
+            join: self.status.join(),
+            in_doubt: self.is_in_doubt,
+            log_stops_without: weak_spot.clone(),
+            log_trouble: self.trouble(),
+        }
+    }
+}
+
+pub fn with_trouble(failure: Failure, trouble: Option<&str>) -> Failure {
+    match trouble.filter(|_| failure.kind == FailureKind::Unavailable) {
+        Some(trouble) => Failure::new(failure.kind, format!("{}. Also, {trouble}", failure.message)),
+        None => failure,
+    }
+}
+
+fn with_address(party: &Party) -> String {
+    match party.id {
+        Some(_) => format!("{party} ({})", party.address),
+        None => party.to_string(),
+    }
+}

@@ -1,0 +1,195 @@
+//! The thread: it gives `Control` packets and the time, and carries out what that asks for.
+//!
+//! Every node applies the same entries, so a panic here would come on them all, and end every store.
+//! It therefore ends only this thread. The node's lease then runs out, as if it had been cut off.
+
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, HashMap},
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, Mutex, mpsc},
+};
+
+use moorings_control::{Config, Control, Halt, Output, Route};
+use moorings_shm::{READ_AWAKE_TIME_EVERY, boottime};
+use moorings_transport::{self as transport, ControlEvent, DialFailure, Transport};
+use tracing::{error, info, warn};
+
+use super::{Log, Order, Standing, Verdict};
+use crate::inbox::{Inbox, Input};
+
+/// Taken between two polls, so that a flood of packets holds up no timer.
+const MOST_ORDERS: usize = 256;
+
+thread_local! {
+    static IS_CONTROL: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether a panic on this thread must be left to unwind. Any other should end the process.
+pub fn survives_panic() -> bool {
+    IS_CONTROL.get()
+}
+
+pub struct Driver {
+    control: Control,
+    seeds: Seeds,
+    transport: Arc<Transport>,
+    inbox: Inbox,
+    standing: Arc<Mutex<Standing>>,
+    last: Standing,
+    commands: HashMap<u64, mpsc::Sender<Verdict>>,
+    last_command: u64,
+}
+
+/// The `--join` addresses but this node's own, each with why it has refused this node, if it has.
+pub struct Seeds(BTreeMap<String, Option<String>>);
+
+impl Seeds {
+    pub fn new(config: &Config) -> Self {
+        let others = config.join.iter().filter(|address| **address != config.profile.address);
+        Self(others.map(|address| (address.clone(), None)).collect())
+    }
+
+    /// Says why, once most of them refuse this node. Otherwise the fault may well be theirs.
+    fn note(&mut self, address: &str, outcome: Result<(), DialFailure>) -> Option<String> {
+        let refusal = outcome.err().filter(|failure| failure.is_refusal).map(|it| it.cause);
+        self.0.get_mut(address)?.clone_from(&refusal);
+        let is_outvoted = self.0.values().flatten().count() * 2 > self.0.len();
+        refusal.filter(|_| is_outvoted).map(|why| format!("can't join the node at {address}: {why}"))
+    }
+}
+
+impl Driver {
+    pub fn new(
+        control: Control,
+        seeds: Seeds,
+        transport: Arc<Transport>,
+        inbox: Inbox,
+        log: &Log,
+    ) -> Self {
+        let (standing, (last, commands, last_command)) = (log.standing.clone(), Default::default());
+        Self { control, seeds, transport, inbox, standing, last, commands, last_command }
+    }
+
+    pub(super) fn run(mut self, orders: mpsc::Receiver<Order>) {
+        IS_CONTROL.set(true);
+        moorings_shm::ask_for_short_turns();
+        if catch_unwind(AssertUnwindSafe(|| self.take_turns(&orders))).is_err() {
+            self.announce(Standing { has_failed: true, ..self.last.clone() });
+        }
+    }
+
+    fn take_turns(&mut self, orders: &mpsc::Receiver<Order>) {
+        self.note_status();
+        loop {
+            self.poll();
+            // The wait does not count a suspension of the machine, and the timer does.
+            let rest = self.control.next_timer().saturating_sub(boottime());
+            let first = match orders.recv_timeout(rest.min(READ_AWAKE_TIME_EVERY)) {
+                Err(mpsc::RecvTimeoutError::Disconnected) => return,
+                first => first.ok(),
+            };
+            for order in first.into_iter().chain(orders.try_iter()).take(MOST_ORDERS) {
+                self.obey(order);
+            }
+        }
+    }
+
+    fn obey(&mut self, order: Order) {
+        let now = boottime();
+        match order {
+            Order::Wire(ControlEvent::Packet(from, packet)) => {
+                let from = match from {
+                    transport::Route::Address(address) => Route::Address(address),
+                    transport::Route::Caller(number) => Route::Caller(number),
+                };
+                self.control.on_packet(now, from, &packet);
+            }
+            // A node that has never had a cluster loses nothing by exiting.
+            Order::Wire(ControlEvent::Dialled { address, outcome }) => {
+                if !self.last.status.has_cluster
+                    && let Some(why) = self.seeds.note(&address, outcome)
+                {
+                    self.inbox.send(Input::Fail(why));
+                }
+            }
+            Order::Host(message) => self.control.on_host(now, message),
+            Order::Command(command, reply) => {
+                self.last_command += 1;
+                self.commands.insert(self.last_command, reply);
+                self.control.command(now, self.last_command, command);
+            }
+            Order::Resign => self.control.resign(now),
+            Order::Look(look) => _ = self.control.table().map(look),
+        }
+    }
+
+    fn poll(&mut self) {
+        let mut for_host = Vec::new();
+        for output in self.control.poll(boottime()) {
+            match output {
+                Output::Send(to, packet) => {
+                    let to = match to {
+                        Route::Address(address) => transport::Route::Address(address),
+                        Route::Caller(number) => transport::Route::Caller(number),
+                    };
+                    self.transport.send_control(to, packet);
+                }
+                Output::Host(message) => for_host.push(Input::Log(message)),
+                Output::Done(id, verdict) => {
+                    // Whoever has the answer may look at once.
+                    self.note_status();
+                    self.commands.remove(&id).inspect(|reply| _ = reply.send(verdict));
+                }
+                Output::Changed => self.note_status(),
+            }
+        }
+        if self.is_in_doubt() != self.last.is_in_doubt {
+            self.note_status();
+        }
+        self.inbox.send_all(for_host);
+    }
+
+    fn note_status(&mut self) {
+        let (status, is_in_doubt) = (self.control.status(), self.is_in_doubt());
+        self.announce(Standing { status, is_in_doubt, has_failed: false });
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        self.control.table().is_some_and(|table| table.is_in_doubt)
+    }
+
+    fn announce(&mut self, standing: Standing) {
+        if standing == self.last {
+            return;
+        }
+        if let Some(halt @ Halt::Settings(_)) = &standing.status.halt {
+            self.inbox.send(Input::Fail(halt.to_string()));
+        } else {
+            log_change(&self.last, &standing);
+        }
+        self.standing.lock().expect("nothing panics under this lock").clone_from(&standing);
+        self.last = standing;
+        self.inbox.send(Input::LogChanged);
+    }
+}
+
+fn log_change(old: &Standing, new: &Standing) {
+    let (before, now) = (&old.status, &new.status);
+    // A joiner has no leader for a moment, which is no news.
+    match new.trouble().filter(|trouble| old.trouble().as_ref() != Some(trouble)) {
+        Some(trouble) if new.has_halted() => error!("{trouble}"),
+        Some(trouble) if before.has_cluster || now.stranger.is_some() => warn!("{trouble}"),
+        _ => {}
+    }
+    if let Some(leader) = now.leader.as_ref().filter(|_| before.leader != now.leader) {
+        info!("the log's leader is {leader}");
+    }
+    if before.voters != now.voters {
+        let voters = Vec::from_iter(now.voters.iter().map(ToString::to_string));
+        info!("the log's voters are {}", voters.join(", "));
+    }
+    if before.recoveries != now.recoveries && before.has_cluster {
+        warn!("the log has been recovered");
+    }
+}

@@ -1,0 +1,91 @@
+//! Between the protocol and the cluster's log, and leaving the cluster.
+
+use std::{collections::BTreeSet, mem::replace, time::Duration};
+
+use moorings_protocol::{
+    Change, NodeId,
+    table::{Entry, FromLog},
+};
+use moorings_shm::boottime;
+use tracing::warn;
+
+use super::Dispatcher;
+use crate::{control::RESIGN_WITHIN, report};
+
+/// How long a node that is stopping tries to leave the cluster properly.
+const LEAVE_WITHIN: Duration = Duration::from_secs(1);
+
+/// Entries about names can come by the thousand, and end no membership.
+pub(super) fn may_expel(message: &FromLog) -> bool {
+    match message {
+        FromLog::Snapshot(_) => true,
+        FromLog::Entry(_, entry) => !matches!(**entry, Entry::Batches(_)),
+        FromLog::Read(_) | FromLog::Leader => false,
+    }
+}
+
+impl Dispatcher {
+    pub(super) fn on_log(&mut self, message: FromLog) {
+        let may_change_members = may_expel(&message);
+        self.host.note_running(boottime());
+        self.host.on_log(message);
+        let done = self.readers.extract_if(.., |(read, _)| self.host.has_read(*read));
+        done.for_each(|(_, reply)| _ = reply.send(()));
+        if may_change_members {
+            self.note_silences();
+        }
+    }
+
+    pub(super) fn tell_log(&mut self) {
+        while let Some(message) = self.host.poll_log() {
+            self.log.send(message);
+        }
+    }
+
+    pub(super) fn on_log_changed(&mut self) {
+        let standing = self.log.standing();
+        self.workers.set_log_trouble(standing.trouble());
+        if standing.may_stop() {
+            self.leave_at = self.leave_at.map(|_| self.now);
+        }
+    }
+
+    /// Call it when an entry has been applied, and now and then in case none comes.
+    pub(super) fn note_silences(&mut self) {
+        let lapsed = BTreeSet::from_iter(self.host.lapsed());
+        for peer in lapsed.symmetric_difference(&self.lapsed) {
+            self.transport.set_lapsed(*peer, lapsed.contains(peer));
+        }
+        self.lapsed = lapsed;
+        let silent: Vec<NodeId> = self.host.silent_peers().map(|(node, _)| node).collect();
+        let Some(node) = self.host.node() else { return };
+        let advice = report::advice_when_outnumbered(silent.len(), node.view().members.len());
+        if advice.is_none() {
+            // A long put would otherwise allow its backup all the time that a slow link needs.
+            for peer in silent {
+                self.host.node_mut().into_iter().for_each(|node| node.suspect(peer));
+            }
+        }
+        if !replace(&mut self.is_outnumbered, advice.is_some()) {
+            advice.inspect(|advice| warn!("{advice}"));
+        }
+    }
+
+    pub(super) fn begin_to_stop(&mut self) {
+        if self.stop_at.is_none() && self.leave_at.is_none() {
+            self.log.resign();
+            self.leave_at = Some(self.now + RESIGN_WITHIN);
+            self.on_log_changed();
+        }
+    }
+
+    /// Says goodbye, and stops once that is in the log.
+    pub(super) fn leave(&mut self) {
+        let me = self.host.node().map(|node| node.id());
+        self.leave_at = None;
+        self.stop_at.get_or_insert(if me.is_some() { self.now + LEAVE_WITHIN } else { self.now });
+        if let Some(me) = me {
+            self.host.order(Change::Dead(me));
+        }
+    }
+}

@@ -11,7 +11,7 @@ use crate::{
     error::{nonsense, refused},
 };
 
-/// How long a put waits to learn where a consumer is. That takes one read of the registry, and a put
+/// How long a put waits to learn where a consumer is. That takes one read of the log, and a put
 /// waits again, up to this many times, while that has not been answered.
 const LOOK_FOR_A_CONSUMER: Duration = Duration::from_millis(25);
 const MOST_LOOKS: usize = 10;

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use moorings_ipc::{Hello, Operation, Purpose, VERSION, default_socket, frame};
+use moorings_ipc::{Hello, Operation, Purpose, VERSION, Welcome, default_socket, frame};
 use moorings_shm::{Connection, socket};
 use serde::de::DeserializeOwned;
 
@@ -19,6 +19,9 @@ use crate::{
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// How long past its timeout a take-over that has been sent is awaited.
+const TAKE_OVER_GRACE: Duration = Duration::from_secs(2);
 
 /// `$MOORINGS_NODE`, or else the usual socket.
 pub fn default_address() -> PathBuf {
@@ -39,7 +42,29 @@ pub(crate) struct Greeted<T> {
     pub descriptors: Vec<OwnedFd>,
 }
 
-pub(crate) fn greet<T: DeserializeOwned>(
+/// A take-over can't be called back once it has been sent, so it is sent only if the log has a leader.
+pub(crate) fn greet_as_worker(
+    address: &Path,
+    name: Option<String>,
+    replace: bool,
+    wait: Wait,
+) -> Result<Greeted<Welcome>> {
+    let purpose = Purpose::Work { name, replace };
+    if !replace {
+        return greet(address, purpose, wait);
+    }
+    greet::<()>(address, Purpose::AwaitLeader, wait)?;
+    greet(address, purpose, wait.extended_by(TAKE_OVER_GRACE)).map_err(|error| match error.kind {
+        ErrorKind::Timeout => Error::new(
+            error.kind,
+            "timed out, and the outcome of the take-over is unknown: the name's holder may yet lose \
+             it; connect again",
+        ),
+        _ => error,
+    })
+}
+
+fn greet<T: DeserializeOwned>(
     address: &Path,
     purpose: Purpose,
     wait: Wait,

@@ -1,7 +1,7 @@
 //! Published names.
 //!
 //! The object goes in a value of its own, the body, so that it is copied and encrypted as values are,
-//! and the registry sees none of it. The published ticket holds the body and all that it lists.
+//! and the log has none of it. The published ticket holds the body and all that it lists.
 
 use std::time::{Duration, Instant};
 
@@ -18,7 +18,7 @@ use crate::{
     task,
 };
 
-/// The pause before looking again for a name that is unknown doubles from and to these.
+/// The pause before looking again while names can't be read doubles from and to these.
 const FIRST_RETRY: Duration = Duration::from_millis(5);
 const SLOWEST_RETRY: Duration = Duration::from_millis(200);
 
@@ -95,13 +95,10 @@ impl Worker {
     pub fn lookup(&self, name: &str, wait: Wait) -> Result<(Body, Vec<Handle>)> {
         check_published_name(name)?;
         let (mut timer, mut pause, mut failed) = (wait.start(), FIRST_RETRY, None);
-        let (wait, mut first_outrun) = (wait.without_deadline(), None::<Instant>);
-        let mut is_unknown = false;
+        let (patience, wait, mut first_outrun) = (wait, wait.without_deadline(), None::<Instant>);
         loop {
             let outrun_for = first_outrun.map_or(Duration::ZERO, |at| at.elapsed());
-            let current = self.current_edition(name, outrun_for, is_unknown, wait);
-            is_unknown = matches!(current, Ok(None));
-            let why_not = match current {
+            let why_not = match self.current_edition(name, outrun_for, wait) {
                 // A failure counts only if the name has not been replaced meanwhile.
                 Ok(Some(edition)) => match failed.take() {
                     Some((same, error)) if same == edition => return Err(unreadable(name, error)),
@@ -114,9 +111,11 @@ impl Worker {
                         read => return read,
                     },
                 },
+                Ok(None) if patience.has_run_out() => return Err(not_found(name)),
                 Ok(None) => {
                     first_outrun = None;
-                    not_found(name)
+                    self.await_edition(name, patience)?;
+                    continue;
                 }
                 Err(error) if error.kind == ErrorKind::Unavailable => error,
                 Err(error) => return Err(error),
@@ -145,8 +144,8 @@ impl Worker {
         required: usize,
         wait: Wait,
     ) -> Result<bool> {
-        let (name, own_name) = (name.into(), self.name().map(String::from));
-        let change = Call::Published(PublishedCall::Change { name, handles, required, own_name });
+        let (name, is_named) = (name.into(), self.name().is_some());
+        let change = Call::Published(PublishedCall::Change { name, handles, required, is_named });
         self.session().check()?;
         match self.session().start(|| Ok(change))?.finish("a published name", wait) {
             Ok(Outcome::WasPublished(was_published)) => Ok(was_published),
@@ -164,14 +163,23 @@ impl Worker {
         &self,
         name: &str,
         outrun_for: Duration,
-        is_watching: bool,
         wait: Wait,
     ) -> Result<Option<Edition>> {
         match self
-            .ask(PublishedCall::LookUp { name: name.into(), outrun_for, is_watching }, wait)?
+            .ask(PublishedCall::LookUp { name: name.into(), outrun_for }, wait)?
         {
             Outcome::Published(edition) => Ok(edition),
             _ => Err(nonsense("the node's answer about a name")),
+        }
+    }
+
+    /// Returns when the name has been published, or the time has run out. Only a new look tells which.
+    fn await_edition(&self, name: &str, wait: Wait) -> Result<()> {
+        match self.ask(PublishedCall::Await { name: name.into() }, wait) {
+            Err(error) if ![ErrorKind::Timeout, ErrorKind::Unavailable].contains(&error.kind) => {
+                Err(error)
+            }
+            _ => Ok(()),
         }
     }
 
@@ -216,7 +224,6 @@ impl Worker {
             match self.current_edition(
                 name,
                 Duration::ZERO,
-                true,
                 wait.for_at_most(LOOK_AGAIN_AFTER),
             ) {
                 Ok(current) if current != Some(edition) => {
@@ -246,8 +253,7 @@ fn unreadable(name: &str, error: Error) -> Error {
         return Error::new(error.kind, format!("could not look up {name:?}: {error}"));
     }
     let message = format!(
-        "the registry says that {name:?} means an object which has been freed, so it has gone back \
-         to older data; run `moorings restore`, or publish the name again"
+        "{name:?} means an object which has been freed; publish the name again"
     );
     Error::new(ErrorKind::Unavailable, message)
 }

@@ -178,7 +178,7 @@ impl Worker {
             (result, _) => return Ok((result?, None)),
         };
         let last_holder = || session.notices().peers.last_holder(&name).map(|last| last.id);
-        // A worker may take the name, send and go between two of the node's looks at the registry.
+        // A worker may take the name, send and go before this one's node has seen its claim.
         let resolving = session.start(|| Ok(Call::Resolve(Address::Name(name.clone()))))?;
         let heard = self.wait_for_mail(
             wait,

@@ -54,7 +54,11 @@ impl<'a> Wait<'a> {
     }
 
     pub(crate) fn with_grace(self) -> Self {
-        Self { deadline: self.deadline.and_then(|at| at.checked_add(GRACE)), ..self }
+        self.extended_by(GRACE)
+    }
+
+    pub(crate) fn extended_by(self, time: Duration) -> Self {
+        Self { deadline: self.deadline.and_then(|at| at.checked_add(time)), ..self }
     }
 
     pub(crate) fn without_deadline(self) -> Self {

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use moorings_ipc::{Call, Operation, Purpose, Welcome};
+use moorings_ipc::{Call, Operation, Welcome};
 use moorings_types::{ClusterId, WorkerId};
 
 use crate::{
@@ -55,7 +55,7 @@ impl Worker {
         let absolute = path::absolute(&address).unwrap_or_else(|_| address.clone());
         let name = name.map(String::from);
         let Greeted::<Welcome> { connection, answer, descriptors } =
-            connect::greet(&address, Purpose::Work { name: name.clone(), replace }, wait)?;
+            connect::greet_as_worker(&address, name.clone(), replace, wait)?;
         let descriptors = descriptors.try_into().map_err(|_| {
             refused("could not receive the node's shared memory; raise the limit on open files")
         })?;

@@ -2,23 +2,19 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use moorings_ipc::{Address, Call, Failure, Holder, Notice, Outcome, Pin};
+use moorings_ipc::{Call, Failure, Notice, Outcome, Pin};
 use moorings_protocol::{
-    self as protocol, Handle, Host, Misuse, NodeId, Reason, Slab, Time, ValueId, View, WorkerId,
+    self as protocol, Handle, Host, Misuse, Reason, Slab, Time, ValueId, View, WorkerId,
 };
-use moorings_registry::Error;
-use moorings_shm::{Blob, boottime};
+use moorings_shm::Blob;
 
 use crate::{
-    absence::Absence,
     allocator::RoomRequest,
     calls::{CallKey, Calls, NextPut, ROOM_WAIT, Waiting},
     copies::Copies,
     failures,
-    hearings::{Asker, Heard, Hearings, Subject},
     names::Names,
     peers,
-    publications::{Means, Publications},
     session::PinUse,
     workers::Workers,
 };
@@ -33,8 +29,6 @@ pub struct CallHandler<'a> {
     pub workers: &'a mut Workers,
     pub copies: &'a mut Copies,
     pub names: &'a mut Names,
-    pub publications: &'a mut Publications,
-    pub hearings: &'a mut Hearings,
     pub view: Option<&'a View>,
     pub now: Time,
 }
@@ -54,20 +48,14 @@ impl CallHandler<'_> {
             (PinUse::Put { waited_for_room: Duration::ZERO }, self.now + ROOM_WAIT);
         let waiting = match call {
             Call::Resolve(address) => {
-                self.resolve(key, address);
+                self.find_worker(key, address, true);
                 return Ok(());
             }
-            Call::Holder(Address::Id(peer)) => {
-                self.resolve_id(key, peer, call);
+            Call::Holder(address) => {
+                self.find_worker(key, address, false);
                 return Ok(());
             }
-            Call::Holder(Address::Name(name)) => {
-                self.names.look_afresh(&name, self.now);
-                Waiting::Name { name, is_unused: false, is_patient: false, asked: boottime() }
-            }
-            Call::Published(call) => {
-                return self.with_publications(|names, means| names.on_call(key, call, means));
-            }
+            Call::Published(call) => return self.on_published_call(key, call),
             Call::Allocate { len } => room(len, for_put, None),
             Call::Create { len } => room(len, PinUse::Array, None),
             Call::AllocateAndPut { len, put, site, to } => {
@@ -180,27 +168,20 @@ impl CallHandler<'_> {
             Some(Waiting::View { after, .. } | Waiting::Backup { after, .. }) if *after < view => {
                 self.call_again(key)
             }
-            Some(Waiting::Joiner { node, absence, .. }) => {
-                match self.host.node().is_some_and(|own| own.view().knows_node(*node)) {
-                    true => self.call_again(key),
-                    false => absence.look_into(self.host),
-                }
+            Some(&mut Waiting::Joiner { node, .. })
+                if self.view.is_some_and(|view| view.knows_node(node)) =>
+            {
+                self.call_again(key)
             }
-            Some(Waiting::Name { name, asked, .. }) => {
-                if let Some(peer) = self.names.look_up(name, self.now)
-                    && *asked < self.names.lease.until()
-                {
-                    self.introduce(key, peer);
-                }
-            }
-            _ => {}
+            _ => self.consult_table(key),
         }
     }
 
     pub fn abandon(&mut self, key @ (worker, id): CallKey) {
         let failure = match self.calls.waiting(key) {
-            None => {
-                return self.with_publications(|all, means| all.abandon_calls(|k| k == key, means));
+            None => return,
+            Some(Waiting::Change { name, change }) => {
+                failures::not_changed(name, self.names.publications.abandon(self.host, *change))
             }
             Some(Waiting::Saving { .. } | Waiting::Fetching { .. } | Waiting::Peers(_)) => {
                 if let Some(node) = self.host.node_mut() {
@@ -226,24 +207,17 @@ impl CallHandler<'_> {
     /// Ends the worker's membership, and leaves its session.
     pub fn remove_worker(&mut self, worker: WorkerId) {
         if self.workers.end_membership(worker) {
-            self.calls.close_all_of(worker);
-            self.with_publications(|all, means| all.abandon_calls(|key| key.0 == worker, means));
-            self.names.release(worker, self.workers.claimed_name_of(worker));
+            for waiting in self.calls.close_all_of(worker) {
+                if let Waiting::Change { change, .. } = waiting {
+                    self.names.publications.abandon(self.host, change);
+                }
+            }
+            self.names.release(worker, self.host);
             if let Some(node) = self.host.node_mut() {
                 self.calls.loads.settle_all_of(worker, self.workers.kept_loads_of(worker), node);
                 node.dismiss_worker(worker);
             }
         }
-    }
-
-    pub fn with_publications<T>(
-        &mut self,
-        step: impl FnOnce(&mut Publications, &mut Means) -> T,
-    ) -> T {
-        step(
-            self.publications,
-            &mut Means { host: self.host, workers: self.workers, now: self.now },
-        )
     }
 
     pub fn on_adopt(&mut self, key: CallKey, value: ValueId) {
@@ -287,53 +261,7 @@ impl CallHandler<'_> {
         }
     }
 
-    pub fn on_name(&mut self, name: String, answer: Result<Option<Holder>, Error>) {
-        if self.names.asks_again(&name) {
-            return;
-        }
-        let answer = answer.map(|holder| holder.filter(|holder| !self.is_gone(holder.worker)));
-        let callers = self.calls.callers_of(&name);
-        let is_unrecorded = matches!(answer, Ok(None) | Err(Error::Invalid(_)));
-        for &key in &callers {
-            match self.calls.waiting(key) {
-                Some(Waiting::Name { is_unused, .. }) if !is_unrecorded => *is_unused = false,
-                Some(Waiting::Name { is_unused: false, .. }) => self.names.hear(&name),
-                _ => {}
-            }
-        }
-        match answer.unwrap_or(None) {
-            Some(holder) if !self.knows_node(holder.worker.node) => {
-                self.host.catch_up();
-                self.names.not_found(&name, self.now);
-            }
-            Some(holder) => {
-                self.names.found(name, holder);
-                callers.into_iter().for_each(|key| self.advance(key));
-            }
-            None => self.names.not_found(&name, self.now),
-        }
-    }
-
-    /// The registry knew of no worker with this name, and the members have been heard since `began`.
-    pub fn on_name_heard(&mut self, name: &str, began: Duration, heard: &Heard) {
-        self.names.on_heard(name);
-        if !heard.is_conclusive || heard.holder.is_some() {
-            return;
-        }
-        for key in self.calls.callers_of(name) {
-            if let Some(Waiting::Name { is_unused, is_patient, asked, .. }) =
-                self.calls.waiting(key)
-                && *asked <= began
-            {
-                *is_unused = true;
-                if !*is_patient {
-                    self.abandon(key);
-                }
-            }
-        }
-    }
-
-    fn wait(&mut self, key: CallKey, waiting: Waiting) {
+    pub fn wait(&mut self, key: CallKey, waiting: Waiting) {
         self.calls.wait(key, waiting, self.now, self.copies.wanted_bytes());
     }
 
@@ -354,7 +282,7 @@ impl CallHandler<'_> {
         }
     }
 
-    fn answer(&mut self, key @ (worker, id): CallKey, answer: Result<Outcome, Failure>) {
+    pub fn answer(&mut self, key @ (worker, id): CallKey, answer: Result<Outcome, Failure>) {
         if let Some(node) = self.host.node_mut() {
             self.calls.loads.on_answer(key, answer.is_ok(), node);
         }
@@ -401,21 +329,7 @@ impl CallHandler<'_> {
             return self.wait_for_view(key, waiting);
         }
         let failure = failures::explain(reason, waiting);
-        if reason == Reason::Expired && !self.host.strangers().is_empty() {
-            // On an old registry, the ticket's ids may have been given out again.
-            let question = (Subject::Presence, Asker::Expiry(key, failure));
-            return self.hearings.begin(question, self.host, self.workers, self.now);
-        }
-        self.answer(key, Err(failure));
-    }
-
-    pub fn on_expiry_heard(&mut self, key: CallKey, expired: Failure, heard: &Heard) {
-        if self.calls.is_open(key) {
-            self.answer(
-                key,
-                Err(if heard.is_conclusive { expired } else { failures::ticket_in_doubt() }),
-            );
-        }
+        self.answer(key, Err(self.allow_for_doubt(reason, failure)));
     }
 
     /// The chores try the rest of a long line. Doing so for each new call would take its square.
@@ -519,48 +433,6 @@ impl CallHandler<'_> {
         if let Some(pin) = self.workers.lend(key.0, blob, start, end - start) {
             self.answer(key, Ok(Outcome::Pinned(pin)));
         }
-    }
-
-    fn resolve(&mut self, key: CallKey, address: Address) {
-        match address {
-            Address::Name(name) => {
-                self.wait(
-                    key,
-                    Waiting::Name { name, is_unused: false, is_patient: true, asked: boottime() },
-                );
-                self.advance(key);
-            }
-            Address::Id(peer) => self.resolve_id(key, peer, Call::Resolve(address)),
-        }
-    }
-
-    fn resolve_id(&mut self, key: CallKey, peer: WorkerId, call: Call) {
-        if self.is_gone(peer) {
-            self.answer(key, Err(failures::peer_gone(peer)));
-        } else if self.knows_node(peer.node) {
-            self.introduce(key, Holder { worker: peer, as_of: 0 });
-        } else {
-            let absence = Absence::Unread(self.now);
-            self.wait_for_view(key, Waiting::Joiner { node: peer.node, call, absence });
-        }
-    }
-
-    fn introduce(&mut self, key: CallKey, holder @ Holder { worker: peer, .. }: Holder) {
-        // It may have gone before this node joined, or so long ago that it has been forgotten.
-        if self.names.watch(key.0, peer)
-            && let Some(node) = self.host.node_mut()
-        {
-            node.inquire(peer);
-        }
-        self.answer(key, Ok(Outcome::Worker(holder)));
-    }
-
-    fn is_gone(&self, worker: WorkerId) -> bool {
-        self.host.node().is_some_and(|node| self.names.is_gone(worker, node))
-    }
-
-    fn knows_node(&self, node: NodeId) -> bool {
-        self.view.is_some_and(|view| view.knows_node(node))
     }
 
     fn view_number(&self) -> u64 {

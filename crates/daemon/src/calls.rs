@@ -1,14 +1,21 @@
 //! The calls that workers have open: what each waits for, and until when.
 
-use std::{collections::BTreeSet, ops::Bound, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+    sync::Arc,
+    time::Duration,
+};
 
 use moorings_ipc::Call;
-use moorings_protocol::{CallId, Handle, NodeId, Slab, Time, WorkerId};
+use moorings_protocol::{
+    CallId, Handle, NodeId, Slab, Time, WorkerId, published::ChangeId, table::ReadId,
+};
 use moorings_shm::Blob;
 use moorings_transport::{Pull, PullId};
 use rustc_hash::FxHashMap;
 
-use crate::{absence::Absence, loads::Loads, reading::Reading, session::PinUse};
+use crate::{loads::Loads, names::LOG_WAIT, reading::Reading, session::PinUse};
 
 /// Beyond the time to expel a silent host: enough to fail over, and for memory to come back.
 pub const TIME_TO_RECOVER: Duration = Duration::from_secs(15);
@@ -28,15 +35,31 @@ const FIRST_TURN: Duration = Duration::from_secs(1);
 
 pub type CallKey = (WorkerId, CallId);
 
+/// A `read` is absent once it has been answered.
 pub enum Waiting {
-    /// `is_unused` once the registry and the members have said that no live worker has the name.
+    /// For the holder of a worker's name.
     Name {
         name: String,
-        is_unused: bool,
-        /// Whether the call then goes on waiting.
+        read: Option<ReadId>,
+        /// Whether the call goes on waiting if there is none.
         is_patient: bool,
-        /// By the host's clock. The answer must come under a lease on names that lasts beyond this.
-        asked: Duration,
+    },
+    /// For what a published name means.
+    Edition {
+        name: String,
+        read: Option<ReadId>,
+    },
+    List {
+        prefix: String,
+        read: Option<ReadId>,
+    },
+    /// For a name to be published.
+    Appearance {
+        name: String,
+    },
+    Change {
+        name: String,
+        change: ChangeId,
     },
     /// A call that names a node or a group of a later view than this one.
     View {
@@ -47,7 +70,7 @@ pub enum Waiting {
     Joiner {
         node: NodeId,
         call: Call,
-        absence: Absence,
+        read: Option<ReadId>,
     },
     /// A put or an open ticket, which this view has too few hosts for.
     Backup {
@@ -96,6 +119,21 @@ impl Waiting {
         if let Self::Saving { blob, .. } = self { blob.len() } else { 0 }
     }
 
+    fn read(&mut self) -> Option<&mut Option<ReadId>> {
+        match self {
+            Self::Name { read, .. }
+            | Self::Edition { read, .. }
+            | Self::List { read, .. }
+            | Self::Joiner { read, .. } => Some(read),
+            _ => None,
+        }
+    }
+
+    /// The name, of either kind, that it waits for somebody to take.
+    fn name(&self) -> Option<&String> {
+        if let Self::Name { name, .. } | Self::Appearance { name } = self { Some(name) } else { None }
+    }
+
     pub fn part(handle: Handle, part: Slab, since: Time) -> Self {
         let (pull, lacking, reading) = Default::default();
         Self::Part { handle, part, pull, lacking, reading, patience: FIRST_TURN, since }
@@ -131,12 +169,15 @@ pub struct Calls {
     pulls: FxHashMap<PullId, CallKey>,
     /// The calls that wait for room, by when they began.
     for_room: BTreeSet<(Time, CallKey)>,
+    for_read: BTreeSet<(ReadId, CallKey)>,
+    for_name: FxHashMap<String, BTreeSet<CallKey>>,
+    for_change: BTreeMap<ChangeId, CallKey>,
 }
 
 impl Calls {
     pub fn new(expel_after: Duration) -> Self {
-        let (by_worker, pulls, for_room) = Default::default();
-        Self { loads: Loads::default(), expel_after, by_worker, count: 0, pulls, for_room }
+        let (loads, by_worker, pulls, for_room, for_read, for_name, for_change) = Default::default();
+        Self { loads, expel_after, by_worker, count: 0, pulls, for_room, for_read, for_name, for_change }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -156,13 +197,19 @@ impl Calls {
     pub fn wait(
         &mut self,
         key @ (worker, id): CallKey,
-        waiting: Waiting,
+        mut waiting: Waiting,
         now: Time,
         incoming_bytes: u64,
     ) {
         self.close(key);
-        if let Waiting::Room { since, .. } = waiting {
-            self.for_room.insert((since, key));
+        match waiting {
+            Waiting::Room { since, .. } => _ = self.for_room.insert((since, key)),
+            Waiting::Change { change, .. } => _ = self.for_change.insert(change, key),
+            _ => {}
+        }
+        self.for_read.extend(waiting.read().and_then(|read| Some(((*read)?, key))));
+        if let Some(name) = waiting.name() {
+            self.for_name.entry(name.clone()).or_default().insert(key);
         }
         let calls = self.by_worker.entry(worker).or_default();
         calls.unsaved_bytes += waiting.unsaved_bytes();
@@ -170,14 +217,15 @@ impl Calls {
             self.expel_after + TIME_TO_RECOVER + Duration::from_secs(bytes / SLOWEST_BYTES_PER_S)
         };
         let patience = match &waiting {
-            Waiting::Name { .. } => self.expel_after,
+            Waiting::Name { .. } | Waiting::Appearance { .. } => self.expel_after,
+            Waiting::Edition { .. } | Waiting::List { .. } => LOG_WAIT,
             Waiting::Room { .. } => ROOM_WAIT,
             // A put queues behind those that its worker has not waited for.
             Waiting::Saving { .. } => moving(calls.unsaved_bytes),
             Waiting::Part { part, .. } => moving(part.packed_bytes()),
             Waiting::Fetching { size, .. } => moving(size + incoming_bytes),
             Waiting::Backup { .. } => BACKUP_WAIT,
-            Waiting::View { .. } | Waiting::Joiner { .. } | Waiting::Peers(_) => moving(0),
+            Waiting::View { .. } | Waiting::Joiner { .. } | Waiting::Peers(_) | Waiting::Change { .. } => moving(0),
         };
         calls.by_id.insert(id, OpenCall { waiting, deadline: now + patience });
         self.count += 1;
@@ -185,16 +233,19 @@ impl Calls {
 
     pub fn close(&mut self, key @ (worker, id): CallKey) -> Option<Waiting> {
         let calls = self.by_worker.get_mut(&worker)?;
-        let call = calls.by_id.remove(&id)?;
+        let mut call = calls.by_id.remove(&id)?;
         calls.unsaved_bytes -= call.waiting.unsaved_bytes();
-        self.forget(key, &call);
+        self.forget(key, &mut call);
         Some(call.waiting)
     }
 
-    pub fn close_all_of(&mut self, worker: WorkerId) {
-        for (id, call) in self.by_worker.remove(&worker).unwrap_or_default().by_id {
-            self.forget((worker, id), &call);
-        }
+    pub fn close_all_of(&mut self, worker: WorkerId) -> Vec<Waiting> {
+        let calls = self.by_worker.remove(&worker).unwrap_or_default().by_id;
+        let close = |(id, mut call): (CallId, OpenCall)| {
+            self.forget((worker, id), &mut call);
+            call.waiting
+        };
+        calls.into_iter().map(close).collect()
     }
 
     pub fn close_all(&mut self) {
@@ -273,22 +324,44 @@ impl Calls {
         }
     }
 
-    /// The calls that wait for this name.
+    /// The calls that wait for this name, of either kind.
     pub fn callers_of(&self, name: &str) -> Vec<CallKey> {
-        let mut callers = Vec::new();
-        for (&worker, calls) in &self.by_worker {
-            for (&id, call) in &calls.by_id {
-                if matches!(&call.waiting, Waiting::Name { name: wanted, .. } if wanted == name) {
-                    callers.push((worker, id));
-                }
-            }
-        }
-        callers
+        self.for_name.get(name).into_iter().flatten().copied().collect()
     }
 
-    fn forget(&mut self, key: CallKey, call: &OpenCall) {
+    pub fn callers_of_any_name(&self) -> Vec<CallKey> {
+        self.for_name.values().flatten().copied().collect()
+    }
+
+    /// With the name that it changes.
+    pub fn caller_of_change(&mut self, change: ChangeId) -> Option<(CallKey, &str)> {
+        let key = *self.for_change.get(&change)?;
+        let Waiting::Change { name, .. } = self.waiting(key)? else { return None };
+        Some((key, name))
+    }
+
+    /// Gives a call whose read has been answered, and notes that in it.
+    pub fn take_reader(&mut self, is_answered: impl Fn(ReadId) -> bool) -> Option<CallKey> {
+        self.for_read.first().filter(|(read, _)| is_answered(*read))?;
+        let (_, key) = self.for_read.pop_first()?;
+        *self.waiting(key)?.read()? = None;
+        Some(key)
+    }
+
+    fn forget(&mut self, key: CallKey, call: &mut OpenCall) {
         self.count -= 1;
+        if let Some(&mut Some(read)) = call.waiting.read() {
+            self.for_read.remove(&(read, key));
+        }
+        if let Some(name) = call.waiting.name()
+            && let Some(callers) = self.for_name.get_mut(name)
+            && callers.remove(&key)
+            && callers.is_empty()
+        {
+            self.for_name.remove(name);
+        }
         match &call.waiting {
+            Waiting::Change { change, .. } => _ = self.for_change.remove(change),
             Waiting::Part { pull: Some((pull, _)), .. } => _ = self.pulls.remove(&pull.id()),
             Waiting::Room { since, .. } => _ = self.for_room.remove(&(*since, key)),
             _ => {}

@@ -3,11 +3,11 @@
 use std::fmt::Write;
 
 use bytesize::ByteSize;
-use moorings_ipc::{Call, Failure, FailureKind as Kind};
-use moorings_protocol::{Host, Reason, TicketKind, WorkerId, published};
+use moorings_ipc::{Call, Failure, FailureKind as Kind, Outcome};
+use moorings_protocol::{Host, Reason, TicketKind, WorkerId, naming::NotClaimed, published};
 
 use crate::{
-    absence::Absence, calls::Waiting, copies::Copies, report::holder_id, workers::Workers,
+    calls::Waiting, copies::Copies, report::holder_id, workers::Workers,
 };
 
 /// How many holders of each value a `StoreFull` names.
@@ -66,10 +66,14 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
             "a receiver's host was expelled, so messages to it may not have arrived; send them to \
              another worker",
         ),
-        (_, Waiting::Name { is_unused: false, .. }) => (
+        (_, Waiting::Name { read: Some(_), .. }) => (
             Kind::Unavailable,
-            "the registry and the other hosts did not say in time who has that name; try again, or \
-             send to the id",
+            "the cluster's log did not say in time who has that name; try again, or send to the id",
+        ),
+        (_, Waiting::Edition { .. } | Waiting::List { .. } | Waiting::Appearance { .. }) => (
+            Kind::Unavailable,
+            "the published names could not be read in time; try again, and look for silent hosts \
+             with `moorings status`",
         ),
         (_, Waiting::Name { name, .. }) => {
             let message = format!(
@@ -77,13 +81,13 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
             );
             return Failure::new(Kind::PeerGone, message);
         }
-        (_, Waiting::Joiner { call: Call::Resolve(_), absence: Absence::Shown, .. }) => {
+        (_, Waiting::Joiner { call: Call::Resolve(_), read: None, .. }) => {
             (Kind::PeerGone, "no node of this cluster has had that worker; check the id")
         }
         (_, Waiting::Joiner { .. }) => (
             Kind::Unavailable,
             "this host's node has not heard of that worker's host; check the id, and that the \
-             node reaches the registry and the other hosts",
+             node reaches the other hosts",
         ),
         (_, Waiting::Saving { .. }) => (
             Kind::NotSaved,
@@ -109,32 +113,44 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
     Failure::new(kind, message)
 }
 
-pub fn not_published(name: &str, failure: published::Failure) -> Failure {
-    match failure {
-        published::Failure::Fenced => refused(format!(
-            "another worker has taken this one's name, so {name:?} was left as it was; leave the \
-             work to that one"
-        )),
-        published::Failure::NotSaved(reason) => explain(reason, &Waiting::Peers(None)),
-        published::Failure::Abandoned | published::Failure::Unknown => {
-            names_overdue(Some(name), None)
+pub fn not_claimed(name: &str, why: NotClaimed) -> Failure {
+    let message = match why {
+        NotClaimed::KeptBy(holder) => {
+            return refused(format!(
+                "the name {name:?} belongs to worker {holder}; choose another, or take it over by \
+                 connecting with replace=True (moorings_take_over in C)"
+            ));
         }
-    }
-}
-
-/// `changed` is the name, if the call was to change one. `trouble` is what the registry last said.
-pub fn names_overdue(changed: Option<&str>, trouble: Option<&str>) -> Failure {
-    let outcome = match changed {
-        Some(name) => format!("{name:?} may or may not have been changed"),
-        None => "the published names could not be read".into(),
-    };
-    let message = match trouble {
-        Some(trouble) => format!("{outcome}, so try again: {trouble}"),
-        None => format!(
-            "{outcome}, since a host or the registry was too slow; try again, and look for silent \
-             hosts with `moorings status`"
+        NotClaimed::Overdue => format!("could not claim the name {name:?} in time; try again"),
+        NotClaimed::Unknown => format!(
+            "the outcome of the claim of {name:?} is unknown, so any holder may yet lose that name; \
+             connect again"
         ),
     };
+    Failure::new(Kind::Unavailable, message)
+}
+
+pub fn answer_to_change(name: &str, verdict: published::Verdict) -> Result<Outcome, Failure> {
+    verdict.map(Outcome::WasPublished).map_err(|failure| not_changed(name, failure))
+}
+
+pub fn not_changed(name: &str, failure: published::Failure) -> Failure {
+    let outcome = match failure {
+        published::Failure::Fenced => {
+            return refused(format!(
+                "another worker has taken this one's name, so {name:?} was left as it was; leave \
+                 the work to that one"
+            ));
+        }
+        published::Failure::InDoubt => return in_doubt(),
+        published::Failure::NotSaved(reason) => return explain(reason, &Waiting::Peers(None)),
+        published::Failure::Abandoned => "was left as it was",
+        published::Failure::Unknown => "may or may not have been changed",
+    };
+    let message = format!(
+        "{name:?} {outcome}, since a host or the cluster's log was too slow; try again, and look \
+         for silent hosts with `moorings status`"
+    );
     Failure::new(Kind::Unavailable, message)
 }
 
@@ -142,11 +158,11 @@ pub fn peer_gone(peer: WorkerId) -> Failure {
     Failure::new(Kind::PeerGone, format!("worker {peer} has left or was expelled; send to another"))
 }
 
-pub fn ticket_in_doubt() -> Failure {
+pub fn in_doubt() -> Failure {
     Failure::new(
         Kind::Unavailable,
-        "only hosts that don't answer may know of this ticket; wait for the silent hosts that \
-         `moorings status` lists, bring back its absent keepers, or `moorings expel --dead` them",
+        "the cluster's table is in doubt, since a recovery may have lost its latest changes; to go \
+         on with what is left, run `moorings recover --accept`",
     )
 }
 

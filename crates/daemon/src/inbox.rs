@@ -4,22 +4,18 @@ use std::{
     io,
     os::unix::net::UnixStream,
     sync::{Arc, mpsc},
-    time::Duration,
 };
 
 use mio::{Poll, Waker};
 use moorings_ipc::{Failure, Outcome};
 use moorings_protocol::{
-    Change, NodeId, SentMail, View, WorkerId, published::News, table::FromLog,
+    Change, NodeId, SentMail, View, table::FromLog,
 };
 
 use crate::{
     commander::Commander,
-    hearings::{Asker, Subject},
-    names::Abandoned,
-    names::Verdict,
+    names::Claim,
     poller::Source,
-    publications::Finding,
     spills::DiskEvent,
     survey::Question,
     workers::Attached,
@@ -32,33 +28,7 @@ pub enum Input {
     LogChanged,
     /// Gets its reply once this node has all that the log has now.
     Read(mpsc::Sender<()>),
-    /// What the registry says that a name means.
-    Name(String, Result<Option<moorings_ipc::Holder>, moorings_registry::Error>),
-    /// The registry no longer names the holder that was last reported.
-    NameChanged(Option<WorkerId>, String),
-    /// The registry no longer gives this worker, which is of this host, its name.
-    NameLost(WorkerId),
-    /// Whom the registry gives the name that this worker has claimed.
-    NameRechecked {
-        worker: WorkerId,
-        holder: Option<WorkerId>,
-    },
-    /// A change to a published name has found that the registry does not give this worker its own.
-    WeighName {
-        worker: WorkerId,
-        holder: Option<WorkerId>,
-        reply: mpsc::Sender<Verdict>,
-    },
-    /// So many more of the doubts about this worker's name are settled.
-    DoubtsSettled(WorkerId, usize),
-    /// Every change of a holder up to this time, by the host's clock, has been reported.
-    NamesChecked(Duration),
-    /// What the registry has said to a job of `Publications`.
-    Published(u64, Result<Finding, String>),
-    /// What the registry has of all the published names.
-    Reviewed(Vec<News>),
-    /// What older members remember of published names.
-    Inherited(Vec<News>),
+    Claim(Claim),
     /// Gets no reply while the node is not a member.
     Unpublish(String, Commander, mpsc::Sender<Result<Outcome, Failure>>),
     /// Gets no reply while the node is not a member.
@@ -70,14 +40,6 @@ pub enum Input {
         name: Option<String>,
         reply: mpsc::Sender<Attached>,
     },
-    /// Its client has not been told of this worker, and will have another.
-    Detach(WorkerId),
-    /// The registry has given the name to this worker, and taken it from that one. The reply comes once
-    /// that is on every link, ahead of whatever this node acknowledges from then on.
-    Claimed(String, WorkerId, Option<WorkerId>, mpsc::Sender<()>),
-    CallOff(Abandoned),
-    /// Whether this worker of this host is known to have lost its name.
-    IsReplaced(WorkerId, mpsc::Sender<bool>),
     /// Gets no reply while the node is not a member.
     Membership(mpsc::Sender<(NodeId, Arc<View>)>),
     /// Gets one reply for each node, as soon as it is known.

@@ -7,13 +7,11 @@
 //! `daemon` sleeps and `dispatcher` takes a turn. Each other module has one type that owns its state,
 //! and knows nothing of those two.
 
-mod absence;
 mod allocator;
 mod arbiter;
 mod asking;
 mod call_handler;
 mod calls;
-mod claim;
 mod commander;
 mod control;
 mod copies;
@@ -21,7 +19,6 @@ mod daemon;
 mod dial_backs;
 mod dispatcher;
 mod failures;
-mod hearings;
 mod heirs;
 mod inbox;
 mod links;
@@ -29,16 +26,14 @@ mod listener;
 mod loads;
 pub mod memory;
 mod mends;
-mod name_lease;
+mod name_calls;
 mod names;
 mod operations;
 mod out_of_reach;
 mod pacing;
-mod past_claims;
 mod peers;
 mod poller;
 mod precedence;
-mod publications;
 mod questions;
 mod reading;
 mod repairs;
@@ -53,6 +48,7 @@ mod steering;
 mod stops;
 mod survey;
 mod waker;
+mod watches;
 mod workers;
 
 use std::{net::SocketAddr, path::PathBuf};

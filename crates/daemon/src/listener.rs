@@ -13,7 +13,7 @@ use std::{
         },
     },
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, mpsc},
     thread,
     time::Duration,
 };
@@ -26,17 +26,17 @@ use tracing::warn;
 
 use crate::{
     Config,
-    claim::{Claim, Request},
     commander::Commander,
     control::Log,
     failures::{not_a_member, refused},
     inbox::{Inbox, Input},
+    names::{Claim, LOG_WAIT},
     operations,
     workers::{Newcomer, mailbox_carried_bytes},
 };
 
 const MAX_HELLO_BYTES: usize = 4096;
-pub const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 
 /// At each heartbeat a worker also lets go of what late answers have brought it.
 const LONGEST_HEARTBEAT: Duration = Duration::from_millis(500);
@@ -164,11 +164,21 @@ impl Porter {
             Purpose::Work { .. } if self.descriptors.is_empty() => {
                 refuse(stream, refused("this is an arbiter, which has no workers; connect to a node"))
             }
+            Purpose::AwaitLeader => stream.write_all(&framed(&self.await_leader())),
             Purpose::Work { name, replace } => match self.admit(&stream, name, replace) {
                 Ok((attached, claim)) => self.welcome(&stream, attached, claim),
                 Err(failure) => refuse(stream, self.log.standing().explain(failure)),
             },
         }
+    }
+
+    fn await_leader(&self) -> Result<(), Failure> {
+        let (reply, answered) = mpsc::channel();
+        self.inbox.send(Input::Read(reply));
+        answered.recv_timeout(LOG_WAIT).map_err(|_| {
+            let message = "could not take the name over in time, and changed nothing; try again";
+            self.log.standing().explain(Failure::new(FailureKind::Unavailable, message))
+        })
     }
 
     fn admit(
@@ -181,7 +191,7 @@ impl Porter {
             let message = format!("the node can't take another worker ({error}); raise its limits");
             Failure::new(FailureKind::Unavailable, message)
         };
-        let (began, mut claiming_since) = (awake_time(), None);
+        let began = awake_time();
         loop {
             let socket = stream.try_clone().map_err(no_resources)?;
             let answer =
@@ -193,14 +203,10 @@ impl Porter {
                 thread::sleep(RETRY_INTERVAL);
                 continue;
             };
-            let Some(name) = &name else { return Ok((attached, 0)) };
-            let Self { inbox, records, .. } = self;
-            let began = *claiming_since.get_or_insert(awake_time());
-            let request = Request { inbox, records, client: stream, name, replace, began };
-            match Claim::new(&request, attached.worker).make()? {
-                Some(number) => return Ok((attached, number)),
-                None => inbox.send(Input::Detach(attached.worker)),
-            }
+            let Some(name) = name else { return Ok((attached, 0)) };
+            let worker = attached.worker;
+            let number = self.inbox.ask(|reply| Input::Claim(Claim { worker, name, replace, reply }));
+            return Ok((attached, number.ok_or_else(not_a_member)??));
         }
     }
 

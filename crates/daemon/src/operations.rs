@@ -109,14 +109,6 @@ pub fn perform(
     }
 }
 
-/// True unless the worker is known to have gone.
-pub fn may_be_alive(inbox: &Inbox, worker: WorkerId) -> bool {
-    inbox.ask(Input::Membership).is_none_or(|(_, view)| {
-        let ask = || asking::ask(inbox, vec![worker.node], Question::IsAlive(worker));
-        !view.has_expelled(worker.node) && ask().given.into_values().all(|is_alive| is_alive)
-    })
-}
-
 /// What the nodes that answered have said, with each group described by one of them.
 struct Surveyed<T> {
     findings: BTreeMap<NodeId, T>,

@@ -5,7 +5,6 @@ use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 use moorings_protocol::{
     Description, GroupSet, Health, Holder, Horizon, Host, Missing, Node, NodeId, TicketId,
     Time, Traffic, ValueId, View, WorkerId,
-    published::{News, Place, Removal},
 };
 use moorings_transport::Transport;
 use rustc_hash::FxHashMap;
@@ -13,9 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     copies::Copies,
-    hearings::Hearings,
-    names::Names,
-    publications::Page,
     report::{
         Counts, HolderKind, Holding, HostStatus, Inventory, Member, PAGE, SilentWorker, Ticket,
         Value, holder_id, page_of,
@@ -27,8 +23,6 @@ use crate::{
 
 /// How many of each value's holders an inventory names.
 const HOLDERS_SHOWN: usize = 5;
-
-pub const REMEMBERED_PER_PAGE: usize = 4096;
 
 /// Each is answered with JSON of the type that it names.
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,28 +37,10 @@ pub enum Question {
     Holdings(ValueId),
     /// `Cancellation`
     Cancel(TicketId),
-    /// `bool`
-    IsAlive(WorkerId),
     /// `Vec<Run>`: when the node has lately run without a stop.
     Runs,
     /// `(Vec<NodeId>, Vec<Member>)`: the members of its view, and its own workers.
     Workers,
-    /// `Page`: the published tickets in the node's store, from this one on.
-    Published(Option<TicketId>),
-    /// `Vec<Removal>`: a page of what the node remembers to have been unpublished, after this.
-    Removals(Option<Removal>),
-    /// `Vec<Remembered>`: a page of the editions that it remembers in these groups or with
-    /// these tickets, after this.
-    Editions(GroupSet, BTreeSet<TicketId>, Option<Place>),
-    /// `u64`: the highest revision of this one's view that a restore may have written, which is now at
-    /// least this one.
-    Restoring(u64),
-    /// `Horizon`: of all that it remembers of published names, and of its links.
-    Horizon,
-    /// `()`: the node has noted what a restore has written.
-    Restored(Vec<News>),
-    /// A slow reader asks that this name's replaced editions stay for so long. It needs no answer.
-    Linger(String, Duration),
     /// `Carried`
     Carried,
     /// `Vec<(ValueId, u64)>`: those of these that the node keeps, with their sizes.
@@ -116,7 +92,7 @@ pub struct Cancellation {
 pub fn answer(
     question: &Question,
     host: &mut Host,
-    (workers, hearings, names): (&Workers, &mut Hearings, &Names),
+    workers: &Workers,
     copies: &Copies,
     transport: &Transport,
     now: Time,
@@ -140,26 +116,9 @@ pub fn answer(
             let is_confirmed = node.has_confirmed_end(ticket);
             serde_json::to_vec(&Cancellation { was_here, is_confirmed, view: node.view().number })
         }
-        Question::IsAlive(worker) => serde_json::to_vec(&node.has_worker(worker)),
         Question::Runs => serde_json::to_vec(&workers.stops.runs()),
         Question::Workers => {
             serde_json::to_vec(&(Vec::from_iter(node.view().members.keys()), survey.members()))
-        }
-        Question::Linger(..) => return None,
-        Question::Published(from) => serde_json::to_vec(&Page::of(node, from)),
-        Question::Removals(after) => first_page(hearings.past_names.removals(after)),
-        Question::Editions(ref groups, ref tickets, ref after) => {
-            first_page(hearings.past_names.editions(groups, tickets, after.clone()))
-        }
-        Question::Horizon => {
-            serde_json::to_vec(&Horizon::of_all([host.horizon(), hearings.past_names.horizon()]))
-        }
-        Question::Restoring(revision) => {
-            serde_json::to_vec(&hearings.past_names.note_restored(revision))
-        }
-        Question::Restored(ref news) => {
-            hearings.past_names.note(news.iter().map(|it| it.clone().as_heard_in(node.view())));
-            serde_json::to_vec(&())
         }
         Question::Carried => serde_json::to_vec(&Carried::of(part, copies)),
         Question::Kept(ref values) => {
@@ -168,10 +127,6 @@ pub fn answer(
         }
     }
     .ok()
-}
-
-fn first_page(all: impl Iterator<Item: Serialize>) -> serde_json::Result<Vec<u8>> {
-    serde_json::to_vec(&Vec::from_iter(all.take(REMEMBERED_PER_PAGE)))
 }
 
 /// This node's part of one ticket. There can be millions, so only those that are shown become text.

@@ -135,12 +135,6 @@ impl Workers {
         }
     }
 
-    /// The same for a socket that stays open, and so would stay in the poller.
-    pub fn let_go_of_socket(&mut self, worker: WorkerId) {
-        self.sessions.get(&worker).inspect(|session| self.poller.unwatch(session.socket()));
-        self.detach(worker);
-    }
-
     pub fn is_member(&self, worker: WorkerId) -> bool {
         self.sessions.get(&worker).is_some_and(Session::is_member)
     }
@@ -153,19 +147,9 @@ impl Workers {
         self.sessions.get(&worker)?.name.clone()
     }
 
-    /// Not one that is still being claimed, which is the listener's to give back.
-    pub fn claimed_name_of(&self, worker: WorkerId) -> Option<String> {
-        self.sessions.get(&worker).filter(|session| !session.is_claiming)?.name.clone()
-    }
-
-    /// Not those that are still being claimed, which may be another's.
-    pub fn names(&self) -> Vec<(String, WorkerId)> {
-        self.members().filter_map(|(worker, name, _)| Some((name?.into(), worker))).collect()
-    }
-
-    /// The members that have been replaced, or never had a name. None of them will ever have one.
-    pub fn nameless(&self) -> Vec<WorkerId> {
-        self.members().filter(|(_, name, _)| name.is_none()).map(|(worker, ..)| worker).collect()
+    /// Not those whose names are still being claimed, which may be another's.
+    pub fn named(&self) -> Vec<WorkerId> {
+        self.members().filter(|(_, name, _)| name.is_some()).map(|(worker, ..)| worker).collect()
     }
 
     /// Each member, with its name and its process.
@@ -178,13 +162,11 @@ impl Workers {
         self.sessions.entry(worker).and_modify(|session| session.is_claiming = false);
     }
 
-    /// Another has claimed the name that this worker had. Returns whether it still had it.
-    pub fn unname(&mut self, worker: WorkerId) -> bool {
-        let had_it = self.member(worker).and_then(|session| session.name.take()).is_some();
-        if had_it {
+    /// Another has claimed the name that this worker had.
+    pub fn unname(&mut self, worker: WorkerId) {
+        if self.member(worker).and_then(|session| session.name.take()).is_some() {
             self.notify(worker, &Notice::Replaced);
         }
-        had_it
     }
 
     /// Returns whether it was a member.

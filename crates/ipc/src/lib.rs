@@ -60,6 +60,8 @@ pub enum Purpose {
     /// Become a worker. The answer is a `Result<Welcome, Failure>`. With `replace`, the name is taken
     /// even from a worker that may be alive.
     Work { name: Option<String>, replace: bool },
+    /// Find out that the log has a leader, before a take-over. The answer is a `Result<(), Failure>`.
+    AwaitLeader,
     /// Ask one question. The answer is a `Result<String, Failure>` of JSON, and the socket closes.
     Operate(Operation),
 }
@@ -257,12 +259,13 @@ pub enum Call {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PublishedCall {
     /// Makes the name mean these handles, of which the first is the body, or with none, nothing.
-    /// Gives `WasPublished`. `required` is as in `Load`, and `own_name` is the one that the worker
-    /// connected with. The worker must hold the handles until it has the answer, or abandons the call.
-    Change { name: String, handles: Vec<Handle>, required: usize, own_name: Option<String> },
+    /// Gives `WasPublished`. `required` is as in `Load`, and `is_named` if the worker connected with a
+    /// name. The worker must hold the handles until it has the answer, or abandons the call.
+    Change { name: String, handles: Vec<Handle>, required: usize, is_named: bool },
     /// Gives `Published`. `outrun_for` is how long replacements have kept this lookup from finishing.
-    /// `is_watching` if it has had an answer, and asks only whether that has changed.
-    LookUp { name: String, outrun_for: Duration, is_watching: bool },
+    LookUp { name: String, outrun_for: Duration },
+    /// Gives `Nothing` once the name is worth looking up.
+    Await { name: String },
     /// Gives `Names`.
     List { prefix: String },
 }
@@ -322,7 +325,7 @@ pub enum Outcome {
     Names(Vec<String>),
 }
 
-/// The worker that had a name when the registry was read.
+/// The worker that had a name when the table was read.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Holder {
     pub worker: WorkerId,

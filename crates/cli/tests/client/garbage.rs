@@ -344,26 +344,24 @@ fn in_a_call_about_a_published_name() {
     let honest = cluster.worker(0, "honest");
     honest.publish("state", b"step 3", &[&put(&honest, b"tide")], Wait::FOREVER).unwrap();
     let forged = Handle { value: ValueId::new(GroupId(3), 7), size: 1, carried: false };
-    let change = |name: &str, handles: &[Handle], own_name| {
+    let change = |name: &str, handles: &[Handle]| {
         let (name, handles) = (name.into(), handles.into());
-        PublishedCall::Change { name, handles, required: usize::MAX, own_name }
+        PublishedCall::Change { name, handles, required: usize::MAX, is_named: false }
     };
     for call in [
-        change("state", &[forged], None),
-        change("state", &[Handle { carried: true, ..forged }], None),
-        change("state", &[], Some("x".repeat(1000))),
-        change("", &[], None),
+        change("state", &[forged]),
+        change("state", &[Handle { carried: true, ..forged }]),
+        PublishedCall::Await { name: "x".repeat(1000) },
+        change("", &[]),
         PublishedCall::LookUp {
             name: "x".repeat(1000),
             outrun_for: Duration::MAX,
-            is_watching: false,
         },
     ] {
         let mut vandal = Vandal::attach(&cluster.address(1));
         let hint = PublishedCall::LookUp {
             name: "state".into(),
             outrun_for: Duration::MAX,
-            is_watching: false,
         };
         vandal.ask(&[
             Request::Call(CallId(1), Call::Published(hint)),

@@ -33,7 +33,7 @@ pub(crate) struct Peers {
 #[derive(Clone, Copy)]
 pub(crate) struct LastHolder {
     pub id: WorkerId,
-    /// The registry has since said that nobody has the name.
+    /// The node has since said that nobody has the name.
     pub is_vacant: bool,
     rank: Rank,
     /// A `recv` has been told that it is gone. It is kept so that no earlier holder takes its place.
@@ -45,7 +45,7 @@ pub(crate) struct LastHolder {
 pub(crate) enum Rank {
     /// Its own message gave its claim's number.
     Claimed(u64),
-    /// The registry named it when this was the latest number.
+    /// The table named it when this was the latest number.
     AsOf(u64),
 }
 

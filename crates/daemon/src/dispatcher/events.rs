@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use moorings_ipc::{Delivery, Notice};
-use moorings_protocol::{Event, HostEvent, NODE_ITSELF, Node, NodeId, Outcome, View, WorkerId};
+use moorings_protocol::{Event, HostEvent, NODE_ITSELF, NodeId, Outcome, View, WorkerId};
 use moorings_transport::Peer;
 use tracing::{info, warn};
 
@@ -12,6 +12,7 @@ use crate::peers;
 
 impl Dispatcher {
     pub(super) fn on_event(&mut self, event: HostEvent) {
+        self.show_to_names(&event);
         match event {
             HostEvent::Node(event) => self.on_node_event(event),
             HostEvent::View(view) => self.on_view(view),
@@ -55,9 +56,9 @@ impl Dispatcher {
             Event::Exhausted { receiver, sender } => {
                 self.workers.deliver(receiver, &Delivery::Exhausted(sender));
             }
-            Event::Done { worker, call, result } if worker.index == NODE_ITSELF => {
-                self.publish(|names, means| names.on_keepers(call, result.map(drop), means));
-            }
+            Event::Done { worker: WorkerId { index: NODE_ITSELF, .. }, .. }
+            | Event::AwaitsEntry { .. }
+            | Event::HasApplied { .. } => {}
             Event::Done { worker, call, result } => {
                 let saved = if let Ok(Outcome::Handle(h)) = result { Some(h.value) } else { None };
                 self.steering.on_done((worker, call), saved);
@@ -96,34 +97,6 @@ impl Dispatcher {
                 self.on_gone(receiver);
             }
             Event::Gone(worker) => self.on_gone(worker),
-            Event::Claimed { name, worker, from } => {
-                if let Some(from) = from {
-                    self.workers.unname(from);
-                    self.names.on_lost(from, true);
-                    self.hearings.forget(from);
-                }
-                let others = self.workers.names().into_iter().filter(|own| own.1 != worker);
-                self.names.doubt(others.filter(|own| *own.0 == *name).collect(), Some(worker));
-                let is_remote =
-                    |node: &Node| node.id() != worker.node && !self.names.is_gone(worker, node);
-                if self.host.node().is_some_and(is_remote) {
-                    self.hearings.on_claimed(&name, worker);
-                }
-                self.on_name_changed(&name, Some(worker));
-            }
-        }
-    }
-
-    pub(super) fn on_name_changed(&mut self, name: &str, holder: Option<WorkerId>) {
-        for (watcher, other) in self.names.on_claimed(name, holder, self.now) {
-            self.workers.notify(watcher, &Notice::NameInDoubt(other));
-        }
-    }
-
-    fn on_gone(&mut self, worker: WorkerId) {
-        self.hearings.forget(worker);
-        for watcher in self.names.on_gone(worker) {
-            self.workers.notify(watcher, &Notice::Gone(worker));
         }
     }
 
@@ -141,24 +114,14 @@ impl Dispatcher {
         let joined: Vec<_> = view.members.keys().copied().filter(|n| !was_member(n)).collect();
         for peer in peers::among(&joined, &self.host).into_iter().filter(|peer| peer.node != me) {
             self.links.forget_other_than(peer.node, view.members[&peer.node].profile.token);
-            if let Some(node) = self.host.node_mut() {
-                self.names.announce_to_newcomer(peer.node, node);
-            }
             self.transport.warm(peer);
         }
-        if let Some(old) = old.as_ref().filter(|old| old.departures() != view.departures()) {
-            self.hearings.departures.note(old, &view);
-            // One that has gone may have taken a name from a worker here, and its word of that is now void.
-            self.names.doubt(self.workers.names(), None);
-        }
-        self.hearings.on_view(&view);
         let old_members = old.iter().flat_map(|old| old.members.keys().copied());
         for node in old_members.filter(|node| view.has_expelled(*node)) {
             info!("{node} has left or been expelled");
             self.transport.forget(node);
             self.links.forget(node);
-            // One node is enough to tidy the registry.
-            for worker in self.names.on_node_gone(node, view.members.keys().next() == Some(&me)) {
+            for worker in self.names.watches.watched_on(node) {
                 self.on_gone(worker);
             }
         }

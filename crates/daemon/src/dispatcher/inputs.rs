@@ -8,9 +8,7 @@ use moorings_transport as transport;
 use super::{Dispatcher, steps::Step};
 use crate::{
     asking::ANSWER_WITHIN,
-    hearings::{self, Asker},
     inbox::{Answer, Input},
-    names::Verdict,
     operations,
     pacing::Share,
     peers,
@@ -74,22 +72,6 @@ impl Dispatcher {
             Input::Attach { socket, name, reply } => {
                 let node = self.host.node_mut();
                 _ = reply.send(node.map_or(Ok(None), |n| self.workers.attach(socket, name, n)));
-            }
-            Input::Detach(worker) => {
-                self.call_handler().remove_worker(worker);
-                self.workers.let_go_of_socket(worker);
-            }
-            Input::Claimed(name, worker, from, reply) => {
-                self.workers.confirm_name(worker);
-                let renewals = self.host.renewals();
-                if let Some(node) = self.host.node_mut().filter(|node| node.id() == worker.node) {
-                    self.names.announce_claim((name, worker, from), renewals, node);
-                }
-                _ = reply.send(());
-            }
-            Input::CallOff(claim) => self.names.call_off(claim),
-            Input::IsReplaced(worker, reply) => {
-                _ = reply.send(self.workers.name_of(worker).is_none())
             }
             Input::Membership(reply) => {
                 self.host.node().inspect(|node| _ = reply.send((node.id(), node.view().clone())));
@@ -160,17 +142,6 @@ impl Dispatcher {
         }
     }
 
-    pub(super) fn conclude_hearings(&mut self) {
-        for (asker, heard) in self.hearings.conclude(&self.host, self.now) {
-            match asker {
-                Asker::Job(job) => self.publish(|names, means| names.on_heard(job, heard, means)),
-                Asker::Calls(name, by) => self.call_handler().on_name_heard(&name, by, &heard),
-                Asker::Expiry(key, it) => self.call_handler().on_expiry_heard(key, it, &heard),
-                Asker::Thread(reply) => _ = reply.send(heard),
-            }
-        }
-    }
-
     pub(super) fn ask_who_ran_on(&mut self) {
         let Some(node) = self.host.node() else { return };
         let peers = node.view().members.keys().copied().filter(|peer| *peer != node.id());
@@ -215,11 +186,7 @@ impl Dispatcher {
     }
 
     fn answer(&mut self, question: &Question) -> Option<Vec<u8>> {
-        if let Question::Linger(name, time) = question {
-            self.publications.linger(name, *time, self.now);
-        }
-        let Self { host, workers, hearings, names, copies, transport, now, .. } = self;
-        let memories = (&*workers, hearings, &*names);
-        survey::answer(question, host, memories, copies, transport, *now)
+        let Self { host, workers, copies, transport, now, .. } = self;
+        survey::answer(question, host, workers, copies, transport, *now)
     }
 }

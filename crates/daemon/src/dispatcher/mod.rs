@@ -5,6 +5,7 @@
 
 mod events;
 mod inputs;
+mod names;
 mod log;
 mod requests;
 mod steps;
@@ -31,14 +32,12 @@ use crate::{
     copies::Copies,
     dial_backs::DialBacks,
     failures,
-    hearings::Hearings,
     heirs::Heirs,
     inbox::Input,
     links::Links,
     names::Names,
     pacing::{Rest, Share},
     poller::{Poller, Source},
-    publications::{Means, Publications},
     questions::Questions,
     steering::Steering,
     workers::Workers,
@@ -164,8 +163,6 @@ impl Dispatcher {
         let is_waiting = self.copies.is_waiting()
             || self.copies.has_backups()
             || !self.calls.is_empty()
-            || self.publications.is_waiting()
-            || self.hearings.is_waiting()
             || self.workers.have_a_full_mailbox();
         let chores = if is_waiting { self.next_chores } else { self.workers.next_look() };
         let repairs = self.copies.has_repairs().then(|| self.next_chores + REPAIR_INTERVAL);
@@ -173,7 +170,7 @@ impl Dispatcher {
         let chores = [repairs, links].into_iter().flatten().fold(chores, Time::min);
         let chores = chores.max(self.after_chores.until);
         let timers =
-            [self.host.next_tick(), self.leave_at, self.stop_at, self.next_release(), self.next_roll_call()];
+            [self.host.next_tick(), self.leave_at, self.stop_at, self.next_release(), self.names.next_timer(&self.host)];
         timers.into_iter().flatten().chain(self.dial_backs.next_at()).fold(chores, Time::min)
     }
 
@@ -200,9 +197,7 @@ impl Dispatcher {
         }
         self.step(Step::DialBack);
         self.answer_questions();
-        if self.hearings.is_waiting() {
-            self.step(Step::ConcludeHearings);
-        }
+        self.tend_names();
         self.make_room();
         if self.next_chores.min(self.workers.next_look()).max(self.after_chores.until) <= self.now {
             self.after_chores = Rest::after(|| self.do_chores());
@@ -213,11 +208,8 @@ impl Dispatcher {
             self.step(Step::Leave);
         }
         self.step(Step::TellLog);
-        if self.names.remembers_any() {
-            self.step(Step::TendNameLease);
-        }
         self.write_to_workers();
-        self.workers.set_name_lease(self.names.lease.until());
+        self.workers.set_name_lease(self.names.directory.until());
         self.step(Step::WriteLinks);
         self.start_repairs();
     }
@@ -243,13 +235,8 @@ impl Dispatcher {
         self.host.node().filter(|node| node.has_departed()).map(|_| self.after_release.until)
     }
 
-    fn next_roll_call(&self) -> Option<Time> {
-        let at = self.names.lease.next_roll_call().filter(|_| self.names.remembers_any())?;
-        Some(awake_time() + at.saturating_sub(boottime()))
-    }
-
     fn call_handler(&mut self) -> CallHandler<'_> {
-        let Self { host, calls, workers, copies, names, publications, hearings, view, now, .. } =
+        let Self { host, calls, workers, copies, names, view, now, .. } =
             self;
         CallHandler {
             host,
@@ -257,15 +244,9 @@ impl Dispatcher {
             workers,
             copies,
             names,
-            publications,
-            hearings,
             view: view.as_deref(),
             now: *now,
         }
-    }
-
-    fn publish(&mut self, step: impl FnOnce(&mut Publications, &mut Means)) {
-        self.call_handler().with_publications(step);
     }
 
     fn tick(&mut self) {
@@ -304,7 +285,6 @@ impl Dispatcher {
             }
         }
         self.warn_of_no_room();
-        self.step(Step::TendPublications);
         self.links.mend(&self.host, self.now);
         if self.next_tidying <= self.now {
             self.next_tidying = self.now + TIDY_INTERVAL;

@@ -107,7 +107,7 @@ impl Dispatcher {
                 node.defer(worker, sender, is_deferred)
             }
             (Request::Follow(sender), Some(node)) => {
-                node.follow(worker, sender, self.names.is_gone(sender, node))
+                node.follow(worker, sender, self.names.watches.is_gone(sender, node))
             }
             (Request::Call(id, call), _) => self.call_handler().on_call((worker, id), call)?,
             (Request::Settle { load, is_kept }, Some(node)) => {

@@ -6,7 +6,6 @@ use std::io;
 
 use moorings_ipc::Request;
 use moorings_protocol::{LinkError, Misuse, Node, NodeId, ValueId, WorkerId, wire::Frame};
-use moorings_shm::boottime;
 
 use super::Dispatcher;
 use crate::{calls::CallKey, inbox::Input, links::Reading};
@@ -32,9 +31,7 @@ pub(super) enum Step<'a> {
     SeekRoom { value: ValueId, unsaved_bytes: u64 },
     ReviewPulls,
     StartRepairs,
-    TendPublications,
-    ConcludeHearings,
-    TendNameLease,
+    TendNames,
     Steer,
     DialBack,
     Evict(ValueId),
@@ -94,9 +91,10 @@ impl Dispatcher {
                 self.copies.mend_files(host);
             }
             Step::StartRepairs => self.copies.start_repairs(now, host),
-            Step::TendPublications => self.publish(|names, means| names.do_chores(means)),
-            Step::ConcludeHearings => self.conclude_hearings(),
-            Step::TendNameLease => self.names.lease.tend(host, boottime()),
+            Step::TendNames => {
+                self.names.tend(host, now);
+                self.pass_on_news_of_names();
+            }
             Step::Steer => self.steering.advise(host),
             Step::DialBack => self.dial_backs.tend(host, now),
             Step::Evict(value) => host.node_mut().into_iter().for_each(|node| node.evict(value)),

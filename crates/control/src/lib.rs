@@ -1,14 +1,42 @@
 //! The cluster's one log, as a state machine with no I/O, clock or threads.
 //!
-//! A few voters keep it with Raft, and every other node follows it.
+//! A few voters keep it with Raft, and every other node follows it. `docs/protocol.md` gives the
+//! rules. [`Control`] only routes. The rules are in its parts, which share a `Context`:
+//!
+//! | part | decides |
+//! | --- | --- |
+//! | `replica` | what this node has applied, and which entries it keeps for others |
+//! | `feed` | what to send the nodes that follow this one, and when |
+//! | `follower`, `download` | whom to follow, and how to catch up |
+//! | `office` | whether this node votes, and under which id |
+//! | `voter`, `storage` | what is committed, by Raft |
+//! | `leader` | what to append, and when a read may be answered |
+//! | `staffing`, `choice` | who should vote, and the steps that lead there |
+//! | `founding` | whether `init` may found a cluster |
+//! | `recovery` | whether a new generation may begin, and from which log |
 
 #![forbid(unsafe_code)]
 
-/// The way to another process.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Route {
-    /// The connection that this process dials to that `host:port`, when it first has something to send.
-    Address(String),
-    /// Back along a connection that another process has dialled. The driver never repeats a number.
-    Caller(u64),
-}
+mod choice;
+mod command;
+mod context;
+mod control;
+mod download;
+mod feed;
+mod follower;
+mod founding;
+mod leader;
+mod office;
+mod packet;
+mod recovery;
+mod replica;
+mod staffing;
+mod status;
+mod storage;
+mod voter;
+
+pub use command::{Command, DEFAULT_VOTERS, MOST_VOTERS, Outcome, Refusal};
+pub use context::{Config, Output, Route};
+pub use control::Control;
+pub use packet::LARGEST_PACKET;
+pub use status::{Halt, Party, PartyId, Status};

@@ -73,7 +73,10 @@ pub enum Change {
     },
     Enlist(Profile),
     Dismiss(ArbiterId),
-    AddLearner(Profile),
+    AddLearner {
+        id: u64,
+        profile: Profile,
+    },
     DropLearner(u64),
     /// From here on an entry needs a majority of the voters both before and after the swap.
     BeginSwap {
@@ -96,6 +99,10 @@ impl Roster {
     /// Of a voter or a learner.
     pub fn voter_id(&self, store: u64) -> Option<u64> {
         self.voters.iter().find(|(_, voter)| voter.profile.store == store).map(|(id, _)| *id)
+    }
+
+    pub fn next_voter_id(&self) -> u64 {
+        self.last_voter + 1
     }
 
     /// Those whose votes count.
@@ -134,7 +141,9 @@ impl Roster {
                 self.arbiters.insert(ArbiterId(self.last_arbiter), profile.clone());
             }
             Change::Dismiss(arbiter) => _ = self.arbiters.remove(arbiter),
-            Change::AddLearner(profile) if self.voter_id(profile.store).is_none() => {
+            Change::AddLearner { id, profile }
+                if *id == self.next_voter_id() && self.voter_id(profile.store).is_none() =>
+            {
                 self.add(profile, Role::Learner);
             }
             Change::DropLearner(id) if self.has(*id, Role::Learner) => _ = self.voters.remove(id),

@@ -1,0 +1,84 @@
+//! What an operator can ask of the log, and what comes of it.
+
+/// The most voters that a cluster can be founded with.
+pub const MOST_VOTERS: usize = 9;
+pub const DEFAULT_VOTERS: usize = 5;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Command {
+    /// Founds a cluster, once it is sure that the join addresses have none. It takes 3 s.
+    Init { voters: usize },
+    /// Begins a new generation without the nodes that have these ids or addresses. It takes 3 s,
+    /// and at most 13.
+    Recover { without: Vec<String> },
+    /// The same, on the word that these are dead, but only if nothing can be lost. Only the voters
+    /// need answer.
+    RecoverWhole { without: Vec<String> },
+    /// Ends the doubt that a recovery has left.
+    Accept,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Founded,
+    /// Unless it was whole, the table is now in doubt.
+    Recovered {
+        is_whole: bool,
+    },
+    /// The table is not in doubt.
+    Accepted,
+}
+
+/// Unless it says otherwise, nothing has changed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("this node is carrying out another init or recover")]
+    Busy,
+    #[error("{0}")]
+    Halted(crate::Halt),
+    #[error("--voters must be from 1 to {MOST_VOTERS}")]
+    VoterCount,
+    #[error("this node is in a cluster already")]
+    InCluster,
+    #[error("the node at {0} is in a cluster already")]
+    ClusterAt(String),
+    #[error("run init on the node with the first of the --join addresses, {0}")]
+    NotFirst(String),
+    #[error("init is being run on the node at {0} too; give every node the same --join")]
+    OtherInit(String),
+    #[error(
+        "the node at {0} has another --expel-after, --copies or --encrypt-values; give every node \
+         the same"
+    )]
+    OtherSettings(String),
+    #[error(
+        "no answer from {}; init needs a node with this one's secret and version at every --join \
+         address",
+        .0.join(", ")
+    )]
+    NoAnswer(Vec<String>),
+    #[error("this node is in no cluster yet")]
+    NoCluster,
+    #[error("the log has a leader with a quorum, so there is nothing to recover")]
+    HasLeader,
+    #[error("the cluster has no node or arbiter {0}")]
+    Unknown(String),
+    #[error("{0} answers, so it can't be left out")]
+    Answers(String),
+    #[error(
+        "no answer from {}; bring them back, or make sure that they have ended and name them in \
+         --without",
+        .0.join(",")
+    )]
+    Silent(Vec<String>),
+    #[error("too many voters are gone to be sure that nothing is lost; see `moorings recover`")]
+    NotWhole,
+    #[error("the recovery was begun, but not finished; run it again. The cause: {0}")]
+    Unfinished(Box<Refusal>),
+    #[error("this node was paused, or could not catch up with the others in time")]
+    TooSlow,
+    #[error("another recovery is under way")]
+    Overtaken,
+    #[error("the log has no leader; the acceptance may yet take effect")]
+    NoLeader,
+}

@@ -1,0 +1,124 @@
+//! One term's leader: it takes the questions, appends entries, and has reads confirmed.
+//!
+//! Invariants:
+//!
+//! - It appends only once it has applied all that it has appended, so each entry is made from the
+//!   table that it will meet. What is asked meanwhile makes one batch.
+//! - A read is answered only when a majority has confirmed this leader since it arrived.
+
+use std::collections::BTreeMap;
+
+use moorings_protocol::{
+    Time,
+    table::{Entry, ReadId, Sequencer, Table},
+};
+
+use crate::{
+    Route,
+    context::Context,
+    packet::{Answer, Question, Up},
+    staffing::Staffing,
+    voter::Voter,
+};
+
+/// The way back to whoever asked.
+pub struct Asker {
+    /// None for this node itself.
+    pub route: Option<Route>,
+    pub path: Vec<u64>,
+}
+
+pub struct Leader {
+    pub term: u64,
+    pub staffing: Staffing,
+    sequencer: Sequencer,
+    is_asked_to_accept: bool,
+    new_reads: Vec<(Asker, ReadId)>,
+    last_round: u64,
+    /// The reads that wait for each round of confirmations.
+    rounds: BTreeMap<Vec<u8>, Vec<(Asker, ReadId)>>,
+    await_settling: BTreeMap<u64, Asker>,
+}
+
+impl Leader {
+    pub fn new(cx: &Context, table: &Table, voter: &Voter) -> Self {
+        Self {
+            term: voter.term(),
+            staffing: Staffing::new(voter),
+            sequencer: Sequencer::new(cx.now, &cx.config.settings, table),
+            is_asked_to_accept: false,
+            new_reads: Vec::new(),
+            last_round: 0,
+            rounds: BTreeMap::new(),
+            await_settling: BTreeMap::new(),
+        }
+    }
+
+    pub fn on_question(&mut self, cx: &Context, voter: &Voter, route: Option<Route>, up: Up) {
+        let (Some(table), Some(&store)) = (cx.table(), up.path.first()) else { return };
+        self.staffing.on_heard(voter, store, up.is_leaving);
+        let asker = Asker { route, path: up.path };
+        match up.question {
+            Question::Request(request) => self.sequencer.on_request(cx.now, table, request),
+            Question::Read(read) => self.new_reads.push((asker, read)),
+            Question::Present { arbiter, wants_settled } => {
+                if let Some(profile) = arbiter.filter(|_| table.roster.arbiter_id(store).is_none())
+                {
+                    self.staffing.enlist(profile);
+                }
+                if wants_settled {
+                    self.await_settling.insert(store, asker);
+                    self.staffing.review_soon();
+                }
+            }
+            Question::Accept => self.is_asked_to_accept = true,
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, voter: &mut Voter) -> Vec<(Asker, Answer)> {
+        if !self.new_reads.is_empty() {
+            self.last_round += 1;
+            let round = self.last_round.to_le_bytes().to_vec();
+            self.rounds.insert(round.clone(), std::mem::take(&mut self.new_reads));
+            voter.confirm_read(cx, round);
+        }
+        while voter.may_append() && cx.halt.is_none() {
+            let entries = self.next_entries(cx, voter);
+            if entries.is_empty() {
+                break;
+            }
+            entries.iter().for_each(|entry| voter.append(cx, entry));
+            voter.run(cx);
+        }
+        voter.run(cx);
+        let mut answers = Vec::new();
+        for confirmed in voter.confirmed.drain(..) {
+            let (reads, index) = (self.rounds.remove(&confirmed.request_ctx), confirmed.index);
+            let answer = |(asker, read)| (asker, Answer::Read { read, index });
+            answers.extend(reads.into_iter().flatten().map(answer));
+        }
+        if self.staffing.is_settled() {
+            let askers = std::mem::take(&mut self.await_settling).into_values();
+            answers.extend(askers.map(|asker| (asker, Answer::Settled)));
+        }
+        answers
+    }
+
+    pub fn next_timer(&self, voter: &Voter) -> Option<Time> {
+        self.sequencer.next_timer().filter(|_| voter.may_append())
+    }
+
+    fn next_entries(&mut self, cx: &Context, voter: &mut Voter) -> Vec<Entry> {
+        let Some(table) = cx.table() else { return Vec::new() };
+        if let Some(change) = self.staffing.next_change(cx, table, voter) {
+            return vec![Entry::Roster(change)];
+        }
+        if !voter.may_append() {
+            return Vec::new();
+        }
+        if std::mem::take(&mut self.is_asked_to_accept) && table.is_in_doubt {
+            return vec![Entry::Accepted];
+        }
+        self.sequencer.poll(cx.now, table)
+    }
+}

@@ -1,0 +1,213 @@
+//! The leader's care of the roster: it hears who is there, and changes one voter at a time.
+//!
+//! Invariants:
+//!
+//! - A learner votes only once it has caught up, and every voter that answers has dialled it.
+//! - A leader that is on its way out hands over first, so the log is not left without one.
+//! - Time is counted in the voter's ticks, so a leader that was paused calls nobody silent.
+
+use std::collections::BTreeMap;
+
+use moorings_protocol::{
+    Profile,
+    table::{
+        Table,
+        roster::{Change, Role},
+    },
+};
+
+use crate::{
+    choice::{Candidate, Incumbent, Kind, State, choose},
+    context::Context,
+    voter::{TICK, Voter},
+};
+
+const SILENT_TICKS: u64 = 15;
+/// How long a learner has to prove itself, and for how long one that fails is passed over.
+const TRIAL_TICKS: u64 = 20;
+const SHUNNED_TICKS: u64 = 300;
+
+pub struct Staffing {
+    began: u64,
+    /// The tick of the last review, unless there has been news since.
+    reviewed: Option<u64>,
+    is_settled: bool,
+    heard: BTreeMap<u64, Heard>,
+    enlisting: BTreeMap<u64, Profile>,
+    trial: Option<Trial>,
+    shunned_until: BTreeMap<u64, u64>,
+}
+
+struct Heard {
+    tick: u64,
+    is_leaving: bool,
+}
+
+struct Trial {
+    learner: u64,
+    began: u64,
+    /// It has caught up once it has this entry.
+    index: u64,
+    dialled_by: Vec<u64>,
+}
+
+impl Staffing {
+    pub fn new(voter: &Voter) -> Self {
+        Self {
+            began: voter.ticks,
+            reviewed: None,
+            is_settled: false,
+            heard: BTreeMap::new(),
+            enlisting: BTreeMap::new(),
+            trial: None,
+            shunned_until: BTreeMap::new(),
+        }
+    }
+
+    pub fn on_heard(&mut self, voter: &Voter, store: u64, is_leaving: bool) {
+        let before = self.heard.insert(store, Heard { tick: voter.ticks, is_leaving });
+        if is_leaving && before.is_none_or(|before| !before.is_leaving) {
+            self.review_soon();
+        }
+    }
+
+    pub fn on_knocked(&mut self, learner: u64, by: Vec<u64>) {
+        if let Some(trial) = self.trial.as_mut().filter(|trial| trial.learner == learner) {
+            trial.dialled_by = by;
+            self.review_soon();
+        }
+    }
+
+    pub fn enlist(&mut self, arbiter: Profile) {
+        self.enlisting.insert(arbiter.store, arbiter);
+        self.review_soon();
+    }
+
+    pub fn review_soon(&mut self) {
+        (self.reviewed, self.is_settled) = (None, false);
+    }
+
+    /// Whether the last review found nothing to do.
+    pub fn is_settled(&self) -> bool {
+        self.is_settled
+    }
+
+    /// Ask only while the voter may append, and append what it gives.
+    pub fn next_change(
+        &mut self,
+        cx: &Context,
+        table: &Table,
+        voter: &mut Voter,
+    ) -> Option<Change> {
+        if self.reviewed.replace(voter.ticks) == Some(voter.ticks) {
+            return None;
+        }
+        let roster = &table.roster;
+        let gone_ticks = cx.config.settings.expel_after.div_duration_f64(TICK) as u64;
+        let gone_ticks = gone_ticks.max(SILENT_TICKS);
+        self.heard.retain(|_, heard| voter.ticks - heard.tick <= gone_ticks);
+        self.shunned_until.retain(|_, until| voter.ticks < *until);
+        self.enlisting.retain(|store, _| roster.arbiter_id(*store).is_none());
+        let change = if roster.is_swapping() {
+            end_swap(table, voter, self.began)
+        } else if let Some((_, arbiter)) = self.enlisting.pop_first() {
+            Some(Change::Enlist(arbiter))
+        } else {
+            let change = self.change_voters(table, voter, gone_ticks);
+            change.or_else(|| self.dismissal(table, voter, gone_ticks))
+        };
+        self.is_settled = !roster.is_swapping() && roster.with_role(Role::Learner).next().is_none();
+        change.inspect(|_| self.review_soon())
+    }
+
+    fn change_voters(&mut self, table: &Table, voter: &Voter, gone_ticks: u64) -> Option<Change> {
+        let roster = &table.roster;
+        let arbiters = roster.arbiters.values().map(|profile| (profile, Kind::Arbiter, false));
+        let members =
+            table.view.members.values().map(|it| (&it.profile, Kind::Member, it.draining));
+        let listed = arbiters.chain(members);
+        let incumbent = |(id, profile): (u64, _)| {
+            let profile: &Profile = profile;
+            let listing = listed.clone().find(|(other, ..)| other.store == profile.store);
+            let (_, kind, is_draining) = listing.unwrap_or((profile, Kind::Outsider, false));
+            let state = match voter.silence(id, self.began) {
+                0..SILENT_TICKS if is_draining || self.is_leaving(profile.store) => State::Leaving,
+                0..SILENT_TICKS => State::Fit,
+                ticks if ticks >= gone_ticks || kind == Kind::Outsider => State::Gone,
+                _ if self.is_leaving(profile.store) => State::Gone,
+                _ => State::Silent,
+            };
+            Incumbent { id, candidate: Candidate { profile, kind }, state }
+        };
+        let mut voters: Vec<Incumbent> = roster.voting().map(incumbent).collect();
+        voters.sort_by_key(|incumbent| incumbent.id == voter.id);
+        let willing = listed.filter(|(profile, _, is_draining)| {
+            let store = profile.store;
+            !is_draining
+                && self.heard.get(&store).is_some_and(|it| voter.ticks - it.tick < SILENT_TICKS)
+                && !self.is_leaving(store)
+                && !self.shunned_until.contains_key(&store)
+                && voters.iter().all(|incumbent| incumbent.candidate.profile.store != store)
+        });
+        let mut spares: Vec<_> =
+            willing.map(|(profile, kind, _)| Candidate { profile, kind }).collect();
+        let Some(learner) = roster.with_role(Role::Learner).next() else {
+            let swap = choose(roster.wanted, &voters, &spares)?;
+            return Some(match swap.incoming {
+                Some(it) => Change::AddLearner { id: roster.next_voter_id(), profile: it.clone() },
+                None => Change::BeginSwap { learner: None, outgoing: swap.outgoing },
+            });
+        };
+        self.trial.take_if(|trial| trial.learner != learner);
+        let (began, index) = (voter.ticks, table.index);
+        let trial =
+            self.trial.get_or_insert(Trial { learner, began, index, dialled_by: Vec::new() });
+        let store = roster.voters[&learner].profile.store;
+        spares.retain(|spare| spare.profile.store == store);
+        let swap = choose(roster.wanted, &voters, &spares).filter(|swap| swap.incoming.is_some());
+        let mut answering = voters.iter().filter(|incumbent| incumbent.state > State::Silent);
+        let has_passed = voter.matched(learner) >= trial.index
+            && answering.all(|incumbent| trial.dialled_by.contains(&incumbent.id));
+        match swap {
+            Some(swap) if has_passed => {
+                Some(Change::BeginSwap { learner: Some(learner), outgoing: swap.outgoing })
+            }
+            Some(_) if voter.ticks - trial.began < TRIAL_TICKS => None,
+            Some(_) => {
+                self.shunned_until.insert(store, voter.ticks + SHUNNED_TICKS);
+                Some(Change::DropLearner(learner))
+            }
+            None => Some(Change::DropLearner(learner)),
+        }
+    }
+
+    /// An arbiter with no vote goes once it is stopping, long silent, or silent with a successor.
+    fn dismissal(&self, table: &Table, voter: &Voter, gone_ticks: u64) -> Option<Change> {
+        let arbiters = &table.roster.arbiters;
+        let silence = |profile: &Profile| {
+            voter.ticks - self.heard.get(&profile.store).map_or(self.began, |heard| heard.tick)
+        };
+        let is_gone = |profile: &Profile| {
+            let mut namesakes = arbiters.values().filter(|other| other.address == profile.address);
+            let is_replaced = silence(profile) >= SILENT_TICKS
+                && namesakes.any(|other| silence(other) < SILENT_TICKS);
+            self.is_leaving(profile.store) || silence(profile) >= gone_ticks || is_replaced
+        };
+        let mut idle = arbiters.iter().filter(|(_, it)| table.roster.voter_id(it.store).is_none());
+        idle.find(|(_, profile)| is_gone(profile)).map(|(id, _)| Change::Dismiss(*id))
+    }
+
+    fn is_leaving(&self, store: u64) -> bool {
+        self.heard.get(&store).is_some_and(|heard| heard.is_leaving)
+    }
+}
+
+fn end_swap(table: &Table, voter: &mut Voter, since: u64) -> Option<Change> {
+    let [_, after] = table.roster.sets();
+    if after.contains(&voter.id) {
+        return Some(Change::EndSwap);
+    }
+    let fitness = |id: &u64| (voter.silence(*id, since) < 3, voter.matched(*id));
+    voter.hand_over(after.into_iter().max_by_key(fitness)?);
+    None
+}

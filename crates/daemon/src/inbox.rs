@@ -31,8 +31,6 @@ pub enum Input {
     Claim(Claim),
     /// Gets no reply while the node is not a member.
     Unpublish(String, Commander, mpsc::Sender<Result<Outcome, Failure>>),
-    /// Gets no reply while the node is not a member.
-    Hear(Subject, Asker),
     RoomFreed,
     Disk(DiskEvent),
     Attach {

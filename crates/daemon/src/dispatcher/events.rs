@@ -133,9 +133,7 @@ impl Dispatcher {
         self.transport.set_identity(None);
         self.links.forget_all();
         self.copies.stop_pulling();
-        self.names.forget_all();
-        self.publications.forget_all();
-        self.hearings.forget_all();
+        self.names.forget_callers();
         self.lapsed.clear();
         self.workers.expel_all();
         self.calls.close_all();

@@ -33,36 +33,12 @@ impl Dispatcher {
             Input::Log(message) => self.on_log(message),
             Input::LogChanged => self.on_log_changed(),
             Input::Read(reply) => self.readers.push((self.host.read(), reply)),
-            Input::Name(name, holder) => self.call_handler().on_name(name, holder),
-            Input::NameChanged(holder, name) => self.on_name_changed(&name, holder),
-            Input::NameLost(worker) => {
-                if self.workers.unname(worker) {
-                    self.names.on_lost(worker, false);
-                }
+            Input::Claim(claim) if self.workers.is_member(claim.worker) => {
+                self.names.claim(claim, &mut self.host, self.now);
             }
-            Input::NameRechecked { worker, holder } => {
-                let has_it = self.workers.name_of(worker).is_some();
-                if let Some(view) = &self.view {
-                    self.names.on_rechecked(worker, holder, has_it, view);
-                }
-            }
-            Input::WeighName { worker, holder, reply } => {
-                let view = self.view.as_ref().filter(|_| self.workers.name_of(worker).is_some());
-                let verdict = view.map(|view| self.names.weigh(worker, holder, view, self.now));
-                _ = reply.send(verdict.unwrap_or(Verdict::Lost));
-            }
-            Input::DoubtsSettled(worker, count) => self.names.on_doubts_settled(worker, count),
-            Input::NamesChecked(at) => self.names.lease.renew(at),
-            Input::Published(job, finding) => {
-                self.publish(|names, means| names.on_finding(job, finding, means));
-            }
-            Input::Reviewed(news) => self.hearings.past_names.review(news),
-            Input::Inherited(news) => self.hearings.past_names.note(news),
+            Input::Claim(_) => {}
             Input::Unpublish(name, commander, reply) => {
-                self.publish(|names, means| names.unpublish(name, commander, reply, means));
-            }
-            Input::Hear(subject, asker) => {
-                self.hearings.begin((subject, asker), &mut self.host, &self.workers, self.now);
+                self.names.unpublish((name, commander), reply, &mut self.host, self.now);
             }
             Input::RoomFreed => self.next_chores = self.now,
             Input::Disk(event) => {

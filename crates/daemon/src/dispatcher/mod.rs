@@ -64,8 +64,6 @@ pub struct Dispatcher {
     calls: Calls,
     copies: Copies,
     names: Names,
-    publications: Publications,
-    hearings: Hearings,
     /// The commands that await a read of the log.
     readers: Vec<(ReadId, mpsc::Sender<()>)>,
     /// The members whose renewals the log has stopped hearing.
@@ -108,7 +106,6 @@ impl Dispatcher {
             calls: Calls::new(config.settings.expel_after),
             steering: Steering::new(transport.clone()),
             dial_backs: DialBacks::new(transport.clone()),
-            hearings: Hearings::new(transport.clone()),
             readers: Vec::new(),
             lapsed: BTreeSet::new(),
             view: None,
@@ -129,8 +126,7 @@ impl Dispatcher {
             copies,
             transport,
             log,
-            names: Names::default(),
-            publications: Publications::new(&config.settings),
+            names: Names::new(&config.settings),
         })
     }
 

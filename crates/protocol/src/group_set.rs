@@ -21,11 +21,18 @@ impl GroupSet {
     }
 
     pub fn insert(&mut self, GroupId(id): GroupId) {
-        let first = self.0.partition_point(|run| run.end < id);
-        let touched = first..self.0.partition_point(|run| run.start <= id + 1);
+        self.insert_run(id..id.saturating_add(1));
+    }
+
+    pub(crate) fn insert_run(&mut self, new: Range<u32>) {
+        if new.is_empty() {
+            return;
+        }
+        let first = self.0.partition_point(|run| run.end < new.start);
+        let touched = first..self.0.partition_point(|run| run.start <= new.end);
         let join =
             |all: Range<u32>, run: &Range<u32>| all.start.min(run.start)..all.end.max(run.end);
-        let run = self.0[touched.clone()].iter().fold(id..id + 1, join);
+        let run = self.0[touched.clone()].iter().fold(new, join);
         self.0.splice(touched, [run]);
     }
 

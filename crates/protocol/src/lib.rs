@@ -5,7 +5,7 @@
 //! - A [`Node`] is one membership. It takes its workers' calls, its peers' [`Message`]s and new
 //!   [`View`]s, and returns its effects as [`Event`]s. The model checks drive this layer.
 //! - A [`Host`] wraps it with what time and an unreliable network make necessary: links that
-//!   resume, the batching window, membership through the registry, and noticing who is silent. The
+//!   resume, the batching window, membership through the log, and noticing who is silent. The
 //!   daemon and the simulator drive this layer.
 //!
 //! A node only routes. The rules are in its parts, each of which has its own state, states its
@@ -28,13 +28,10 @@
 
 #![forbid(unsafe_code)]
 
-mod absentees;
 mod ahead;
-mod change_requests;
 mod context;
 mod copies;
 mod deadline;
-mod deaths;
 mod dense;
 mod event;
 #[cfg(test)]
@@ -42,16 +39,14 @@ mod fixture;
 mod group_set;
 mod held_tickets;
 mod holder;
-mod horizon;
 mod host;
 mod keeper;
-mod lineage;
+mod lease;
 mod link;
 mod mail;
 mod membership;
 mod message;
 mod node;
-mod pauses;
 mod placement;
 mod probes;
 pub mod published;
@@ -59,29 +54,25 @@ mod puts;
 mod reach;
 mod rejoin;
 mod reopening;
-mod retreat;
 mod room;
 mod settings;
 mod silence;
-mod succession;
 pub mod table;
 mod ticket_calls;
+mod timing;
 mod view;
 pub mod wire;
+mod wishes;
 mod withdrawals;
-mod witnesses;
 
 pub use ahead::RUN;
-pub use deaths::Objection;
 pub use event::{Event, Misuse, Outcome, Purpose, Reason};
 pub use group_set::GroupSet;
 pub use holder::{Holder, LocalHold};
-pub use horizon::Horizon;
-pub use host::{Host, HostEvent, RollCall, SentMail, Traffic};
+pub use host::{Host, HostEvent, SentMail, Traffic};
 pub use keeper::Store;
-pub use lineage::{Digest, Lineage};
 pub use link::LinkError;
-pub use membership::{Lease, Mismatch, RegistryReply, RegistryRequest, Seen, Stall};
+pub use membership::Mismatch;
 pub use message::{
     Content, EntryKey, ListUpdate, Message, Parcel, Term, TicketEntry, TicketOp, TicketPage,
 };
@@ -92,8 +83,8 @@ pub use reach::Health;
 pub use room::{RoomPlan, Shortage, Whereabouts, room_in_store};
 pub use settings::{Flaw, Settings};
 pub use silence::Silence;
+pub use table::Objection;
 pub use view::{Change, Group, Member, Profile, Step, View};
-pub use witnesses::{Acquaintances, Testimony};
 
 /// A moment, as the time since any fixed origin on a clock that runs on while the host sleeps.
 pub type Time = std::time::Duration;

@@ -6,7 +6,7 @@
 //! A throttled worker stops for all its receivers. So a link may keep far more while its peer does not
 //! answer, and gives that allowance up only as fast as it drains.
 
-use std::{collections::VecDeque, ops::RangeInclusive};
+use std::collections::VecDeque;
 
 use crate::{
     Flaw, Message, Settings,
@@ -33,8 +33,7 @@ const ACKNOWLEDGE_BODY_BYTES: usize = BACKLOG_LIMIT / 4;
 /// After this many messages an acknowledgement goes without waiting for the window.
 const ACKNOWLEDGE_EVERY: u64 = 64;
 
-/// How many messages may wait for this node to catch up with their view. More may once the peer has been
-/// asked for that, since its answer comes behind its backlog, which is bounded too.
+/// How many messages may wait for this node to catch up with their view.
 const EARLY_LIMIT: usize = 4096;
 
 /// The connection must be closed. A new one resumes the link.
@@ -50,10 +49,6 @@ pub enum LinkError {
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Link {
-    /// The token of a peer that dialed before any view here had shown its join.
-    pub stranger: Option<u64>,
-    /// That of the last other node that dialed with the same id meanwhile, and was refused.
-    pub refused: Option<u64>,
     /// Encoded frames. Those before `forgotten` are acknowledged; those before `written` are on the
     /// present connection.
     outgoing: Vec<u8>,
@@ -72,10 +67,6 @@ pub(crate) struct Link {
     received_told: u64,
     /// Messages, each with its view, that have been received and not yet handled.
     pub incoming: VecDeque<(u64, Message)>,
-    /// The latest view that the peer has been asked for.
-    pub view_asked_for: u64,
-    /// It has yet to answer.
-    is_view_awaited: bool,
     /// What is left of this link's share of [`EXTRA_FOR_THE_UNHEARD`].
     extra_backlog: usize,
     /// How much of that may be bodies.
@@ -126,22 +117,13 @@ impl Link {
             self.received_told = self.received_told.min(self.received.saturating_sub(1));
             return Ok(());
         }
-        if self.incoming.len() >= EARLY_LIMIT && !self.is_view_awaited {
+        if self.incoming.len() >= EARLY_LIMIT {
             return Err(LinkError::TooFarAhead);
         }
-        self.is_view_awaited &= !matches!(message, Message::View(_));
         self.received = self.received.max(frame.sent);
         self.body_bytes_untold = self.body_bytes_untold.saturating_add(body_bytes_of(&message));
         self.incoming.push_back((frame.view, message));
         Ok(())
-    }
-
-    /// True if a message waits for a view that the peer has not been asked for. The caller then asks.
-    pub fn begin_to_ask_for_view(&mut self) -> bool {
-        let wanted = self.incoming.front().map(|(view, _)| *view);
-        let Some(view) = wanted.filter(|view| *view > self.view_asked_for) else { return false };
-        (self.view_asked_for, self.is_view_awaited) = (view, true);
-        true
     }
 
     pub fn unwritten(&self) -> &[u8] {
@@ -178,16 +160,6 @@ impl Link {
         self.awaits_acknowledgement().then_some(self.acknowledged)
     }
 
-    pub fn sent(&self) -> u64 {
-        self.sent
-    }
-
-    /// Whether the peer has acknowledged so many messages, all that came before that has been handled,
-    /// and its view is one of these.
-    pub fn has_answered(&self, sent: u64, views: RangeInclusive<u64>) -> bool {
-        self.acknowledged >= sent && self.incoming.is_empty() && views.contains(&self.peers_view)
-    }
-
     pub fn acknowledged(&self) -> u64 {
         self.acknowledged
     }
@@ -207,10 +179,6 @@ impl Link {
     /// A peer acknowledges even a message that must wait for a later view, and may yet throw it away.
     pub fn peer_has_handled(&self, (number, view): Place) -> bool {
         self.acknowledged >= number && self.peers_view >= view
-    }
-
-    pub fn peer_has_view(&self, view: u64) -> bool {
-        self.peers_view >= view
     }
 
     pub fn is_full(&self) -> bool {

@@ -3,13 +3,12 @@
 //! Each handle in a `Parcel` is a handoff. Both ends number a link's
 //! handoffs by counting, so the numbers are not sent. Workers are named by their index on their node.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Body, CallId, Change, GroupId, Handle, Handles, Holder, NodeId, TicketId, ValueId, View,
-    WorkerId,
+    Body, CallId, GroupId, Handle, Handles, Holder, NodeId, TicketId, ValueId, WorkerId,
     published::{Edition, Label},
 };
 
@@ -153,21 +152,10 @@ pub enum Message {
 
     /// To every member: whether the sender is shut off, so that its copies don't count.
     ShutOff(bool),
-    /// It says nothing. But like all of these it waits for its view, so the receiver sets out to get that.
-    CatchUp,
 
     // Hosts handle the rest, whatever their views, and their nodes never see them.
-    /// From a host that is behind and can't reach the registry.
-    AskView,
-    View(Arc<View>),
-    /// All the peers that the sender has stopped hearing from.
-    Doubts(BTreeSet<NodeId>),
-    /// For the host: changes to aimed groups, to be proposed with those of other members.
-    ChangeRequest(Vec<Change>),
-    /// For the host: the latest view leaves nothing of its request.
-    Settled,
-    /// The sender has stopped believing the registry, so the receiver should consult it.
-    Stalled,
+    /// It only gives the receiver something to acknowledge.
+    Probe,
     /// For the driver, which alone knows what it means.
     Aside(Vec<u8>),
 }

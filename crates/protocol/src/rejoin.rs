@@ -1,45 +1,33 @@
 //! When a host that has been expelled may join again.
 //!
-//! Clean-up waits for a report from every member. So a host that reaches only the registry would hold
+//! Clean-up waits for a report from every member. So a host that reaches only the log would hold
 //! it up for good, if it came back each time that it was expelled.
 //!
-//! Invariant: it waits only for members that are renewing their leases, so never for the dead.
+//! Invariant: it waits only for members that are renewing their leases, so never for the dead. If none
+//! renews there are no beats to show that, so the leader lets it in.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use crate::{Lease, NodeId, Settings, Silence, Time, View};
+use crate::{NodeId, table::Table};
 
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Rejoin {
-    silence: Silence<NodeId>,
-    renewing: BTreeSet<NodeId>,
     reached: BTreeSet<NodeId>,
 }
 
 impl Rejoin {
-    pub fn new(settings: &Settings) -> Self {
-        Self { silence: Silence::of_renewals(settings), renewing: [].into(), reached: [].into() }
-    }
-
-    pub fn observe(&mut self, now: Time, view: &View, leases: &BTreeMap<NodeId, Lease>) {
-        let counter = |node: &NodeId| match leases.get(node) {
-            Some(Lease::Revoked(_) | Lease::Expelled) => None,
-            lease => Some((*node, Lease::count(lease))),
-        };
-        let counters: BTreeMap<_, _> = view.members.keys().filter_map(counter).collect();
-        self.renewing = counters.keys().copied().collect();
-        self.silence.observe(now, counters);
-        self.silence.lapsed().for_each(|node| _ = self.renewing.remove(&node));
-        self.reached.retain(|node| view.members.contains_key(node));
-    }
-
     pub fn on_reached(&mut self, node: NodeId) {
         self.reached.insert(node);
     }
 
     /// The members to try. There are none once half have answered, and then the host may join.
-    pub fn sought(&self) -> Vec<NodeId> {
-        let sought: Vec<_> = self.renewing.difference(&self.reached).copied().collect();
-        if sought.len() * 2 > self.renewing.len() { sought } else { Vec::new() }
+    pub fn sought(&self, table: &Table, own_store: u64) -> Vec<NodeId> {
+        let others = table.view.members.iter().filter(|(_, it)| it.profile.store != own_store);
+        let renewing = others.map(|(node, _)| *node).filter(|node| {
+            !table.liveness.has_lapsed(*node, &table.view)
+                && !table.liveness.opinions.stranded.contains(node)
+        });
+        let (reached, sought): (Vec<_>, Vec<_>) = renewing.partition(|n| self.reached.contains(n));
+        if sought.len() > reached.len() { sought } else { Vec::new() }
     }
 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::timing::Timing;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Settings {
     /// How long a worker or a node may be silent. The whole cluster must agree on it.
@@ -72,15 +74,18 @@ impl Settings {
         self.beat() / 8
     }
 
-    /// The most that the time between two looks at a lease or a heartbeat counts for.
+    /// The most that the time between two looks at a heartbeat counts for.
     pub fn longest_step(&self) -> Duration {
-        self.beat() * 3
+        self.timing().longest_step()
     }
 
-    /// How often a node renews its lease and reads its peers'. However late they would expel it, the
-    /// lease is how they tell that it is not dead.
+    /// How often a node renews its lease, and repeats what it asks of the log.
     pub fn renew_every(&self) -> Duration {
-        self.beat().min(Duration::from_secs(1))
+        self.timing().interval()
+    }
+
+    pub(crate) fn timing(&self) -> Timing {
+        Timing::of(self.expel_after)
     }
 
     #[cfg(debug_assertions)]
@@ -145,8 +150,8 @@ pub enum Flaw {
     DropExpelled,
     /// A new process at a store's address takes that store's place.
     SameStoreAfterRestart,
-    /// A process that has been replaced joins again, and so has its successor taken for dead.
-    StrikeSuccessor,
+    /// A join strikes any store at its address, though that has another seat.
+    StrikeNamesake,
     /// A store keeps the bytes of a group that no longer names it.
     KeepDisowned,
     /// A backup takes over from an owner that only it can't reach.
@@ -179,22 +184,34 @@ pub enum Flaw {
     ForgetWhenSent,
     /// A link hands on a frame that it has handed on before.
     AcceptDuplicates,
-    /// An observer's own pause, or the registry's outage, counts as the others' silence.
+    /// An observer's own pause, or a time with no leader, counts as the others' silence.
     CountOwnPause,
-    /// A minority may expel the rest, although they answer it.
+    /// A leader that misses most members expels them, although they answer the rest.
     ExpelInMinority,
-    /// A member that reaches only the registry is never expelled.
+    /// A member that reaches only the log is never expelled.
     KeepStranded,
-    /// A stranded member is expelled at once, although its lease has yet to run out.
+    /// A silent member is expelled before its lease has run out.
     ExpelUnderLease,
     /// A node finds out whether a peer answers only when it has something to say.
     NoProbes,
-    /// A node probes whoever a peer doubts each time that it hears so, and not only the first.
-    ProbeOldDoubts,
     /// An expelled host joins again although it reaches nobody.
     RejoinStranded,
-    /// A node believes any view with a higher number than its own.
-    NoLineage,
+    /// Cluster time goes by the leader's clock alone, though no host runs.
+    LeaderClock,
+    /// The first beat after a gap may mark a node.
+    NoCalm,
+    /// A node goes on after a stop of any length, unless it has been marked.
+    SurviveStop,
+    /// A node goes on after a cut of any length, unless it has been marked.
+    SurviveCut,
+    /// A join is carried out although its sender may have joined and left since.
+    StaleJoin,
+    /// A member's changes are carried out each time that they arrive.
+    RepeatChanges,
+    /// An operator's order is carried out however long ago it was sent.
+    StaleOrder,
+    /// An operator's word that a node is dead counts although it renews, or answers a member.
+    StrikeTheLiving,
     /// A leader applies an entry, and feeds it to others, before a majority has it.
     ApplyUncommitted,
     /// A leader answers a read without making sure that it still leads.

@@ -15,9 +15,10 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    ClusterId, GroupId, GroupSet, Horizon, NodeId, Settings, ValueId, lineage::Lineage, placement,
-};
+use crate::{ClusterId, GroupId, GroupSet, NodeId, Settings, ValueId, placement};
+
+/// How many view numbers, node ids and group ids a recovery skips, if it may have lost entries.
+const IDS_SKIPPED: u32 = 1 << 16;
 
 /// How many stretches of retired groups a view tells apart from the lost ones around them.
 const GAPS_KEPT: usize = 64;
@@ -39,9 +40,8 @@ pub struct View {
     /// Groups whose keepers all died. Any other that is gone was retired, because it was empty.
     /// In the end this also takes in those that were retired long ago, between ones that were lost.
     pub lost: GroupSet,
-    next_node: u32,
-    next_group: u32,
-    pub(crate) lineage: Lineage,
+    pub(crate) next_node: u32,
+    pub(crate) next_group: u32,
 }
 
 /// What a node says of itself when it joins.
@@ -109,6 +109,7 @@ impl Group {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Change {
+    /// An absent keeper with the same store gives it its places.
     Join(Profile),
     /// Ends the node's workers and holds. Its store keeps its place.
     Expel(NodeId),
@@ -123,11 +124,7 @@ pub enum Change {
     /// The same, for the puts that are aimed at the second.
     OpenAimed(Vec<NodeId>),
     /// Has no effect unless the group is still in this epoch.
-    Step {
-        group: GroupId,
-        epoch: u64,
-        step: Step,
-    },
+    Step { group: GroupId, epoch: u64, step: Step },
 }
 
 /// What a group's keepers can ask for it.
@@ -161,7 +158,6 @@ impl View {
             lost: GroupSet::default(),
             next_node: 1,
             next_group: 1,
-            lineage: Lineage::default(),
         }
     }
 
@@ -200,11 +196,10 @@ impl View {
         self.members.get(&node).map(|member| &member.profile).or(self.absent.get(&node))
     }
 
-    /// The member or absent keeper that has this address, unless it is this store.
-    pub(crate) fn rival_at(&self, address: &str, store: u64) -> Option<(NodeId, &Profile)> {
+    /// The members, and then the absent keepers.
+    pub fn known(&self) -> impl Iterator<Item = (NodeId, &Profile)> {
         let members = self.members.iter().map(|(node, member)| (node, &member.profile));
-        let mut known = members.chain(&self.absent).map(|(node, profile)| (*node, profile));
-        known.find(|(_, other)| other.address == address && other.store != store)
+        members.chain(&self.absent).map(|(node, profile)| (*node, profile))
     }
 
     /// False for a group that is made in a later view.
@@ -216,33 +211,15 @@ impl View {
         self.knows_node(node) && !self.members.contains_key(&node)
     }
 
-    /// Rises by one for each node that leaves or is expelled.
+    /// Rises whenever a node leaves or is expelled.
     pub fn departures(&self) -> usize {
         self.next_node as usize - 1 - self.members.len()
     }
 
-    /// Whether this is that view, or came from it. Absent if that one is too old to tell.
-    pub fn descends_from(&self, earlier: &View) -> Option<bool> {
-        match self.number.checked_sub(earlier.number) {
-            None | Some(0) => Some(self == earlier),
-            Some(later_by) => self.lineage.has(earlier, later_by - 1),
-        }
-    }
-
-    /// The same, but one that is too old to tell passes unless an id has been given out twice. That
-    /// is no proof, so no node acts on it.
-    pub fn can_follow(&self, earlier: &View) -> bool {
-        self.descends_from(earlier).unwrap_or_else(|| self.keeps_ids_of(earlier))
-    }
-
-    fn keeps_ids_of(&self, earlier: &View) -> bool {
-        let is_same = |(node, member): (&NodeId, &Member)| match earlier.members.get(node) {
-            Some(before) => before.profile == member.profile,
-            None => !earlier.knows_node(*node),
-        };
-        self.next_node >= earlier.next_node
-            && self.next_group >= earlier.next_group
-            && self.members.iter().all(is_same)
+    /// A drain that is finished stays so, since somebody may have been told.
+    pub(crate) fn can_undrain(&self, node: NodeId) -> bool {
+        self.members.get(&node).is_some_and(|member| member.draining)
+            && self.groups.values().any(|group| group.names(node))
     }
 
     /// Whether the node is a member that is not being drained.
@@ -270,7 +247,6 @@ impl View {
     pub fn after(&self, changes: impl IntoIterator<Item = Change>) -> View {
         let mut next = self.clone();
         next.number += 1;
-        next.lineage = self.lineage.continued_by(self);
         let (steps, others): (Vec<_>, Vec<_>) =
             changes.into_iter().partition(|change| matches!(change, Change::Step { .. }));
         others.into_iter().chain(steps).for_each(|change| next.apply(change));
@@ -281,19 +257,18 @@ impl View {
             groups.into_iter().for_each(|keepers| next.open(keepers, None));
         }
         next.shorten_lost(self);
-        next.assert_invariants();
+        debug_assert!(next.is_sound(), "a malformed view: {next:?}");
         next
     }
 
-    /// The next view, as if the nodes up to the horizon had joined and died, with all their groups.
-    pub(crate) fn skipping(&self, horizon: &Horizon) -> View {
-        let mut next = self.after([]);
+    /// A view past any that a recovery may have lost, as if all their nodes had died with their groups.
+    pub(crate) fn skipping_ids(&self) -> View {
+        let mut next = self.clone();
+        next.number += u64::from(IDS_SKIPPED);
         next.barrier = next.number;
-        next.next_node = next.next_node.max(horizon.node.max(horizon.peer) + 1);
-        while next.next_group <= horizon.group {
-            let id = next.new_group_id();
-            next.lost.insert(id);
-        }
+        next.next_node = self.next_node.saturating_add(IDS_SKIPPED);
+        next.next_group = self.next_group.saturating_add(IDS_SKIPPED);
+        next.lost.insert_run(self.next_group..next.next_group);
         next
     }
 
@@ -329,25 +304,15 @@ impl View {
 
     fn join(&mut self, profile: Profile) {
         let joiner = self.next_joiner();
-        let known = self.members.iter().map(|(node, member)| (node, &member.profile));
-        let predecessors: Vec<(NodeId, bool)> = (known.chain(&self.absent))
-            .filter(|(_, old)| old.store == profile.store || old.address == profile.address)
-            .map(|(node, old)| (*node, old.store == profile.store))
-            .collect();
+        let former = self.known().find(|(_, old)| old.store == profile.store).map(|(node, _)| node);
         let member = Member { profile, draining: false, unlisted_group: self.new_group_id() };
         self.members.insert(joiner, member);
         self.next_node += 1;
-
-        for (old, is_same_store) in predecessors {
-            if is_same_store {
-                self.expel(old);
-                self.edit_groups_naming(old, |group| {
-                    group.keepers.iter_mut().filter(|k| **k == old).for_each(|k| *k = joiner);
-                });
-            } else {
-                // Another process has its address, so it has ended.
-                self.strike(old);
-            }
+        if let Some(old) = former {
+            self.expel(old);
+            self.edit_groups_naming(old, |group| {
+                group.keepers.iter_mut().filter(|k| **k == old).for_each(|k| *k = joiner);
+            });
         }
     }
 
@@ -373,7 +338,8 @@ impl View {
     }
 
     fn open(&mut self, keepers: Vec<NodeId>, aim: Option<NodeId>) {
-        if keepers.iter().all(|keeper| self.is_staying(*keeper)) {
+        let staying = BTreeSet::from_iter(keepers.iter().filter(|node| self.is_staying(**node)));
+        if !keepers.is_empty() && staying.len() == keepers.len() {
             let (id, since) = (self.new_group_id(), self.number);
             let group = Group {
                 owner: keepers.first().copied(),
@@ -398,8 +364,10 @@ impl View {
                 self.edit_group(id, |group| group.newcomer = newcomer);
             }
             Step::Promote { replacing } => self.edit_group(id, |group| {
-                group.keepers.retain(|keeper| Some(*keeper) != replacing);
-                group.keepers.push(group.newcomer.take().expect("only a newcomer is promoted"));
+                if let Some(newcomer) = group.newcomer.take() {
+                    group.keepers.retain(|keeper| Some(*keeper) != replacing);
+                    group.keepers.push(newcomer);
+                }
             }),
             Step::Drop(node) => self.edit_group(id, |group| group.keepers.retain(|k| *k != node)),
             Step::TakeOver(keeper) => self.edit_group(id, |group| group.owner = Some(keeper)),
@@ -445,19 +413,18 @@ impl View {
         GroupId(self.next_group - 1)
     }
 
-    fn assert_invariants(&self) {
+    pub(crate) fn is_sound(&self) -> bool {
         let is_member = |node: &NodeId| self.members.contains_key(node);
-        for (id, group) in &self.groups {
-            let is_sound = group.owner.is_some() == group.keepers.iter().any(is_member)
-                && group
-                    .owner
-                    .is_none_or(|owner| is_member(&owner) && group.keepers.contains(&owner))
-                && group
-                    .newcomer
-                    .is_none_or(|node| is_member(&node) && !group.keepers.contains(&node))
+        let is_sound = |(id, group): (&GroupId, &Group)| {
+            self.knows_group(*id)
+                && group.owner.is_some() == group.keepers.iter().any(is_member)
+                && group.owner.is_none_or(|it| is_member(&it) && group.keepers.contains(&it))
+                && group.newcomer.is_none_or(|it| is_member(&it) && !group.keepers.contains(&it))
                 && group.keepers.iter().all(|k| is_member(k) || self.absent.contains_key(k))
-                && !group.keepers.is_empty();
-            assert!(is_sound, "view {} has a malformed {id:?}: {group:?}", self.number);
-        }
+                && !group.keepers.is_empty()
+        };
+        self.groups.iter().all(is_sound)
+            && self.known().all(|(node, _)| node.0 > 0 && self.knows_node(node))
+            && !self.absent.keys().any(is_member)
     }
 }

@@ -44,10 +44,9 @@ use self::{
 };
 use crate::{
     Change, EntryKey, Event, Flaw, Group, GroupId, Handle, Health, Holder, ListUpdate, Message,
-    NodeId, Purpose, Table, Term, TicketId, TicketOp, TicketPage, Time, ValueId, View,
+    NodeId, Purpose, Table, Term, TicketId, TicketOp, TicketPage, Time, ValueId,
     context::{Context, Signal},
     published::{Label, Sighting},
-    retreat::Contents,
     ticket_calls::Withdrawal,
     withdrawals::Share,
 };
@@ -127,28 +126,6 @@ impl Store {
 
     pub(crate) fn tickets(&self) -> Vec<(ValueId, TicketId)> {
         self.keeper.open_tickets(Time::ZERO).map(|(value, id, _)| (value, id)).collect()
-    }
-
-    /// A ticket that is to be withdrawn does not count as published.
-    pub(crate) fn contents(&self) -> Contents {
-        let mut contents = self.keeper.contents();
-        let withdrawn = BTreeSet::from_iter(self.withdrawals.iter().map(|(ticket, _)| *ticket));
-        contents.published.retain(|(_, ticket)| !withdrawn.contains(ticket));
-        contents
-    }
-
-    /// Forgets the groups and nodes that came after this view, and has a record again of each value that it
-    /// `kept` then. Gives the values to discard.
-    pub(crate) fn retreat_to(&mut self, view: &View, kept: &Contents) -> Vec<ValueId> {
-        let values = self.values().map(|handle| handle.value);
-        let unwanted = values.filter(|value| !view.knows_group(value.group())).collect();
-        self.keeper.replicas.retain(|group, _| view.knows_group(*group));
-        self.keeper.tickets.retreat_to(view);
-        for (&value, &size) in &kept.values {
-            let replica = self.keeper.replicas.entry(value.group()).or_default();
-            replica.values.entry(value).or_insert(Stored { size, bytes: Bytes::Unreadable });
-        }
-        unwanted
     }
 }
 
@@ -920,15 +897,6 @@ impl Keeper {
 
     pub fn open_tickets(&self, now: Time) -> impl Iterator<Item = (ValueId, TicketId, Duration)> {
         self.tickets.iter(now)
-    }
-
-    pub fn contents(&self) -> Contents {
-        let is_published = |(value, id): &EntryKey| self.label(*value, *id).is_some();
-        Contents {
-            values: self.replicas.keys().flat_map(|group| self.values_in(*group)).collect(),
-            tickets: self.tickets.keys().collect(),
-            published: self.tickets.keys().filter(is_published).collect(),
-        }
     }
 
     /// Entries in every table.

@@ -20,8 +20,7 @@ use std::{
 };
 
 use crate::{
-    EntryKey, GroupId, NodeId, Term, TicketEntry, TicketId, TicketPage, Time, ValueId, View,
-    WorkerId,
+    EntryKey, GroupId, NodeId, Term, TicketEntry, TicketId, TicketPage, Time, ValueId, WorkerId,
     context::Context,
     deadline::Deadline,
     message::Load,
@@ -83,13 +82,6 @@ impl OpenTickets {
     /// Takes back the loads of expelled nodes. Their holds go later, at the barrier.
     pub fn install(&mut self, cx: &Context) {
         self.entries.values_mut().for_each(|entry| entry.spent_by.retain(|load| counts(cx, load)));
-    }
-
-    /// Takes back the loads of nodes that joined after this view, whose ids may be given out again.
-    pub fn retreat_to(&mut self, view: &View) {
-        for entry in self.entries.values_mut() {
-            entry.spent_by.retain(|(loader, _)| view.knows_node(loader.node));
-        }
     }
 
     pub fn reopen(&mut self, value: ValueId, id: TicketId, load: Load) {
@@ -171,11 +163,6 @@ impl OpenTickets {
     pub fn iter(&self, now: Time) -> impl Iterator<Item = (ValueId, TicketId, Duration)> {
         let unspent = self.entries.iter().filter(|(_, entry)| entry.spent_by.is_empty());
         unspent.map(move |(key, entry)| (key.0, key.1, now.saturating_sub(entry.since)))
-    }
-
-    /// Of every entry, spent or not.
-    pub fn keys(&self) -> impl Iterator<Item = EntryKey> {
-        self.entries.keys().copied()
     }
 
     pub fn next_expiry(&self) -> Option<(Time, ValueId, TicketId)> {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Description, Node};
 use crate::{
     Handle, Holder, LocalHold, NodeId, RoomPlan, TicketId, ValueId, Whereabouts,
-    copies::keepers_to_ask, retreat::Contents,
+    copies::keepers_to_ask,
 };
 
 /// A member that has not answered the caller, so that another keeper must describe its groups.
@@ -87,10 +87,6 @@ impl Node {
 
     pub(crate) fn kept_tickets(&self) -> Vec<(ValueId, TicketId)> {
         self.keeper.open_tickets(self.cx.now()).map(|(value, id, _)| (value, id)).collect()
-    }
-
-    pub(crate) fn contents(&self) -> Contents {
-        self.keeper.contents()
     }
 
     /// Absent unless this node keeps the value.

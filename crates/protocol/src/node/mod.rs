@@ -48,8 +48,7 @@ pub struct Node {
 impl Node {
     /// A node that is a member of `view`. [`Self::install`] that view before anything else.
     pub fn new(me: NodeId, view: &View, settings: Settings, mut store: Store) -> Self {
-        // A registry that is restored from old data gives out node and group ids again. Counting
-        // from a random start keeps an old ticket from naming a new value or worker even then.
+        // Counting from a random start keeps a ticket of a lost view from naming a new value or worker.
         let random = view.members.get(&me).map_or(0, |member| member.profile.token);
         let mut copies = Copies::new(std::mem::take(&mut store.called_lost));
         store.values().for_each(|handle| copies.adopt(handle));
@@ -356,7 +355,6 @@ impl Node {
             Message::Unexpect(value) => self.unexpect(value),
             Message::Lost(value) => self.copies.on_lost(cx, value),
             Message::ShutOff(is_shut_off) => self.note_shut_off(from, is_shut_off),
-            Message::CatchUp => {}
             Message::Pulling => self.puts.on_pulling(cx, from),
             Message::NoRoom(value) => self.puts.on_no_room(cx, from, value),
             Message::FoundRoom(value) => self.puts.on_found_room(from, value),

@@ -24,7 +24,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::{Edition, Evidence, record::view_of};
-use crate::{GroupSet, Horizon, TicketId, View};
+use crate::{GroupSet, TicketId, View};
 
 /// Besides those that the registry still has, for a backup. An `unpublish` makes two.
 const REMOVALS_REMEMBERED: usize = 8192;
@@ -305,25 +305,6 @@ impl PastNames {
             let last_to_go = stale.min(*counts.select_nth_unstable(excess).1);
             self.removals.retain(|_, noted| *noted > last_to_go);
         }
-    }
-
-    pub fn horizon(&self) -> Horizon {
-        let editions = self.editions.values().map(|(Remembered { edition, .. }, _)| Horizon {
-            view: view_of(edition.revision()),
-            node: edition.ticket.id.maker.node.0,
-            group: edition.ticket.groups.last().map_or(0, |group| group.0),
-            peer: 0,
-        });
-        // Or one would count against the ticket of a node that is given the same id.
-        let removals = self.removals.keys().filter_map(|removal| match removal {
-            Removal::Edition(id, ..)
-            | Removal::Undone(id, _)
-            | Removal::Run(Run { first: id, .. }) => {
-                Some(Horizon { node: id.maker.node.0, ..Horizon::default() })
-            }
-            Removal::Unknown(_) => None,
-        });
-        Horizon::of_all(editions.chain(removals))
     }
 
     pub fn removals(&self, after: Option<Removal>) -> impl Iterator<Item = Removal> {

@@ -1,11 +1,11 @@
 //! What a host and the log say to each other.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, Op, ReadId, Table};
-use crate::NodeId;
+use super::{Entry, Op, ReadId, Stamp, Table};
+use crate::{Change, NodeId, Profile};
 
 /// Any of these may be lost, repeated or late. The host asks until the table shows that it is done.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -32,12 +32,23 @@ pub enum FromLog {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Request {
     Batch(Batch),
+    Renewal(Renewal),
+    Join(Join),
+    Changes(Changes),
+    /// This member has ended its workers, so nobody need wait for its lease.
+    Resign(NodeId),
+    /// The process with this store is ending.
+    Leave {
+        store: u64,
+    },
+    /// See [`Table::order`].
+    Order(Order),
 }
 
 impl Request {
     /// Whether a call waits for the entry, so that it should be fed to the asker at once.
     pub fn is_awaited(&self) -> bool {
-        matches!(self, Self::Batch(_))
+        !matches!(self, Self::Renewal(Renewal { lacks_lease: false, .. }))
     }
 }
 
@@ -47,4 +58,59 @@ pub struct Batch {
     /// Counts from one in each membership.
     pub number: u64,
     pub ops: Vec<Op>,
+}
+
+/// From a member, or an absent keeper.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Renewal {
+    pub node: NodeId,
+    pub sent: Stamp,
+    /// Only a member gives one.
+    pub report: Option<Report>,
+    /// Its workers wait for the next beat.
+    pub lacks_lease: bool,
+    /// The members that have stopped answering it.
+    pub doubts: BTreeSet<NodeId>,
+    /// The nodes that the beats have had it try, and that have just answered.
+    pub reaches: BTreeSet<NodeId>,
+}
+
+/// A member's word on the time. It leaves out its own stops.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Report {
+    /// What it takes cluster time to be.
+    pub time: Duration,
+    /// The last beat that it has applied, and how long it has run since.
+    pub beat: u64,
+    pub since_beat: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Join {
+    pub profile: Profile,
+    /// The stores that had its seat and address when it first read the log.
+    pub predecessors: Vec<u64>,
+    /// Of the view that it has. It is void once another node has left.
+    pub departures: usize,
+    pub is_draining: bool,
+    /// If not, it has been expelled, and is let in only if no member runs.
+    pub has_reached_members: bool,
+}
+
+/// What one member asks of the view.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Changes {
+    pub node: NodeId,
+    /// One more than [`Table::changes_settled`].
+    pub number: u64,
+    pub changes: Vec<Change>,
+}
+
+/// An operator's `expel`, with the last beat that its sender had applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Order {
+    pub node: NodeId,
+    pub is_dead: bool,
+    pub beat: u64,
+    pub time: Duration,
 }

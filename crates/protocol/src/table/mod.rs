@@ -6,7 +6,9 @@
 //! - A stale entry changes nothing.
 //! - A batch is applied once, however often it is sent.
 
+mod difference;
 mod exchange;
+mod liveness;
 pub mod names;
 mod proposer;
 pub mod published;
@@ -15,7 +17,9 @@ mod sequencer;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-pub use exchange::{Batch, FromLog, Request, ToLog};
+pub use difference::Difference;
+pub use exchange::{Batch, Changes, FromLog, Join, Order, Renewal, Report, Request, ToLog};
+pub use liveness::{Beat, Liveness, Opinions, Stamp, Standing};
 pub use proposer::{OpId, Proposer, ReadId};
 pub use sequencer::Sequencer;
 use serde::{Deserialize, Serialize};
@@ -27,6 +31,7 @@ pub struct Table {
     /// Of the last entry that has been applied.
     pub index: u64,
     pub view: Arc<View>,
+    pub liveness: Liveness,
     pub roster: roster::Roster,
     pub names: names::Names,
     pub published: published::Published,
@@ -34,6 +39,8 @@ pub struct Table {
     pub is_in_doubt: bool,
     /// The number of each member's last batch, and what came of it.
     receipts: BTreeMap<NodeId, (u64, Vec<OpResult>)>,
+    /// How many requests for changes each member has had carried out.
+    settled: BTreeMap<NodeId, u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,6 +48,12 @@ pub enum Entry {
     /// Stands for an entry that only Raft reads.
     Nothing,
     Batches(Vec<Batch>),
+    Beat(Beat),
+    /// The next view, and the members whose changes it carries out.
+    View {
+        difference: Difference,
+        settled: Vec<NodeId>,
+    },
     Roster(roster::Change),
     /// The first entry of a generation. Unless it is whole, the table is in doubt.
     Recovered {
@@ -70,17 +83,29 @@ pub enum Effect {
     Published(published::Effect),
 }
 
+/// Why a node is not taken for dead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Objection {
+    /// A member reaches it.
+    Answers,
+    RenewsLease,
+    /// There have lately been no beats, so nothing is known of it.
+    NoLeader,
+}
+
 impl Table {
     /// The table before the first entry.
     pub fn new(cluster: ClusterId, settings: &Settings) -> Self {
         Self {
             index: 0,
             view: Arc::new(View::empty(cluster, settings)),
+            liveness: Liveness::default(),
             roster: roster::Roster::default(),
             names: names::Names::default(),
             published: published::Published::default(),
             is_in_doubt: false,
             receipts: BTreeMap::new(),
+            settled: BTreeMap::new(),
         }
     }
 
@@ -92,9 +117,20 @@ impl Table {
             Entry::Batches(batches) => {
                 batches.iter().for_each(|batch| self.apply_batch(batch, &mut effects));
             }
+            Entry::Beat(beat) => self.liveness.apply(beat, &self.view),
+            Entry::View { difference, settled } => {
+                if let Some(view) = difference.applied_to(&self.view) {
+                    settled.iter().for_each(|node| *self.settled.entry(*node).or_default() += 1);
+                    self.install(Arc::new(view), &mut effects);
+                }
+            }
             Entry::Roster(change) => self.roster.apply(change),
             Entry::Recovered { is_whole } => {
-                self.is_in_doubt |= !is_whole;
+                self.liveness.restart_silences();
+                if !is_whole {
+                    self.is_in_doubt = true;
+                    self.install(Arc::new(self.view.skipping_ids()), &mut effects);
+                }
                 self.names.skip_lost_claims();
             }
             Entry::Accepted => self.is_in_doubt = false,
@@ -105,6 +141,25 @@ impl Table {
     /// The number of that member's last batch, and what came of each of its operations.
     pub fn receipt(&self, node: NodeId) -> (u64, &[OpResult]) {
         self.receipts.get(&node).map_or((0, &[]), |(number, results)| (*number, results))
+    }
+
+    pub fn changes_settled(&self, node: NodeId) -> u64 {
+        self.settled.get(&node).copied().unwrap_or(0)
+    }
+
+    /// An operator's `expel`. It counts only while it is fresh, so make it anew and send it every
+    /// [`Settings::renew_every`] until the view shows it, or the command ends.
+    pub fn order(&self, node: NodeId, is_dead: bool) -> Request {
+        Request::Order(Order { node, is_dead, beat: self.liveness.beat, time: self.liveness.time })
+    }
+
+    /// As of the last beat.
+    pub fn objection_to_death(&self, node: NodeId) -> Option<Objection> {
+        if self.liveness.opinions.reached.contains(&node) {
+            return Some(Objection::Answers);
+        }
+        let is_known = self.view.profile_of(node).is_some();
+        (is_known && !self.liveness.has_lapsed(node, &self.view)).then_some(Objection::RenewsLease)
     }
 
     /// Whether applying this batch would do anything.
@@ -128,9 +183,10 @@ impl Table {
     }
 
     /// Every new view comes through here.
-    #[allow(dead_code)]
     fn install(&mut self, view: Arc<View>, effects: &mut Vec<Effect>) {
         let old = std::mem::replace(&mut self.view, view);
+        self.liveness.install(&self.view);
+        self.settled.retain(|node, _| self.view.members.contains_key(node));
         for &node in old.members.keys().filter(|node| !self.view.members.contains_key(node)) {
             self.receipts.remove(&node);
             self.names.on_expelled(node, effects);

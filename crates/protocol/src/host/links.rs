@@ -1,0 +1,232 @@
+//! A host's links: frames in and out, and the turns in which bookkeeping goes on them.
+
+use super::{Host, HostEvent, TURNS};
+use crate::{
+    Event, Flaw, LinkError, Message, NodeId, ValueId,
+    context::QUEUE_KEPT,
+    link::{Link, Place},
+    reach::LOOK_EVERY,
+    wire::Frame,
+};
+
+/// Every frame that is not a worker's parcel, bare acknowledgements included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Traffic {
+    pub messages: u64,
+    pub bytes: u64,
+}
+
+/// All the mail that a host had sent at some moment: for each peer, the last parcel and handoff.
+#[derive(Clone, Debug)]
+pub struct SentMail(Vec<(NodeId, Place, u64)>);
+
+impl Host {
+    pub fn bookkeeping(&self) -> Traffic {
+        self.bookkeeping
+    }
+
+    /// How many messages this peer has acknowledged.
+    pub fn acknowledged_by(&self, peer: NodeId) -> u64 {
+        self.links.get(&peer).map_or(0, Link::acknowledged)
+    }
+
+    /// Sends bytes to a peer's driver. They wait for no view.
+    pub fn send_aside(&mut self, to: NodeId, bytes: Vec<u8>) {
+        if self.node.as_ref().is_some_and(|node| node.id() != to && !node.view().has_expelled(to)) {
+            self.transmit(to, 0, Some(Message::Aside(bytes)));
+        }
+    }
+
+    /// Takes a frame from a connection that was made to or from this host's present membership.
+    pub fn receive(&mut self, from: NodeId, frame: Frame) -> Result<(), LinkError> {
+        let node = self.node.as_ref().ok_or(LinkError::NotMember)?;
+        let cut_off = node.view().has_expelled(from) && !self.settings.has(Flaw::NoCutOff);
+        if cut_off || from == node.id() {
+            return Err(LinkError::NotMember);
+        }
+        // Probes and their acknowledgements go on in an idle cluster, and must not keep it busy.
+        self.turns_left = self.turns_left.max(match frame.message {
+            None => 0,
+            Some(Message::Probe) => 1,
+            Some(_) => TURNS,
+        });
+        let link = self.links.entry(from).or_default();
+        let (was_full, awaited) = (link.is_full(), link.awaited_after());
+        // A frame that is refused may still have acknowledged something.
+        let outcome = link.receive(frame, &self.settings);
+        if self.reach.doubts().contains(&from) && link.awaited_after() != awaited {
+            // It is back. Until the next look, this node would take over each group that it opens.
+            self.next_look = Some(self.now);
+        }
+        if link.owes_acknowledgement_now() {
+            self.acknowledge(from);
+        }
+        self.note_relief(from, was_full);
+        outcome?;
+        self.handle_host_message(from);
+        self.handle_incoming(from);
+        Ok(())
+    }
+
+    /// Like [`Node::expect`](crate::Node::expect), for frames that are about to be received.
+    pub fn expect(&self, frames: &[Frame]) {
+        let handles = frames.iter().flat_map(|frame| match &frame.message {
+            Some(Message::Parcel(parcel)) => parcel.handles.first(),
+            _ => None,
+        });
+        self.node.as_ref().inspect(|node| node.expect(handles.map(|handle| handle.value)));
+    }
+
+    /// The answer to an [`Event::Enclose`].
+    pub fn enclose(&mut self, to: NodeId, value: ValueId, bytes: &[u8]) {
+        let Some(view) = self.node.as_ref().map(|node| node.view().number) else { return };
+        if self.links.entry(to).or_default().can_enclose(bytes.len()) {
+            self.transmit(to, view, Some(Message::Enclosure { value, bytes: bytes.into() }));
+        }
+    }
+
+    pub fn sent_mail(&self) -> SentMail {
+        let handoffs = |peer| self.node.as_ref().map_or(0, |node| node.handoffs_to(peer));
+        SentMail(
+            self.links.iter().map(|(p, link)| (*p, link.last_parcel(), handoffs(*p))).collect(),
+        )
+    }
+
+    /// Whether this host could stop without any of that mail being lost. Ask until it could.
+    pub fn has_delivered(&mut self, SentMail(sent): &SentMail) -> bool {
+        let mut has_delivered = true;
+        for &(peer, parcel, handoffs) in sent {
+            if self.links.get(&peer).is_some_and(|link| !link.peer_has_handled(parcel)) {
+                // The acknowledgement will say which view it has.
+                self.probe(peer);
+                has_delivered = false;
+            }
+            has_delivered &= self.node.as_ref().is_some_and(|n| !n.owes_bytes(peer, handoffs));
+        }
+        has_delivered
+    }
+
+    /// The next peer that has new [`Self::unwritten`] bytes.
+    pub fn poll_transmit(&mut self) -> Option<NodeId> {
+        self.written_to.pop_first()
+    }
+
+    pub fn unwritten(&self, to: NodeId) -> &[u8] {
+        self.links.get(&to).map_or(&[], Link::unwritten)
+    }
+
+    pub fn wrote(&mut self, to: NodeId, length: usize) {
+        let Some(link) = self.links.get_mut(&to) else { return };
+        let was_full = link.is_full();
+        link.wrote(length, &self.settings);
+        self.note_relief(to, was_full);
+    }
+
+    /// From now on, bytes for this peer go on a new connection.
+    pub fn reconnected(&mut self, to: NodeId) {
+        if let Some(link) = self.links.get_mut(&to) {
+            link.rewind();
+            self.written_to.insert(to);
+        }
+    }
+
+    /// While this is true the link needs a working connection, and the peer should be heard from.
+    pub fn awaits_acknowledgement(&self, from: NodeId) -> bool {
+        self.links.get(&from).is_some_and(Link::awaits_acknowledgement)
+    }
+
+    /// The bytes kept for a peer until it acknowledges them.
+    pub fn backlog(&self, to: NodeId) -> usize {
+        self.links.get(&to).map_or(0, Link::backlog)
+    }
+
+    /// The next event that is not a message. Messages go on their links.
+    pub(super) fn next_node_event(&mut self) -> Option<Event> {
+        loop {
+            match self.node.as_mut()?.poll_event()? {
+                Event::Send { to, view, message } => self.transmit(to, view, Some(message)),
+                event => return Some(event),
+            }
+        }
+    }
+
+    pub(super) fn collect_node_events(&mut self) {
+        while let Some(event) = self.next_node_event() {
+            self.events.push_back(HostEvent::Node(event));
+        }
+    }
+
+    fn acknowledge(&mut self, peer: NodeId) {
+        self.transmit(peer, self.view_number(), None);
+    }
+
+    /// Such a message waits for no view. But it may stand in for an acknowledgement, so it names one too.
+    pub(super) fn tell_host(&mut self, peer: NodeId, message: Message) {
+        self.transmit(peer, self.view_number(), Some(message));
+    }
+
+    fn view_number(&self) -> u64 {
+        self.node.as_ref().map_or(0, |node| node.view().number)
+    }
+
+    fn transmit(&mut self, to: NodeId, view: u64, message: Option<Message>) {
+        let is_parcel = matches!(message, Some(Message::Parcel(_) | Message::Enclosure { .. }));
+        let link = self.links.entry(to).or_default();
+        let length = link.push(view, message);
+        if !is_parcel {
+            self.bookkeeping.messages += 1;
+            self.bookkeeping.bytes += length as u64;
+        }
+        self.written_to.insert(to);
+        self.next_look.get_or_insert(self.now + LOOK_EVERY);
+        if let (true, Some(node)) = (link.is_full(), &mut self.node) {
+            node.set_link_full(to, true);
+        }
+    }
+
+    fn note_relief(&mut self, peer: NodeId, was_full: bool) {
+        if let (true, Some(node)) = (was_full, &mut self.node) {
+            node.set_link_full(peer, self.links[&peer].is_full());
+        }
+    }
+
+    /// Rule 4: a message waits until this node has caught up with its sender's view.
+    pub(super) fn handle_incoming(&mut self, from: NodeId) {
+        let (Some(node), Some(link)) = (&mut self.node, self.links.get_mut(&from)) else { return };
+        while let Some((view, message)) = link.incoming.pop_front() {
+            if let Err(message) = node.receive(from, view, message) {
+                link.incoming.push_front((view, message));
+                return self.catch_up();
+            }
+        }
+        link.incoming.shrink_to(1);
+    }
+
+    /// These go ahead of the messages that are waiting for a view.
+    fn handle_host_message(&mut self, from: NodeId) {
+        let Some(link) = self.links.get_mut(&from) else { return };
+        let is_for_host = |(_, it): &mut _| matches!(it, Message::Probe | Message::Aside(_));
+        if let Some((_, Message::Aside(bytes))) = link.incoming.pop_back_if(is_for_host) {
+            self.events.push_back(HostEvent::Aside(from, bytes));
+        }
+    }
+
+    pub(super) fn take_turn(&mut self) {
+        self.turns_left = self.turns_left.saturating_sub(1);
+        self.turn = (self.turn + 1) % TURNS;
+        self.events.shrink_to(QUEUE_KEPT);
+        let Some(node) = &mut self.node else { return };
+        node.shrink_queues();
+        let members = node.view().members.keys();
+        let peers: Vec<NodeId> = members.filter(|p| p.0 % TURNS == self.turn).copied().collect();
+        peers.iter().for_each(|peer| node.flush(*peer));
+        self.collect_node_events();
+        // The last turn before a rest leaves no peer waiting.
+        let due = if self.turns_left == 0 { self.links.keys().copied().collect() } else { peers };
+        for peer in due {
+            if self.links.get(&peer).is_some_and(Link::owes_acknowledgement) {
+                self.acknowledge(peer);
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! One view as its difference from the last, so that only the leader works out what changes lead to.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Group, GroupId, GroupSet, Member, NodeId, Profile, View};
+
+/// What to put under each key, or `None` to remove it.
+type Edits<K, V> = Vec<(K, Option<V>)>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Difference {
+    /// The number of the view that it follows.
+    base: u64,
+    is_barrier: bool,
+    new_nodes: u16,
+    new_groups: u32,
+    members: Edits<NodeId, Member>,
+    absent: Edits<NodeId, Profile>,
+    groups: Edits<GroupId, Group>,
+    /// Absent if it is the same.
+    lost: Option<GroupSet>,
+}
+
+impl Difference {
+    /// `new` is what [`View::after`] has made of `old`.
+    pub fn between(old: &View, new: &View) -> Self {
+        Self {
+            base: old.number,
+            is_barrier: new.barrier == new.number,
+            new_nodes: (new.next_node - old.next_node) as u16,
+            new_groups: new.next_group - old.next_group,
+            members: edits(&old.members, &new.members),
+            absent: edits(&old.absent, &new.absent),
+            groups: edits(&old.groups, &new.groups),
+            lost: (new.lost != old.lost).then(|| new.lost.clone()),
+        }
+    }
+
+    /// Absent if this follows another view, or would make a malformed one.
+    pub(super) fn applied_to(&self, old: &View) -> Option<View> {
+        let mut new = (old.number == self.base).then(|| old.clone())?;
+        new.number += 1;
+        if self.is_barrier {
+            new.barrier = new.number;
+        }
+        new.next_node = old.next_node.checked_add(self.new_nodes.into())?;
+        new.next_group = old.next_group.checked_add(self.new_groups)?;
+        edit(&mut new.members, &self.members);
+        edit(&mut new.absent, &self.absent);
+        edit(&mut new.groups, &self.groups);
+        new.lost = self.lost.clone().unwrap_or(new.lost);
+        let is_back = |node: &NodeId| old.has_expelled(*node);
+        (new.is_sound() && !new.members.keys().any(is_back)).then_some(new)
+    }
+}
+
+fn edits<K: Copy + Ord, V: Clone + PartialEq>(
+    old: &BTreeMap<K, V>,
+    new: &BTreeMap<K, V>,
+) -> Edits<K, V> {
+    let removed = old.keys().filter(|key| !new.contains_key(key)).map(|key| (*key, None));
+    let changed = new.iter().filter(|(key, value)| old.get(key) != Some(value));
+    removed.chain(changed.map(|(key, value)| (*key, Some(value.clone())))).collect()
+}
+
+fn edit<K: Copy + Ord, V: Clone>(map: &mut BTreeMap<K, V>, edits: &Edits<K, V>) {
+    for (key, value) in edits {
+        match value {
+            Some(value) => map.insert(*key, value.clone()),
+            None => map.remove(key),
+        };
+    }
+}

@@ -1,0 +1,88 @@
+//! The leader's part: it turns what hosts ask for into entries. Each term has a new one.
+//!
+//! Any request may be lost, repeated or late. So each says what its sender had seen, and the leader
+//! judges it by a table that has every earlier entry.
+
+mod beats;
+mod opinions;
+mod orders;
+mod views;
+
+use std::collections::BTreeMap;
+
+use self::{beats::Beats, orders::Orders, views::Views};
+use super::{Batch, Entry, Request, Table};
+use crate::{Change, NodeId, Settings, Time};
+
+#[derive(Clone, Debug, Hash)]
+pub struct Sequencer {
+    batches: BTreeMap<NodeId, Batch>,
+    beats: Beats,
+    orders: Orders,
+    views: Views,
+}
+
+impl Sequencer {
+    /// For a leader that has applied every entry of earlier terms. `now` counts pauses, here and below.
+    pub fn new(now: Time, settings: &Settings, table: &Table) -> Self {
+        let mut views = Views::new(settings);
+        let marked = table.liveness.standings().filter(|(_, standing)| standing.is_marked);
+        let members = marked.map(|(node, _)| node).filter(|node| !table.view.has_expelled(*node));
+        members.for_each(|node| views.decide(Change::Expel(node)));
+        Self {
+            batches: BTreeMap::new(),
+            beats: Beats::new(now, settings),
+            orders: Orders::new(settings),
+            views,
+        }
+    }
+
+    pub fn on_request(&mut self, now: Time, table: &Table, request: Request) {
+        self.beats.note_running(now);
+        match request {
+            Request::Batch(batch) if table.awaits(&batch) => {
+                self.batches.insert(batch.node, batch);
+            }
+            Request::Batch(_) => {}
+            Request::Renewal(renewal) => {
+                let alive = renewal.reaches.iter().chain([&renewal.node]);
+                alive.for_each(|node| self.orders.note_life(now, *node));
+                self.beats.hear(now, table, renewal);
+            }
+            Request::Join(join) if join.has_reached_members || self.beats.hears_no_member(now) => {
+                self.views.ask_to_join(join);
+            }
+            Request::Join(_) => {}
+            Request::Changes(changes) => self.views.ask_for(table, changes),
+            Request::Resign(node) => self.views.decide(Change::Expel(node)),
+            Request::Leave { store } => self.views.leave(&table.view, store),
+            Request::Order(order) => {
+                // Its next repeat can then show that it is fresh, even if no host runs.
+                self.beats.call_for_one(now);
+                self.orders.hear(now, table, order, self.beats.unbroken_since(now));
+            }
+        }
+    }
+
+    /// The entries to append. Ask only while `table` has every entry that has been appended so far.
+    pub fn poll(&mut self, now: Time, table: &Table) -> Vec<Entry> {
+        self.beats.note_running(now);
+        if self.beats.unbroken_since(now).is_none() {
+            self.orders.note_gap();
+        }
+        let batches: Vec<Batch> = std::mem::take(&mut self.batches).into_values().collect();
+        let beat = self.beats.poll(now, table, || self.orders.accused(now));
+        let marked = beat.iter().flat_map(|beat| &beat.marked);
+        marked.for_each(|node| self.views.decide(Change::Expel(*node)));
+        let view = self.views.poll(now, table, || self.orders.take_due());
+        let batches = (!batches.is_empty()).then_some(Entry::Batches(batches));
+        [batches, beat.map(Entry::Beat), view].into_iter().flatten().collect()
+    }
+
+    /// When [`Self::poll`] next has something to append.
+    pub fn next_timer(&self) -> Option<Time> {
+        let batches = (!self.batches.is_empty()).then_some(Time::ZERO);
+        let view = self.views.next_timer(self.orders.are_due());
+        [batches, self.beats.next_timer(), view].into_iter().flatten().min()
+    }
+}

@@ -1,0 +1,154 @@
+//! Gathers joins, expulsions and members' changes into the next view.
+//!
+//! Invariants:
+//!
+//! - A join is carried out once at most, and never after its sender has left.
+//! - A join strikes only stores that it names, and that had its seat and address.
+//! - Each number of a member's changes is carried out once at most.
+
+use std::{collections::BTreeMap, mem::take, time::Duration};
+
+use crate::{
+    Change, Flaw, NodeId, Settings, Time, View,
+    table::{Changes, Difference, Entry, Join, Table},
+};
+
+const MOST_JOINS: usize = 16;
+
+/// Every member works on each view. So the next waits this long for each member, up to a limit.
+const REST: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(100));
+
+/// Aimed groups are only a saving, so after a view that opens some the next wait for longer.
+const AIMED_REST: (Duration, Duration) = (Duration::from_millis(30), Duration::from_secs(2));
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Views {
+    settings: Settings,
+    /// Expulsions and deaths that need no more evidence.
+    decided: Vec<Change>,
+    /// By store.
+    joins: BTreeMap<u64, Join>,
+    asked: BTreeMap<NodeId, Changes>,
+    rests_until: Time,
+    aimed_rest_until: Time,
+}
+
+impl Views {
+    pub fn new(settings: &Settings) -> Self {
+        let (decided, joins, asked, rests_until, aimed_rest_until) = Default::default();
+        Self { settings: settings.clone(), decided, joins, asked, rests_until, aimed_rest_until }
+    }
+
+    pub fn decide(&mut self, change: Change) {
+        if !self.decided.contains(&change) {
+            self.decided.push(change);
+        }
+    }
+
+    pub fn ask_to_join(&mut self, join: Join) {
+        let is_later = |other: &Join| other.departures > join.departures;
+        if !self.joins.get(&join.profile.store).is_some_and(is_later) {
+            self.joins.insert(join.profile.store, join);
+        }
+    }
+
+    pub fn leave(&mut self, view: &View, store: u64) {
+        self.joins.remove(&store);
+        let own = view.known().filter(|(_, profile)| profile.store == store);
+        own.for_each(|(node, _)| self.decide(Change::Dead(node)));
+    }
+
+    pub fn ask_for(&mut self, table: &Table, changes: Changes) {
+        if self.is_awaited(table, &changes) {
+            self.asked.insert(changes.node, changes);
+        }
+    }
+
+    pub fn next_timer(&self, are_orders_due: bool) -> Option<Time> {
+        let is_urgent = are_orders_due
+            || !self.decided.is_empty()
+            || !self.joins.is_empty()
+            || !self.asked.values().all(can_wait);
+        let aimed = (!self.asked.is_empty()).then_some(self.aimed_rest_until.max(self.rests_until));
+        is_urgent.then_some(self.rests_until).or(aimed)
+    }
+
+    pub fn poll(
+        &mut self,
+        now: Time,
+        table: &Table,
+        orders: impl FnOnce() -> Vec<Change>,
+    ) -> Option<Entry> {
+        let view = &*table.view;
+        let mut changes = (self.rests_until <= now).then(orders)?;
+        changes.append(&mut self.decided);
+        changes.retain(|change| match change {
+            Change::Expel(node) => view.members.contains_key(node),
+            Change::Dead(node) => view.profile_of(*node).is_some(),
+            _ => false,
+        });
+        changes.extend(self.take_joins(view));
+
+        let mut settled = Vec::new();
+        let is_resting = now < self.aimed_rest_until;
+        for (node, asked) in take(&mut self.asked) {
+            if is_resting && can_wait(&asked) {
+                self.asked.insert(node, asked);
+            } else if self.is_awaited(table, &asked) {
+                settled.push(node);
+                changes.extend(asked.changes.into_iter().filter(|it| is_allowed(view, it)));
+            }
+        }
+        if changes.is_empty() && settled.is_empty() {
+            return None;
+        }
+        let rest = |(each, most): (Duration, Duration)| most.min(each * view.members.len() as u32);
+        self.rests_until = now + rest(REST);
+        if changes.iter().any(|change| matches!(change, Change::OpenAimed(_))) {
+            self.aimed_rest_until = now + rest(AIMED_REST);
+        }
+        Some(Entry::View { difference: Difference::between(view, &view.after(changes)), settled })
+    }
+
+    fn is_awaited(&self, table: &Table, changes: &Changes) -> bool {
+        table.view.members.contains_key(&changes.node)
+            && (changes.number == table.changes_settled(changes.node) + 1
+                || self.settings.has(Flaw::RepeatChanges))
+    }
+
+    /// If nobody has left since a join was asked for, and its store is no member, it has not been
+    /// carried out. Its sender asks again in each view.
+    fn take_joins(&mut self, view: &View) -> Vec<Change> {
+        self.joins.retain(|store, join| {
+            (join.departures == view.departures() || self.settings.has(Flaw::StaleJoin))
+                && view.members.values().all(|member| member.profile.store != *store)
+        });
+        let mut changes = Vec::new();
+        let joins = std::iter::from_fn(|| self.joins.pop_first()).take(MOST_JOINS);
+        for (id, (_, join)) in (view.next_joiner().0..).zip(joins) {
+            let Join { profile, predecessors, is_draining, .. } = join;
+            let struck = view.known().filter(|(_, old)| {
+                let is_proven = predecessors.contains(&old.store) && old.seat == profile.seat;
+                (old.address == profile.address && old.store != profile.store)
+                    && (is_proven || self.settings.has(Flaw::StrikeNamesake))
+            });
+            changes.extend(struck.map(|(node, _)| Change::Dead(node)));
+            changes.push(Change::Join(profile));
+            changes.extend(is_draining.then_some(Change::Drain(NodeId(id))));
+        }
+        changes
+    }
+}
+
+fn can_wait(asked: &Changes) -> bool {
+    asked.changes.iter().all(|change| matches!(change, Change::OpenAimed(_)))
+}
+
+/// Joins, expulsions and deaths have requests and rules of their own.
+fn is_allowed(view: &View, change: &Change) -> bool {
+    match change {
+        Change::Join(_) | Change::Expel(_) | Change::Dead(_) => false,
+        Change::Undrain(node) => view.can_undrain(*node),
+        _ => true,
+    }
+}

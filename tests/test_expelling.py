@@ -1,54 +1,72 @@
 """No host that lives is taken for dead, and an `expel` does nothing once it has failed."""
 
+import contextlib
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
 import moorings
-from faults import Etcd, Saved, paused
-from network import Hosts, isolated, members
+from faults import Saved, paused
+from network import Hosts, cut_off, isolated, members
 from support import MB, MOORINGS, command, eventually
 
 pytestmark = pytest.mark.slow
 
 
 @pytest.mark.parametrize("flags", [[], ["--dead"]], ids=["expel", "dead"])
-def test_an_expel_that_was_interrupted_is_not_carried_out_later(start, connect, tmp_path, flags):
-    with Etcd(tmp_path / "etcd", 1) as etcd:
-        cluster = start(2, registry=etcd.url, expel_after=120)
-        here, other = cluster.nodes
-        worker, survivor = connect(here), connect(other)
+def test_an_expel_that_was_interrupted_is_not_carried_out_later(start, connect, flags):
+    cluster = start(2, expel_after=120)
+    here, other = cluster.nodes
+    worker, survivor = connect(here), connect(other)
+    with paused(other.pid):
+        with paused(cluster.arbiter.pid):
+            words = [MOORINGS, "expel", other.id, *flags, "--node", here.address]
+            with pytest.raises(subprocess.TimeoutExpired):
+                subprocess.run(words, timeout=6)
+            # The node looks ten times a second at whether the command has gone.
+            time.sleep(3)
+        # A name shows that the log runs again. The leader then has time to act.
+        connect(here, name="later")
+        time.sleep(5)
+    eventually(lambda: members(worker) == {here.id, other.id})
+    Saved.put(survivor, MB).check()
+
+
+@pytest.mark.parametrize("seconds", [0.5, 1.5, 2])
+def test_a_death_that_waits_in_a_paused_leader_spares_a_host_that_has_come_back(
+    start, connect, seconds
+):
+    """Bug 6. The leader stops with the report in hand, and wakes after the host has."""
+    cluster = start(2, copies=1, expel_after=120)
+    here, other = cluster.nodes
+    worker, holder = connect(here), connect(other)
+    saved = Saved.put(holder, MB).hand(holder, worker)
+    with contextlib.ExitStack() as stack:
         with paused(other.pid):
-            with paused(etcd.processes[0].pid):
-                words = [MOORINGS, "expel", other.id, *flags, "--node", here.address]
-                with pytest.raises(subprocess.TimeoutExpired):
-                    subprocess.run(words, timeout=6)
-                # The node looks ten times a second at whether the command has gone.
-                time.sleep(3)
-            # A name shows that the registry answers again. The node then has time to act.
-            connect(here, name="later")
-            time.sleep(5)
-        eventually(lambda: members(worker) == {here.id, other.id})
-        Saved.put(survivor, MB).check()
+            words = [MOORINGS, "expel", other.id, "--dead", "--node", here.address]
+            expel = stack.enter_context(subprocess.Popen(words))
+            time.sleep(seconds)
+            stack.enter_context(paused(cluster.arbiter.pid))
+        assert expel.wait(20) != 0
+    connect(here, name="later")
+    time.sleep(5)
+    assert members(worker) == {here.id, other.id}
+    saved.check()
 
 
+@isolated
 def test_an_absent_host_that_answers_cannot_be_called_dead(start, connect, tmp_path):
-    cluster = start(1, registry=(tmp_path / "registry").as_uri())
-    (here,) = cluster.nodes
-    # It reaches the registry by a way of its own, which it loses.
-    (way := tmp_path / "way").symlink_to(tmp_path)
-    cluster.registry = (way / "registry").as_uri()
-    other = cluster.add_node()
+    cluster = start(2)
+    here, other = cluster.nodes
     worker = connect(here)
     saved = Saved.put(worker, MB)
-    way.unlink()
-    way.touch()
-    command("expel", other.id, node=here)
-    refusal = command("expel", other.id, "--dead", node=here, check=False)
-    assert refusal.returncode != 0 and "answers, so it is not dead" in refusal.stderr
-    assert list(worker.stats()["absent"]) == [other.id]
+    # It can be dialled, but does not hear of its expulsion, and so does not join again.
+    with control_stopped(other.pid):
+        command("expel", other.id, node=here)
+        refusal = command("expel", other.id, "--dead", node=here, check=False)
+        assert refusal.returncode != 0 and "answers, so it is not dead" in refusal.stderr
+        assert list(worker.stats()["absent"]) == [other.id]
     other.kill()
     command("expel", other.id, "--dead", node=here)
     saved.check()

@@ -1,72 +1,63 @@
 """A firewall that rejects connections is a cut, and shows no node to have ended."""
 
-import contextlib
+import concurrent.futures
+import json
 
 import pytest
 
 import moorings
-from faults import Etcd, paused
-from network import isolated, shell
-from support import eventually
-from test_old_registry import go_back, members_file, restarting
-from test_registry_tampering import Intruder
-from test_unnoticed_rollbacks import WrongAnswer, cut_off, demand, settled
+from faults import paused
+from network import cut_off, heal, isolated
+from support import command, eventually
 
 pytestmark = pytest.mark.slow
 
 # Each lets its own answers pass.
-REJECT = "meta l4proto tcp reject"
-RESET = "tcp flags & rst == 0 reject with tcp reset"
-given_up = pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 442")
+VERDICTS = ["meta l4proto tcp reject", "tcp flags & rst == 0 reject with tcp reset"]
+with_each_verdict = pytest.mark.parametrize("verdict", VERDICTS, ids=["rejected", "reset"])
+in_each_shape = pytest.mark.parametrize("count", [None, 5], ids=["arbiter", "voters"])
 
 
-def look_up_behind(verdict, start, connect, tmp_path):
-    with Etcd(tmp_path / "etcd", 1) as etcd:
-        disk = Intruder(etcd.clients[0])
-        *others, node = start(3, registry=disk.url).nodes
-        reader, publisher = connect(node), connect(others[0])
-        cut_off([node], others, verdict)
-        with paused(node.pid):
-            backup = settled(disk)
-            publisher.publish("checkpoint", "day 7", timeout=20)
-            go_back(disk, backup)
-        with contextlib.suppress(moorings.Unavailable):
-            demand(reader.published(timeout=8), "nothing is published")
+def rest_of(cluster, node):
+    return [other for other in (*cluster.nodes, cluster.arbiter) if other and other is not node]
 
 
-def restart_behind(verdict, start, tmp_path):
-    with Etcd(tmp_path / "etcd", 1) as etcd:
-        disk = Intruder(etcd.clients[0])
-        other, node = start(2, registry=disk.url, expel_after=6).nodes
-        eventually(lambda: other.listen in members_file(node))
-        node.kill()
-        cut_off([node], [other], verdict)
-        disk.empty()
-        with restarting(node) as joined:
-            eventually(lambda: joined.done() or "does not answer" in node.log.read_text())
-            demand(not joined.done(), "it has founded a second cluster")
-            other.kill()
-            shell("nft flush ruleset")
-            joined.result(30)
-
-
+@with_each_verdict
+@in_each_shape
 @isolated
-def test_a_host_that_is_rejected_takes_itself_for_no_quorum(start, connect, tmp_path):
-    look_up_behind(REJECT, start, connect, tmp_path)
+def test_a_host_behind_a_firewall_takes_itself_for_no_quorum(
+    start, connect, tmp_path, verdict, count
+):
+    cluster = start(3, voters=count)
+    node = cluster.nodes[-1]
+    reader, publisher = connect(node), connect(cluster.nodes[0])
+    cut_off([node], rest_of(cluster, node), verdict)
+    with paused(node.pid):
+        publisher.publish("checkpoint", "day 7", timeout=20)
+    with pytest.raises(moorings.Unavailable):
+        reader.published(timeout=8)
+    heal()
+    assert reader.lookup("checkpoint", timeout=10) == "day 7"
 
 
+@with_each_verdict
+@in_each_shape
 @isolated
-def test_a_host_that_is_rejected_founds_no_second_cluster(start, tmp_path):
-    restart_behind(REJECT, start, tmp_path)
+def test_a_host_that_restarts_behind_a_firewall_founds_no_second_cluster(
+    start, tmp_path, verdict, count
+):
+    def cluster_of(node):
+        return json.loads(command("status", "--json", node=node).stdout)["cluster"]
 
-
-@given_up
-@isolated
-def test_a_host_that_is_reset_takes_itself_for_no_quorum(start, connect, tmp_path):
-    look_up_behind(RESET, start, connect, tmp_path)
-
-
-@given_up
-@isolated
-def test_a_host_that_is_reset_founds_no_second_cluster(start, tmp_path):
-    restart_behind(RESET, start, tmp_path)
+    cluster = start(3, voters=count, expel_after=6)
+    node, before = cluster.nodes[0], cluster_of(cluster.nodes[0])
+    node.kill()
+    cut_off([node], rest_of(cluster, node), verdict)
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        joined = pool.submit(node.restart)
+        eventually(lambda: "found no cluster" in command("status", node=node, check=False).stderr)
+        assert command("init", node=node, check=False).returncode != 0
+        assert not concurrent.futures.wait([joined], 8).done
+        heal()
+        joined.result(30)
+    assert cluster_of(node) == before

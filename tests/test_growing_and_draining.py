@@ -8,7 +8,9 @@ import pytest
 
 import moorings
 from faults import Saved, keepers, paused
-from support import MB, MOORINGS, SETTLE_SECONDS, await_empty, await_stats, command, eventually
+from network import isolated, shell
+from support import MB, MOORINGS, SETTLE_SECONDS, await_empty, await_stats, command, eventually, takes
+from toolchain import need
 
 pytestmark = pytest.mark.slow
 
@@ -235,3 +237,27 @@ def test_a_drain_that_has_finished_is_not_called_refused(start, connect):
         onlooker = connect(drained)
         eventually(lambda: len(onlooker.stats()["hosts"]) == 2)
         command("drain", node=drained)
+
+
+@isolated
+def test_a_drain_with_no_host_that_it_can_reach_fails_and_names_the_dial(start, connect, tmp_path):
+    """Bug 911. The second host can dial only the arbiter."""
+    need("nft")
+    cluster = start(1, copies=1, carry_limit=1)
+    sound = cluster.nodes[0]
+    rule = f"ip daddr {sound.host} tcp flags & (syn | ack) == syn drop"
+    shell("nft 'add table ip t; add chain ip t c { type filter hook input priority 0; }'")
+    shell(f"nft 'add rule ip t c {rule}'")
+    walled = cluster.add_node()
+    worker = connect(walled)
+    saved = Saved.put(worker, MB)
+    eventually(lambda: "could dial it back" in sound.log.read_text())
+    with takes(45, 55):
+        done = command("drain", node=walled, check=False)
+    assert done.returncode != 0 and sound.listen in done.stderr and "dial failed" in done.stderr
+    assert not worker.stats()["hosts"][walled.id]["draining"]
+    shell("nft flush ruleset")
+    command("drain", node=walled)
+    saved = saved.hand(worker, connect(sound))
+    walled.kill()
+    saved.check()

@@ -8,12 +8,10 @@ import time
 import psutil
 import pytest
 
-from faults import Etcd, paused
+from faults import paused
 from network import members
 from support import MOORINGS, command, eventually
-from test_restore_races import disk, gate, writes  # noqa: F401
 
-# ruff: noqa: F811
 pytestmark = pytest.mark.slow
 
 
@@ -41,34 +39,18 @@ def test_an_unpublish_that_a_paused_node_never_read_removes_nothing(start, conne
     assert worker.lookup("checkpoint") == "new"
 
 
-def test_nor_does_one_that_was_waiting_for_the_registry(start, connect, tmp_path):
-    with Etcd(tmp_path / "etcd", 1) as etcd:
-        asked, other, _ = start(3, registry=etcd.url, expel_after=120).nodes
-        worker = connect(other)
-        worker.publish("checkpoint", "old")
-        with paused(etcd.processes[0].pid), interrupted(asked, "unpublish", "checkpoint"):
-            pass
-        time.sleep(3)
-        assert worker.lookup("checkpoint") == "old"
-
-
-def test_nor_does_one_whose_intent_was_on_its_way(start, connect, disk, gate):
-    cluster = start(2, registry=disk.url)
-    worker, asked = connect(cluster.nodes[0]), gate.add_node(cluster)
+def test_an_unpublish_that_was_waiting_for_the_log_removes_nothing(start, connect):
+    cluster = start(3, expel_after=120)
+    asked, other, _ = cluster.nodes
+    worker = connect(other)
     worker.publish("checkpoint", "old")
-    eventually(lambda: writes(disk, "checkpoint") == 3)
-    gate.also = ["published/checkpoint"]
-    with gate.holding(*gate.also * 2) as reached:
-        words = [MOORINGS, "unpublish", "checkpoint", "--node", asked.address]
-        with subprocess.Popen(words) as process:
-            assert reached.wait(20)
-            process.kill()
-    # The intent, what became of it, and the removal of its note.
-    eventually(lambda: "published/checkpoint" not in disk.read() or writes(disk, "checkpoint") == 6)
-    assert worker.published() == ["checkpoint"]
+    with paused(cluster.arbiter.pid), interrupted(asked, "unpublish", "checkpoint"):
+        pass
+    time.sleep(3)
+    assert worker.lookup("checkpoint") == "old"
 
 
-def test_nor_does_a_cancel(start, connect):
+def test_a_cancel_that_a_paused_node_never_read_withdraws_nothing(start, connect):
     asked, other, _ = start(3, expel_after=120).nodes
     worker = connect(other)
     with worker.put(b"tide" * 1000) as handle:
@@ -81,10 +63,10 @@ def test_nor_does_a_cancel(start, connect):
 
 
 @pytest.mark.parametrize("who", [0, 1], ids=["its node", "another"])
-def test_a_restore_that_was_waiting_leaves_no_host_out(start, connect, who):
+def test_a_recover_that_was_waiting_leaves_no_host_out(start, connect, who):
     nodes = start(4, expel_after=120).nodes
     worker = connect(nodes[3])
-    with paused(nodes[who].pid), interrupted(nodes[0], "restore", "--without", nodes[3].id):
+    with paused(nodes[who].pid), interrupted(nodes[0], "recover", "--without", nodes[3].id):
         pass
     time.sleep(3)
-    assert members(worker) == {node.id for node in nodes}
+    assert members(worker) == {node.id for node in nodes} and not worker.stats()["in_doubt"]

@@ -2,13 +2,11 @@
 
 import os
 import socket
-import subprocess
 
 import pytest
 
 import moorings
-from support import MB, MOORINGS, command, etcd_command, free_port, noise
-from toolchain import need
+from support import FOUND, MB, arbiter, command, noise
 
 NOBODY = 65534
 
@@ -24,7 +22,7 @@ def exchange_works(connect, first, second):
     [("0.0.0.0:0", None), ("[::]:0", None), ("0.0.0.0:0", ""), ("0.0.0.0:0", "hunter2\n")],
 )
 def test_a_node_does_not_listen_beyond_loopback_without_a_good_secret(tmp_path, listen, secret):
-    words = ["node", "--listen", listen, "--registry", f"file://{tmp_path}/registry"]
+    words = ["node", "--listen", listen, *FOUND]
     if secret is not None:
         (tmp_path / "secret").touch(0o600)
         (tmp_path / "secret").write_text(secret)
@@ -35,7 +33,7 @@ def test_a_node_does_not_listen_beyond_loopback_without_a_good_secret(tmp_path, 
 
 @pytest.mark.parametrize("secret", [None, "another secret altogether"])
 def test_a_node_with_the_wrong_secret_gets_nothing(start, connect, tmp_path, secret):
-    """It has the registry, as a node that was given the wrong file would."""
+    """It has the cluster's address, as a node that was given the wrong file would."""
     cluster = start(2, carry_limit=1)
     member = connect(cluster.nodes[0])
     with member.put(noise(MB)) as handle:
@@ -58,42 +56,23 @@ def test_a_secret_file_that_is_open_to_others_is_refused(start, tmp_path, mode):
         start(1, secret_file=secret)
 
 
-@pytest.mark.parametrize("mode, owner", [(0o777, None), (0o770, None), (0o755, NOBODY)])
-def test_a_registry_directory_that_others_can_write_is_refused(start, tmp_path, mode, owner):
-    """A link there would have a node clear out any directory of its user's."""
-    if owner and os.geteuid() != 0:
-        pytest.skip("only root can give a directory away")
-    registry, papers = tmp_path / "registry", tmp_path / "papers"
-    papers.mkdir()
-    (papers / "thesis").touch()
-    registry.mkdir()
-    (registry / "view.key").symlink_to(papers)
-    registry.chmod(mode)
-    os.chown(registry, owner or -1, -1)
-    with pytest.raises(moorings.Refused, match="other users can write to the registry"):
-        start(1, registry=f"file://{registry}")
-    assert os.listdir(papers) == ["thesis"]
-
-
-def test_clusters_on_a_given_registry_share_the_users_own_secret(
-    start, connect, tmp_path, monkeypatch
-):
+def test_nodes_that_are_given_no_secret_share_the_users_own(start, connect, tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "mine"))
-    registry = f"file://{tmp_path}/registry"
-    first, second = start(4, registry=registry), start(1, registry=registry)
-    assert first.secret_file == second.secret_file == tmp_path / "mine/moorings/secret"
-    assert first.secret_file.stat().st_mode & 0o77 == 0
-    assert exchange_works(connect, second.nodes[0], first.nodes[0])
+    with arbiter(tmp_path) as founder:
+        first, second = start(4, join=founder.listen), start(1, join=founder.listen)
+        assert first.secret_file == second.secret_file == tmp_path / "mine/moorings/secret"
+        assert first.secret_file.stat().st_mode & 0o77 == 0
+        assert exchange_works(connect, second.nodes[0], first.nodes[0])
 
-    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "theirs"))
-    with pytest.raises(moorings.Refused, match="another secret"):
-        start(1, registry=registry)
+        monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "theirs"))
+        with pytest.raises(moorings.Refused, match="its secret differs"):
+            start(1, join=founder.listen)
 
 
 @pytest.mark.parametrize("encrypts", [False, True])
 def test_a_node_that_disagrees_about_encrypting_values_refuses_to_join(start, connect, encrypts):
     cluster = start(2, encrypt_values=encrypts)
-    with pytest.raises(moorings.Refused, match="--encrypt-values; give every node the same"):
+    with pytest.raises(moorings.Refused, match="--encrypt-values: give it to every node"):
         cluster.add_node(encrypt_values=not encrypts)
     assert len(connect(cluster.nodes[0]).stats()["hosts"]) == 2
     assert exchange_works(connect, *cluster.nodes)
@@ -151,55 +130,6 @@ def head(path):
         return file.read(4 * MB)
 
 
-def certify(directory):
-    """Makes an authority, and has it sign one certificate for etcd and one for its clients."""
-    directory.mkdir()
-
-    def issue(name, *options):
-        words = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes".split()
-        words += ["-subj", f"/CN={name}", "-keyout", f"{name}.key", "-out", f"{name}.pem"]
-        subprocess.run([*words, *options], cwd=directory, check=True, capture_output=True)
-
-    issue("ca")
-    for name in ("server", "client"):
-        uses = [f"extendedKeyUsage={name}Auth", "subjectAltName=IP:127.0.0.1"]
-        added = [f"-addext={use}" for use in [*uses, "basicConstraints=CA:FALSE"]]
-        issue(name, "-CA", "ca.pem", "-CAkey", "ca.key", *added)
-    files = {"etcd_ca": "ca.pem", "etcd_cert": "client.pem", "etcd_key": "client.key"}
-    return {setting: directory / name for setting, name in files.items()}
-
-
-@pytest.fixture
-def strict_etcd(tmp_path):
-    """The URL of an etcd that demands client certificates, and the settings that satisfy it."""
-    need("openssl")
-    settings = certify(tmp_path / "site")
-    address, peers = f"127.0.0.1:{free_port()}", f"http://127.0.0.1:{free_port()}"
-    words = etcd_command("data", f"https://{address}", peers)
-    words += ["--client-cert-auth", "--trusted-ca-file=ca.pem"]
-    words += ["--cert-file=server.pem", "--key-file=server.key"]
-    with subprocess.Popen(words, cwd=tmp_path / "site") as server:
-        yield f"etcd://{address}", settings
-        server.kill()
-
-
-def test_nodes_use_an_etcd_that_demands_client_certificates(strict_etcd, start, connect, tmp_path):
-    url, settings = strict_etcd
-    cluster = start(2, registry=url, **settings)
-    connect(cluster.nodes[0], "a name is kept in etcd")
-    assert exchange_works(connect, *cluster.nodes)
-
-    stranger = certify(tmp_path / "elsewhere") | {"etcd_ca": settings["etcd_ca"]}
-    for flags in [[], [f"--{name.replace('_', '-')}={path}" for name, path in stranger.items()]]:
-        words = [MOORINGS, "node", "--listen=127.0.0.1:0", *flags]
-        words += ["--registry", url, "--socket", cluster.directory / "stranger.sock"]
-        with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as node:
-            complaint = node.stderr.readline()
-            node.kill()
-        assert "the registry is unavailable" in complaint
-    assert len(connect(cluster.nodes[0]).stats()["hosts"]) == 2
-
-
 @pytest.mark.parametrize("theirs", ["directory", "link"])
 def test_a_node_refuses_to_listen_in_another_users_directory(tmp_path, theirs):
     if os.geteuid() != 0:
@@ -208,6 +138,6 @@ def test_a_node_refuses_to_listen_in_another_users_directory(tmp_path, theirs):
     folder.mkdir() if theirs == "directory" else folder.symlink_to(tmp_path)
     os.lchown(folder, NOBODY, NOBODY)
     words = ["node", "--listen=127.0.0.1:0", "--memory=16MiB", f"--socket={folder}/node.sock"]
-    done = command(*words, f"--registry=file://{tmp_path}/registry", check=False)
+    done = command(*words, *FOUND, check=False)
     assert done.returncode != 0 and f"belongs to user {NOBODY}" in done.stderr
     assert not (folder / "node.sock").exists()

@@ -1,10 +1,11 @@
 """Nodes and clients of different wire versions refuse each other at once, and say why."""
 
-import hmac
+import contextlib
+import re
 import socket
 import struct
 import sys
-from pathlib import Path
+import threading
 
 import pytest
 
@@ -12,7 +13,6 @@ import moorings
 from moorings import _cluster
 from support import MOORINGS
 
-SEAL_BYTES = 32
 OTHER_VERSION = 127
 
 # Runs a real node on another socket, and alters the version in every greeting on its way there.
@@ -59,27 +59,20 @@ def test_a_local_cluster_names_a_command_of_another_version(node, tmp_path, monk
     assert str(command) in str(raised.value)
 
 
-def seal(secret, key, value):
-    def sign(sealer, key, value):
-        return hmac.digest(sealer, struct.pack("<Q", len(key)) + key + value, "sha256")
+def test_a_node_does_not_join_a_cluster_of_another_version(start, connect):
+    """It dials the arbiter through a proxy, which alters the version that it offers."""
 
-    for scope in (b"moorings registry", b""):
-        secret = sign(secret, b"", scope)
-    return value + sign(secret, key, value)
+    def alter_offers():
+        with contextlib.suppress(OSError):
+            while True:
+                with proxy.accept()[0] as node, socket.create_connection((host, port)) as arbiter:
+                    arbiter.sendall(re.sub(rb"(?<=moorings-node/)\d", b"0", node.recv(4096)))
+                    node.sendall(arbiter.recv(4096))
 
-
-def test_a_node_does_not_join_a_cluster_of_another_version(start):
     cluster = start(1)
-    cluster.nodes[0].kill()
-    registry = Path(cluster.registry.removeprefix("file://"))
-    view = registry / "view.key" / "value"
-    record = bytes([OTHER_VERSION]) + view.read_bytes()[1:-SEAL_BYTES]
-    view.write_bytes(seal(cluster.secret_file.read_bytes(), b"view", record))
-
-    def records():
-        return {path: path.read_bytes() for path in registry.rglob("value")}
-
-    before = records()
-    with pytest.raises(moorings.Refused, match="speaks wire version 127.*same release"):
-        cluster.add_node()
-    assert records() == before
+    host, port = cluster.join.split(":")
+    with socket.create_server(("127.0.0.1", 0)) as proxy:
+        threading.Thread(target=alter_offers, daemon=True).start()
+        with pytest.raises(moorings.Refused, match="another version.*same release"):
+            cluster.add_node(join=f"127.0.0.1:{proxy.getsockname()[1]}")
+    assert list(connect(cluster.nodes[0]).stats()["hosts"]) == [cluster.nodes[0].id]

@@ -168,6 +168,21 @@ def test_prometheus_can_read_the_metrics(cluster, a):
     assert third not in metric("handoffs_total")
 
 
+def test_the_page_and_the_metrics_show_the_voters_and_a_log_with_no_leader(cluster, tmp_path):
+    def metric(name):
+        families = text_string_to_metric_families(request(node, "/metrics")[1])
+        return next(it.samples[0].value for it in families if it.name == f"moorings_{name}")
+
+    node, arbiter = cluster.nodes[0], cluster.arbiter
+    assert [metric(name) for name in ("voters", "missing_voters", "has_leader")] == [1, 0, 1]
+    assert f"voters {arbiter.id}, leader {arbiter.id}" in words_of(browse(node.page, tmp_path))
+    with paused(arbiter.pid):
+        eventually(lambda: (metric("has_leader"), metric("missing_voters")) == (0, 1))
+        eventually(lambda: json.loads(request(node, "/snapshot")[1])["status"]["missing_voters"])
+        text = words_of(browse(node.page, tmp_path))
+    assert "The log stands still" in text and f"{arbiter.id} ({arbiter.listen})" in text
+
+
 def test_the_metrics_the_page_and_top_tell_unavailable_values_from_lost_ones(
     cluster, connect, top, tmp_path
 ):

@@ -71,8 +71,6 @@ struct Connection {
 
 #[derive(Default)]
 struct Route {
-    /// What the peer gave when it dialed.
-    token: Option<u64>,
     /// The connection that is written on.
     current: Option<u32>,
     dialing: bool,
@@ -138,23 +136,15 @@ impl Links {
         self.connections.retain(|_, connection| connection.peer != peer);
     }
 
-    /// For a node that has joined. Another may have had its id in a view that is lost.
-    pub fn forget_other_than(&mut self, peer: NodeId, token: u64) {
-        if self.routes.get(&peer).and_then(|route| route.token).is_some_and(|old| old != token) {
-            self.forget(peer);
-        }
-    }
-
     pub fn forget_all(&mut self) {
         *self = Self::new(self.transport.clone(), self.poller.clone());
     }
 
-    /// A peer that has dialed comes with its `token`.
     pub fn on_connected(
         &mut self,
         me: NodeId,
         peer: NodeId,
-        token: Option<u64>,
+        dialed: bool,
         stream: LinkStream,
         host: &mut Host,
         now: Time,
@@ -162,12 +152,7 @@ impl Links {
         if !host.node().is_some_and(|node| node.id() == me && !node.view().has_expelled(peer)) {
             return;
         }
-        if token.is_some_and(|token| !host.admit(peer, token)) {
-            // The view may soon show that it is the right one.
-            return host.catch_up();
-        }
-        let (route, dialed) = (self.routes.entry(peer).or_default(), token.is_none());
-        route.token = token.or(route.token);
+        let route = self.routes.entry(peer).or_default();
         route.dialing &= !dialed;
         self.next_id = self.next_id.wrapping_add(1);
         let id = self.next_id;

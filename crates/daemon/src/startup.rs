@@ -19,12 +19,13 @@ use crate::{
 
 /// The log is started last, so that a node which can't start has joined nothing.
 pub fn open_port(config: &Config, inbox: &Inbox) -> io::Result<(Arc<Transport>, Profile, Unstarted)> {
-    let unstarted = Unstarted::new();
+    let (unstarted, store) = (Unstarted::new(), random()?);
     let (log, inbox) = (unstarted.log.clone(), inbox.clone());
     let own = transport::Config {
         listen: config.listen,
         secret: config.secret.clone(),
         encrypts_values: config.settings.encrypts_values,
+        store,
     };
     let transport = Transport::start(own, move |event| match event {
         Event::Control(event) => log.on_wire(event),
@@ -34,7 +35,7 @@ pub fn open_port(config: &Config, inbox: &Inbox) -> io::Result<(Arc<Transport>, 
         address: config.advertise.clone().unwrap_or_else(|| reachable(transport.local_addr())),
         rack: config.rack.clone(),
         token: random()?,
-        store: random()?,
+        store,
         seat: seat(transport.local_addr()).or_else(|_| random())?,
     };
     Ok((Arc::new(transport), profile, unstarted))

@@ -82,8 +82,8 @@ async fn admit(
                 membership.pool(greeting.from).path.doubt();
             }
             if let Ok(stream) = session.into_link() {
-                let (me, peer, token) = (membership.me, greeting.from, Some(greeting.token));
-                (shared.on_event)(Event::Link { me, peer, dialed: false, token, stream });
+                let (me, peer) = (membership.me, greeting.from);
+                (shared.on_event)(Event::Link { me, peer, dialed: false, stream });
             }
         }
         Purpose::Bulk(lane) => {
@@ -114,16 +114,16 @@ async fn admit(
         Purpose::Control => {
             shared.control_runtime.spawn(control::answer(shared.clone(), session.into_channel()));
         }
-        Purpose::Probe => {}
+        Purpose::Probe | Purpose::Seek(_) => {}
         Purpose::DialBack => {
             tokio::spawn(dial_back::answer(shared, membership, session.into_channel(), greeting));
         }
-        Purpose::ProbeOf(member) => {
+        Purpose::ProbeOf(member, store) => {
             tokio::spawn(path::probe_for_caller(
                 shared,
                 membership,
                 session.into_channel(),
-                member,
+                (member, store),
             ));
         }
         Purpose::Forward { to, is_link } => {

@@ -8,7 +8,7 @@ use std::{
     collections::HashMap,
     io::{self, Read, Write},
     mem::{Discriminant, discriminant},
-    sync::{Arc, Mutex, atomic::Ordering::SeqCst},
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
@@ -50,8 +50,10 @@ pub enum Purpose {
     Question,
     /// Only to see whether the handshake succeeds, and full packets then pass both ways.
     Probe,
-    /// The acceptor probes that member, and says whether it answered.
-    ProbeOf(NodeId),
+    /// A probe that only the process with this store answers, whether or not it is a member.
+    Seek(u64),
+    /// The acceptor seeks that store at that member's address, and says whether it answered.
+    ProbeOf(NodeId, u64),
     /// All that follows the handshake is for that member.
     Forward {
         to: NodeId,
@@ -69,8 +71,6 @@ pub enum Purpose {
 pub struct Greeting {
     cluster: ClusterId,
     pub from: NodeId,
-    /// See [`crate::Transport::set_token`].
-    pub token: u64,
     to: NodeId,
     pub purpose: Purpose,
     pub is_forwarded: bool,
@@ -80,8 +80,8 @@ pub struct Greeting {
 impl Greeting {
     pub fn new(shared: &Shared, membership: &Membership, to: NodeId, purpose: Purpose) -> Self {
         let (cluster, from) = (membership.cluster, membership.me);
-        let (token, encrypts_values) = (shared.token.load(SeqCst), shared.encrypts_values);
-        Self { cluster, from, token, to, purpose, is_forwarded: false, encrypts_values }
+        let encrypts_values = shared.encrypts_values;
+        Self { cluster, from, to, purpose, is_forwarded: false, encrypts_values }
     }
 
     pub fn for_control(shared: &Shared) -> Self {
@@ -272,7 +272,7 @@ pub async fn accept(
         };
         session.send(&verdict).await?;
         verdict.into_result()?;
-        if let Purpose::Probe = greeting.purpose {
+        if let Purpose::Probe | Purpose::Seek(_) = greeting.purpose {
             let mut padding = vec![0; PADDING_BYTES];
             session.socket.read_exact(&mut padding).await?;
             session.socket.write_all(&padding).await?;
@@ -306,7 +306,7 @@ impl Session {
     }
 
     pub async fn pad_if_probe(&mut self, purpose: Purpose) -> io::Result<()> {
-        if let Purpose::Probe = purpose {
+        if let Purpose::Probe | Purpose::Seek(_) = purpose {
             let mut padding = vec![0; PADDING_BYTES];
             self.socket.write_all(&padding).await?;
             self.socket.read_exact(&mut padding).await?;

@@ -83,6 +83,8 @@ pub struct Config {
     pub secret: Vec<u8>,
     /// Also those that are allowed in the clear. Nodes that differ refuse each other.
     pub encrypts_values: bool,
+    /// Tells this process from any other that has had its address. See [`Transport::seek`].
+    pub store: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -100,8 +102,6 @@ pub enum Event {
         me: NodeId,
         peer: NodeId,
         dialed: bool,
-        /// The peer's, if it was the one that dialed.
-        token: Option<u64>,
         stream: LinkStream,
     },
     DialFailed {
@@ -168,7 +168,7 @@ struct Shared {
     control: control::Connections,
     on_event: Box<dyn Fn(Event) + Send + Sync>,
     membership: Mutex<Option<Arc<Membership>>>,
-    token: AtomicU64,
+    store: u64,
     view: AtomicU64,
     published: Mutex<Table<ValueId, Published>>,
     /// For the values that are not published in memory.
@@ -250,7 +250,7 @@ impl Transport {
             control: control::Connections::default(),
             on_event: Box::new(on_event),
             membership: Mutex::default(),
-            token: AtomicU64::default(),
+            store: config.store,
             view: AtomicU64::default(),
             published: Mutex::default(),
             spilled: Mutex::default(),
@@ -282,11 +282,6 @@ impl Transport {
         }
     }
 
-    /// Sets the number by which those whom this node dials can tell it from another with its id.
-    pub fn set_token(&self, token: u64) {
-        self.shared.token.store(token, Ordering::SeqCst);
-    }
-
     /// Sets the number quoted to those who ask for a value that is not published. An answer never
     /// quotes a view that was set after the value was looked for.
     pub fn set_view(&self, view: u64) {
@@ -303,7 +298,7 @@ impl Transport {
                 let stream = handshake::dial(&shared, &membership, &peer, Purpose::Link).await;
                 let stream = stream.ok()?.into_link().ok()?;
                 let (me, peer) = (membership.me, peer.node);
-                Some(Event::Link { me, peer, dialed: true, token: None, stream })
+                Some(Event::Link { me, peer, dialed: true, stream })
             };
             (shared.on_event)(link.await.unwrap_or(Event::DialFailed { peer: peer.node }));
         });
@@ -410,11 +405,11 @@ impl Transport {
     }
 
     /// Tries a peer's direct path, and those through some of `thirds`. That needs no identity, and may
-    /// lead to [`Event::Reached`].
-    pub fn seek(&self, cluster: ClusterId, peer: Peer, thirds: Vec<Peer>) {
+    /// lead to [`Event::Reached`], if the process there has that `store`.
+    pub fn seek(&self, cluster: ClusterId, peer: Peer, store: u64, thirds: Vec<Peer>) {
         let (shared, nobody) = (self.shared.clone(), Membership::new(cluster, NodeId(0)));
         self.shared.long_runtime.spawn(async move {
-            if path::could_reach(&shared, &nobody, &peer, thirds).await {
+            if path::could_reach(&shared, &nobody, (&peer, store), thirds).await {
                 (shared.on_event)(Event::Reached { peer: peer.node });
             }
         });

@@ -131,7 +131,7 @@ impl Taken {
     }
 }
 
-pub async fn answers(
+async fn answers(
     through: Through,
     shared: &Shared,
     membership: &Membership,
@@ -144,22 +144,26 @@ pub async fn answers(
     }
 }
 
+async fn store_answers(shared: &Shared, membership: &Membership, peer: &Peer, store: u64) -> bool {
+    handshake::dial_through(None, shared, membership, peer, Purpose::Seek(store)).await.is_ok()
+}
+
 /// For a node that is no member, so that nobody forwards for it. Says whether it could reach `peer`
 /// if it were one: directly, or through one of the `thirds` that it reaches.
 pub async fn could_reach(
     shared: &Shared,
     nobody: &Membership,
-    peer: &Peer,
+    (peer, store): (&Peer, u64),
     mut thirds: Vec<Peer>,
 ) -> bool {
     let order = RandomState::new();
     thirds.sort_by_cached_key(|third| order.hash_one(third.node));
     let ways = [None].into_iter().chain(thirds.iter().take(THIRDS_IN_A_SEEK).map(Some));
     let tries = ways.map(|third| async move {
-        let Some(third) = third else { return answers(None, shared, nobody, peer).await };
+        let Some(third) = third else { return store_answers(shared, nobody, peer, store).await };
         sleep(HEAD_START).await;
         let asking = async {
-            let purpose = Purpose::ProbeOf(peer.node);
+            let purpose = Purpose::ProbeOf(peer.node, store);
             let session = handshake::dial_through(None, shared, nobody, third, purpose).await;
             session.map_err(io::Error::other)?.into_channel().receive().await
         };
@@ -173,10 +177,10 @@ pub async fn probe_for_caller(
     shared: Arc<Shared>,
     membership: Arc<Membership>,
     mut caller: Channel,
-    member: NodeId,
+    (member, store): (NodeId, u64),
 ) {
     let has_answered = match membership.introduced(member) {
-        Some(peer) => answers(None, &shared, &membership, &peer).await,
+        Some(peer) => store_answers(&shared, &membership, &peer, store).await,
         None => false,
     };
     _ = caller.send(&has_answered).await;

@@ -16,10 +16,10 @@ use moorings_client::{Operation, Wait, Worker, operate};
 use moorings_daemon::report::{Inventory, Status};
 use moorings_ipc::{Call, Hello, PublishedCall, Purpose, Request, VERSION, frame};
 use moorings_protocol::{
-    CallId, ClusterId, GroupId, Handle, Message, NodeId, Seen, Slab, Ticket, TicketId, TicketKind,
+    CallId, ClusterId, GroupId, Handle, Message, NodeId, Slab, Ticket, TicketId, TicketKind,
     ValueId, wire,
 };
-use moorings_transport::{Config, Consulted, Event, Peer, Transport};
+use moorings_transport::{Config, Event, Peer, Route, Transport};
 
 use crate::{cluster::*, vandal::Vandal};
 
@@ -162,18 +162,12 @@ fn inside_an_authenticated_link() {
             listen: ([127, 0, 0, 1], 0).into(),
             secret: SECRET.into(),
             encrypts_values: false,
+            store: 0,
         };
         let impostor = Transport::start(config, move |event| _ = events.send(event)).unwrap();
         let victim = target.nodes[random.usize(..HOSTS)].clone();
         // Sometimes the victim itself, and sometimes a node that has never been.
         let claimed = target.nodes.get(random.usize(..=HOSTS)).map_or(NodeId(999), |p| p.node);
-        // Or it would be turned away before its garbage was read.
-        impostor.consult(victim.address.clone());
-        let Ok(Event::Consulted { outcome: Consulted::Answer(seen), .. }) = arrivals.recv() else {
-            panic!("no answer")
-        };
-        let view = postcard::from_bytes::<Seen>(&seen).unwrap().view;
-        impostor.set_token(view.profile_of(claimed).map_or(0, |profile| profile.token));
         impostor.set_identity(Some((target.cluster_id, claimed)));
         impostor.ask(vec![victim.clone()], noise(random, 1000), CLOSED_WITHIN, |_| {});
         impostor.dial_link(victim);
@@ -192,6 +186,23 @@ fn inside_an_authenticated_link() {
         _ = stream.write_all(&garbage);
         assert_hangs_up(stream.socket());
         thread::sleep(Duration::from_millis(random.u64(..20)));
+    });
+}
+
+#[test]
+fn inside_a_connection_of_the_log() {
+    withstands(|target, random| {
+        let config = Config {
+            listen: ([127, 0, 0, 1], 0).into(),
+            secret: SECRET.into(),
+            encrypts_values: false,
+            store: 0,
+        };
+        let stranger = Transport::start(config, drop).unwrap();
+        let node = target.nodes.get(random.usize(..=HOSTS));
+        let to = Route::Address(node.map_or(&target.cluster.join, |node| &node.address).clone());
+        (0..100).for_each(|_| stranger.send_control(to.clone(), noise(random, 1000)));
+        thread::sleep(Duration::from_millis(20));
     });
 }
 

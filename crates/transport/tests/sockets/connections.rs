@@ -235,3 +235,15 @@ fn answers_come_back_in_order_with_a_gap_for_each_failure() {
     drop(rude.event());
     assert!(answers.recv().unwrap() == [None, None, Some(long), None, None, None]);
 }
+
+#[test]
+fn a_seek_is_answered_only_by_the_store_that_is_sought_whoever_that_now_is() {
+    let [seeker, sought] = [1, 2].map(Host::new);
+    seeker.transport.seek(CLUSTER, sought.peer(), 3, Vec::new());
+    assert!(seeker.events.recv_timeout(PROMPT).is_err());
+    for identity in [None, Some((CLUSTER, NodeId(9)))] {
+        sought.transport.set_identity(identity);
+        seeker.transport.seek(CLUSTER, sought.peer(), 2, Vec::new());
+        assert!(matches!(seeker.event(), Event::Reached { peer } if peer == sought.id));
+    }
+}

@@ -27,12 +27,12 @@ impl Host {
 
     pub fn start(id: u32, listen: &str, secret: &[u8]) -> Self {
         let (listen, secret) = (listen.parse().unwrap(), secret.into());
-        Self::with(id, Config { listen, secret, encrypts_values: false })
+        Self::with(id, Config { listen, secret, encrypts_values: false, store: id.into() })
     }
 
     pub fn encrypting(id: u32) -> Self {
         let (listen, secret) = (([127, 0, 0, 1], 0).into(), SECRET.into());
-        Self::with(id, Config { listen, secret, encrypts_values: true })
+        Self::with(id, Config { listen, secret, encrypts_values: true, store: id.into() })
     }
 
     fn with(id: u32, config: Config) -> Self {

@@ -113,6 +113,12 @@ def paused(*pids):
                 os.kill(pid, signal.SIGCONT)
 
 
+def control_thread(node):
+    names = Path(f"/proc/{node.pid}/task").glob("*/comm")
+    (thread,) = (int(name.parent.name) for name in names if name.read_text() == "control\n")
+    return thread
+
+
 @contextlib.contextmanager
 def loop_slowed(pid):
     """Stops a node's main thread alone. The function that this gives lets it go on, slowly."""

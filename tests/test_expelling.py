@@ -7,8 +7,8 @@ import time
 import pytest
 
 import moorings
-from faults import Saved, paused
-from network import Hosts, cut_off, isolated, members
+from faults import Saved, control_thread, loop_slowed, paused
+from network import Hosts, isolated, members
 from support import MB, MOORINGS, command, eventually
 
 pytestmark = pytest.mark.slow
@@ -55,14 +55,13 @@ def test_a_death_that_waits_in_a_paused_leader_spares_a_host_that_has_come_back(
     saved.check()
 
 
-@isolated
-def test_an_absent_host_that_answers_cannot_be_called_dead(start, connect, tmp_path):
+def test_an_absent_host_that_answers_cannot_be_called_dead(start, connect):
     cluster = start(2)
     here, other = cluster.nodes
     worker = connect(here)
     saved = Saved.put(worker, MB)
     # It can be dialled, but does not hear of its expulsion, and so does not join again.
-    with control_stopped(other.pid):
+    with loop_slowed(control_thread(other)):
         command("expel", other.id, node=here)
         refusal = command("expel", other.id, "--dead", node=here, check=False)
         assert refusal.returncode != 0 and "answers, so it is not dead" in refusal.stderr

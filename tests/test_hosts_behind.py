@@ -1,22 +1,15 @@
 """What operators are told while a host can't follow the log, and so has an old view."""
 
 import json
-from pathlib import Path
 
 import pytest
 
-from faults import Saved, loop_slowed
+from faults import Saved, control_thread, loop_slowed
 from support import MB, await_stats, command, eventually
 
 pytestmark = pytest.mark.slow
 
 VALUES = 12
-
-
-def control_thread(node):
-    names = Path(f"/proc/{node.pid}/task").glob("*/comm")
-    (thread,) = (int(name.parent.name) for name in names if name.read_text() == "control\n")
-    return thread
 
 
 @pytest.mark.parametrize("asked", ["restarted", "behind", "third"])

@@ -43,6 +43,7 @@ fn start(node: u32) -> (Transport, mpsc::Receiver<Event>) {
         listen: "127.0.0.1:0".parse().unwrap(),
         secret: b"only a benchmark".into(),
         encrypts_values: false,
+        store: 0,
     };
     let transport = Transport::start(config, move |event| drop(sender.send(event))).unwrap();
     transport.set_identity(Some((ClusterId(1), NodeId(node))));

@@ -261,7 +261,8 @@ pub async fn accept(
         session.flush().await?;
         let greeting: Greeting = session.receive().await?;
         let membership = match greeting.purpose {
-            Purpose::Control => Some(Arc::new(Membership::new(greeting.cluster, greeting.to))),
+            Purpose::Seek(store) if store != shared.store => None,
+            Purpose::Control | Purpose::Seek(_) => Some(Arc::new(Membership::new(greeting.cluster, greeting.to))),
             _ => shared.membership(),
         };
         let verdict = match &membership {

@@ -28,16 +28,13 @@ impl Dispatcher {
                 self.end_membership();
             }
             HostEvent::Seek(view, members) => {
-                let peer = |&node: &NodeId| {
-                    let profile =
-                        view.profile_of(node).expect("the view names all that are sought");
-                    Peer { node, address: profile.address.clone() }
-                };
+                let profile = |node| view.profile_of(node).expect("the view names all that are sought");
+                let peer = |&node: &NodeId| Peer { node, address: profile(node).address.clone() };
                 // The rest have answered, or are not renewing their leases.
                 let rest = view.members.keys().filter(|node| !members.contains(node));
                 let thirds: Vec<_> = rest.map(peer).collect();
                 for node in &members {
-                    self.transport.seek(view.cluster, peer(node), thirds.clone());
+                    self.transport.seek(view.cluster, peer(node), profile(*node).store, thirds.clone());
                 }
             }
             HostEvent::Aside(from, bytes) => {
@@ -105,7 +102,6 @@ impl Dispatcher {
         let old = self.view.replace(view.clone());
         if old.is_none() {
             info!("joined cluster {} as {me}", view.cluster);
-            self.transport.set_token(view.members[&me].profile.token);
             self.transport.set_identity(Some((view.cluster, me)));
             self.host.node_mut().into_iter().for_each(|node| self.copies.declare_files(node));
         }
@@ -113,7 +109,6 @@ impl Dispatcher {
         let was_member = |node: &NodeId| old.as_ref().is_some_and(|o| o.members.contains_key(node));
         let joined: Vec<_> = view.members.keys().copied().filter(|n| !was_member(n)).collect();
         for peer in peers::among(&joined, &self.host).into_iter().filter(|peer| peer.node != me) {
-            self.links.forget_other_than(peer.node, view.members[&peer.node].profile.token);
             self.transport.warm(peer);
         }
         let old_members = old.iter().flat_map(|old| old.members.keys().copied());

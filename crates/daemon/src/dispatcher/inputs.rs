@@ -73,8 +73,8 @@ impl Dispatcher {
 
     fn on_transport_event(&mut self, event: transport::Event) {
         match event {
-            transport::Event::Link { me, peer, token, stream, .. } => {
-                self.links.on_connected(me, peer, token, stream, &mut self.host, self.now);
+            transport::Event::Link { me, peer, dialed, stream } => {
+                self.links.on_connected(me, peer, dialed, stream, &mut self.host, self.now);
             }
             transport::Event::DialFailed { peer } => {
                 self.links.on_dial_failed(peer, &mut self.host)

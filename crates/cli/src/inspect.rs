@@ -61,8 +61,12 @@ impl Target {
     }
 
     fn ask(&self, operation: Operation) -> Result<String> {
-        let may_be_long = matches!(operation, Operation::Drain | Operation::Recover { .. });
-        let timeout = (!may_be_long).then_some(ANSWER_WITHIN);
+        let timeout = match operation {
+            Operation::Drain | Operation::Recover { .. } => None,
+            // It may have to recover the log first.
+            Operation::Expel { .. } => Some(ANSWER_WITHIN * 3),
+            _ => Some(ANSWER_WITHIN),
+        };
         Ok(operate(Some(&self.node.socket()), operation, Wait::new(timeout))?)
     }
 

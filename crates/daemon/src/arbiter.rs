@@ -108,8 +108,8 @@ impl Arbiter {
             Input::SoundOut(nodes, reply) => {
                 // It has no links. But the log goes on for as long as it hears a member.
                 let counts = self.log.look(move |table| {
-                    let lapsed = Vec::from_iter(table.lapsed());
-                    nodes.iter().map(|node| (!lapsed.contains(node)).then_some(table.index)).collect()
+                    let is_heard = |node| !table.liveness.has_lapsed(node, &table.view);
+                    nodes.into_iter().map(|node| is_heard(node).then_some(table.index)).collect()
                 });
                 _ = reply.send(counts.unwrap_or_default());
             }

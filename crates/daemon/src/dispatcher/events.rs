@@ -18,9 +18,7 @@ impl Dispatcher {
             HostEvent::View(view) => self.on_view(view),
             HostEvent::LeaseUntil(until) => self.workers.set_lease(until),
             HostEvent::Expelled => {
-                if self.stop_at.is_some() {
-                    self.stop_at = Some(self.now);
-                } else {
+                if self.stop_at.is_none() {
                     warn!(
                         "this node was expelled, and its workers with it; it will join again as soon as it reaches half of the other hosts"
                     );

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, mem::replace, time::Duration};
 
 use moorings_protocol::{
-    Change, NodeId,
+    NodeId,
     table::{Entry, FromLog},
 };
 use moorings_shm::boottime;
@@ -31,6 +31,9 @@ impl Dispatcher {
         self.host.on_log(message);
         let done = self.readers.extract_if(.., |(read, _)| self.host.has_read(*read));
         done.for_each(|(_, reply)| _ = reply.send(()));
+        if self.host.has_left() {
+            self.stop_at = self.stop_at.map(|_| self.now);
+        }
         if may_change_members {
             self.note_silences();
         }
@@ -52,7 +55,8 @@ impl Dispatcher {
 
     /// Call it when an entry has been applied, and now and then in case none comes.
     pub(super) fn note_silences(&mut self) {
-        let lapsed = BTreeSet::from_iter(self.host.lapsed());
+        let members = self.view.iter().flat_map(|view| view.members.keys().copied());
+        let lapsed = BTreeSet::from_iter(members.filter(|peer| self.host.is_away(*peer)));
         for peer in lapsed.symmetric_difference(&self.lapsed) {
             self.transport.set_lapsed(*peer, lapsed.contains(peer));
         }
@@ -81,11 +85,9 @@ impl Dispatcher {
 
     /// Says goodbye, and stops once that is in the log.
     pub(super) fn leave(&mut self) {
-        let me = self.host.node().map(|node| node.id());
         self.leave_at = None;
-        self.stop_at.get_or_insert(if me.is_some() { self.now + LEAVE_WITHIN } else { self.now });
-        if let Some(me) = me {
-            self.host.order(Change::Dead(me));
-        }
+        self.host.leave();
+        let can_leave = !self.host.has_left() && !self.log.standing().has_halted();
+        self.stop_at.get_or_insert(if can_leave { self.now + LEAVE_WITHIN } else { self.now });
     }
 }

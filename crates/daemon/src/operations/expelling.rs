@@ -1,0 +1,129 @@
+//! `moorings expel`
+//!
+//! Invariant: an order is sent only while its command waits, and the leader heeds only a fresh one.
+
+use std::{sync::Arc, thread, time::Duration};
+
+use moorings_control::{Command, Refusal};
+use moorings_ipc::{Failure, FailureKind};
+use moorings_protocol::{NodeId, Settings, View, WorkerId, table::{Table, ToLog}};
+use moorings_shm::awake_time;
+
+use super::{Cluster, POLL_INTERVAL, Result};
+use crate::{
+    asking,
+    commander::Commander,
+    failures::{not_a_member, refused},
+    report::Expulsion,
+    survey::Question,
+};
+
+/// How long a host that is said to be dead has to stop showing signs of life, and how long the log
+/// then has.
+const FALL_SILENT_WITHIN: Duration = Duration::from_secs(6);
+const EXPEL_WITHIN: Duration = Duration::from_secs(10);
+/// An election has ended by then, if the dead host was not needed for one.
+const RECOVER_AFTER: Duration = Duration::from_secs(2);
+
+impl Cluster<'_> {
+    pub(super) fn expel(&self, host: &str, is_dead: bool, by: &Commander) -> Result<Expulsion> {
+        let node = self.find(host)?;
+        if is_dead && self.answers(node) {
+            return Err(answers(node));
+        }
+        let view = self.keep_ordering(node, is_dead, by)?;
+        let kept = self.view.groups.iter().filter(|(_, group)| group.names(node));
+        let lost_groups = kept.filter(|(id, _)| view.lost.contains(id)).count();
+        Ok(Expulsion { expelled: node.to_string(), lost_groups })
+    }
+
+    fn find(&self, host: &str) -> Result<NodeId> {
+        let members = self.view.members.iter().map(|(node, member)| (node, &member.profile));
+        let id = self.parse::<NodeId>(host).ok();
+        let found = (members.chain(&self.view.absent))
+            .filter(|(node, profile)| Some(**node) == id || profile.address == host)
+            .map(|(node, _)| *node);
+        match Vec::from_iter(found)[..] {
+            [node] if node != self.me => Ok(node),
+            [one, other, ..] => {
+                Err(refused(format!("both {one} and {other} have the address {host}; give an id")))
+            }
+            _ => Err(refused(format!(
+                "{host} is not another member, or an absent keeper; `moorings status` lists them"
+            ))),
+        }
+    }
+
+    fn answers(&self, node: NodeId) -> bool {
+        let question = Question::IsAlive(WorkerId { node, index: 0 });
+        !asking::ask::<bool>(self.inbox, vec![node], question).given.is_empty()
+    }
+
+    /// Gives the view that shows it done.
+    fn keep_ordering(&self, node: NodeId, is_dead: bool, by: &Commander) -> Result<Arc<View>> {
+        let store = self.view.profile_of(node).map(|profile| profile.store);
+        let has_come_back = |view: &View| {
+            view.members.iter().any(|(id, it)| *id != node && Some(it.profile.store) == store)
+        };
+        let mut began = awake_time();
+        let (mut led_at, mut may_recover, mut is_sent) = (began, is_dead, false);
+        loop {
+            let look = move |table: &Table| {
+                let renews = !table.liveness.has_lapsed(node, &table.view);
+                let objection = table.objection_to_death(node).map(|_| renews);
+                (table.view.clone(), table.order(node, is_dead), objection)
+            };
+            let (view, order, objection) = self.log.look(look).ok_or_else(not_a_member)?;
+            if is_dead && has_come_back(&view) {
+                return Err(answers(node));
+            }
+            if if is_dead { view.profile_of(node).is_none() } else { view.has_expelled(node) } {
+                // Whoever has been told may ask this node next.
+                self.wait_until(|own| Ok(own.number >= view.number))?;
+                return Ok(view);
+            }
+            let (now, has_leader) = (awake_time(), self.log.standing().has_leader());
+            if let Some(renews) = objection.filter(|_| is_dead && has_leader)
+                && began + FALL_SILENT_WITHIN <= now
+            {
+                return Err(if renews { still_renews(node) } else { answers(node) });
+            }
+            if began + EXPEL_WITHIN <= now || !by.waits() {
+                return Err(unconfirmed(is_sent));
+            }
+            if has_leader {
+                self.log.send(ToLog::Request(order));
+                (led_at, is_sent) = (now, true);
+            } else if may_recover && led_at + RECOVER_AFTER <= now {
+                may_recover = false;
+                match self.log.command(Command::RecoverWhole { without: vec![node.to_string()] }) {
+                    Some(Ok(_) | Err(Refusal::HasLeader)) => began = awake_time(),
+                    Some(Err(Refusal::Answers(_))) => return Err(answers(node)),
+                    _ => {}
+                }
+            }
+            thread::sleep(Settings { expel_after: view.expel_after, ..Settings::default() }.renew_every().min(POLL_INTERVAL));
+        }
+    }
+}
+
+fn answers(node: NodeId) -> Failure {
+    refused(format!(
+        "{node} answers, so it is not dead; run `moorings drain` there, and stop its node"
+    ))
+}
+
+fn still_renews(node: NodeId) -> Failure {
+    refused(format!(
+        "{node} still renews its lease, so it is not dead; check the network between it and this \
+         host"
+    ))
+}
+
+fn unconfirmed(is_sent: bool) -> Failure {
+    let outcome = if is_sent { "its outcome is unknown" } else { "nothing was done" };
+    let message = format!(
+        "the log has not confirmed the order, and {outcome}; look at `moorings status`, and try again"
+    );
+    Failure::new(FailureKind::Unavailable, message)
+}

@@ -77,12 +77,15 @@ pub enum Event {
         receiver: WorkerId,
         sender: WorkerId,
     },
-    /// A worker, here or elsewhere, has claimed a name. `from` has lost it for good, but claims that
-    /// were made on different nodes can come in any order.
-    Claimed {
-        name: Box<str>,
-        worker: WorkerId,
-        from: Option<WorkerId>,
+    /// This and the next are for [`crate::published::Publications`]. The peer wants to be told when this
+    /// node has applied that entry of the log.
+    AwaitsEntry {
+        peer: NodeId,
+        index: u64,
+    },
+    HasApplied {
+        peer: NodeId,
+        index: u64,
     },
 }
 

@@ -46,6 +46,7 @@ mod link;
 mod mail;
 mod membership;
 mod message;
+pub mod naming;
 mod node;
 mod placement;
 mod probes;

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Body, CallId, GroupId, Handle, Handles, Holder, NodeId, TicketId, ValueId, WorkerId,
-    published::{Edition, Label},
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -58,12 +57,9 @@ pub enum Message {
     Inquire {
         worker: u32,
     },
-    /// A worker on the sending node has claimed this name, which `from` had until then.
-    Claimed {
-        name: Box<str>,
-        worker: u32,
-        from: Option<WorkerId>,
-    },
+    /// Answered by `Applied`, once the receiver has applied this entry of the log.
+    AwaitEntry(u64),
+    Applied(u64),
 
     ListUpdate(ListUpdate),
 
@@ -240,7 +236,7 @@ pub enum Term {
     /// Until its first load, or for the time that it has left.
     Open(Option<Duration>),
     /// Until its name means something else.
-    Published(Arc<Label>),
+    Published(Arc<str>),
     /// It holds nothing, but is open again if each of these loads is taken back.
     Spent(Option<Duration>, Vec<Load>),
 }
@@ -361,8 +357,6 @@ pub enum TicketOp {
     Prepare,
     /// Ends a ticket for all its values in the group. The handle that comes with this only names the group.
     EndInGroup(TicketId),
-    /// Notes that a published ticket has become current, unless it has ended.
-    Confirm(Arc<Edition>),
     /// Makes an open ticket hold nothing, unless this load is taken back.
     Spend(TicketId, Load),
     /// Takes that back. A ticket that has ended, or that another load has spent, stays so.
@@ -373,7 +367,7 @@ impl TicketOp {
     /// The ticket that it makes, spends, reopens or ends.
     pub(crate) fn ticket(&self) -> Option<TicketId> {
         match self {
-            Self::Check | Self::Prepare | Self::Confirm(_) => None,
+            Self::Check | Self::Prepare => None,
             Self::Save(id, _) | Self::End(id) | Self::EndInGroup(id) => Some(*id),
             Self::Spend(id, _) | Self::Reopen(id, _) => Some(*id),
         }

@@ -176,10 +176,12 @@ pub enum Flaw {
     NoWithdrawal,
     /// An expelled host forgets the tickets that it was making, or withdrawing.
     NoWithdrawalOnReturn,
-    /// A publisher whose commit met another record does not check its worker's name again.
-    CheckNameOnce,
-    /// A publisher ends the old ticket, and answers, before the keepers know the new edition.
+    /// A commit does not check that its worker still has its name.
+    NoFence,
+    /// A publisher answers before the keepers of the body have applied its commit.
     NoConfirmation,
+    /// A keeper is asked to save or end a published ticket before it has applied the entry that says so.
+    ActBeforeApplied,
     /// A link forgets a frame when it is written rather than when it is acknowledged.
     ForgetWhenSent,
     /// A link hands on a frame that it has handed on before.

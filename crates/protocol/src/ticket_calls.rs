@@ -12,10 +12,7 @@
 //! again in each new one. Every [`TicketOp`] can be repeated without harm. A call's `unanswered` is
 //! the number of its questions.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Flaw, Group, GroupId, Handle, Handles, Holder, Message, NODE_ITSELF, Outcome, Reason, Term,
@@ -23,7 +20,6 @@ use crate::{
     context::{CallKey, Context, Signal, calls_of},
     holder::HoldKind,
     message::Load,
-    published::Edition,
 };
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -55,7 +51,6 @@ pub(crate) enum Goal {
     /// even if the worker goes, unless their owners say that the ticket has ended.
     Reopen,
     CancelOpen,
-    Confirm(Arc<Edition>),
     /// Nobody could try again, so this waits for a group that is down, and meanwhile asks the others.
     EndPublished,
 }
@@ -107,7 +102,6 @@ impl Call {
     fn op(&self, load: Load) -> TicketOp {
         match &self.goal {
             Goal::Make(term) => TicketOp::Save(self.ticket, term.clone()),
-            Goal::Confirm(edition) => TicketOp::Confirm(edition.clone()),
             Goal::EndPublished => TicketOp::EndInGroup(self.ticket),
             Goal::Check => TicketOp::Check,
             Goal::Prepare => TicketOp::Prepare,
@@ -346,7 +340,7 @@ impl TicketCalls {
             cx.signal(Signal::CallLost(value));
         }
         let result = match call.goal {
-            Goal::CancelOpen | Goal::Confirm(_) | Goal::EndPublished => Ok(Outcome::Nothing),
+            Goal::CancelOpen | Goal::EndPublished => Ok(Outcome::Nothing),
             Goal::Reopen => Err(Reason::Abandoned),
             // Ahead of `Expired`, since an earlier load that found it lost has let the others go.
             _ if lost.is_some() => Err(Reason::ValueLost),

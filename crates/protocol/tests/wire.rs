@@ -5,7 +5,6 @@ use std::time::Duration;
 use moorings_protocol::{
     CallId, Change, Content, GroupId, Handle, Holder, ListUpdate, Message, NodeId, Parcel, Step,
     Term, TicketId, TicketOp, TicketPage, ValueId, WorkerId,
-    published::Label,
     wire::{self, Frame, MAX_BODY_LEN, Malformed},
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
@@ -68,7 +67,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         covered: list.to_vec(),
         hurried: true,
     };
-    let published = Term::Published(Label { name: n.to_string(), confirmed: None }.into());
+    let published = Term::Published(n.to_string().into());
     let term = |n: u64| if n.is_multiple_of(2) { Term::Open(ttl) } else { published.clone() };
     let entries = list.iter().map(|n| (value(*n), ticket, term(*n))).collect();
     let tickets = TicketPage { entries, has_more: n & 1 > 0 };
@@ -87,7 +86,8 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Deferred { sender: small, receiver: 1, deferred: true },
         Message::Gone { worker: small },
         Message::Inquire { worker: small },
-        Message::Claimed { name: n.to_string().into(), worker: small, from: Some(ticket.maker) },
+        Message::AwaitEntry(n),
+        Message::Applied(n),
         Message::ListUpdate(update),
         Message::NextTickets((value(n), ticket)),
         Message::Tickets { after: (value(n), ticket), page: tickets.clone() },

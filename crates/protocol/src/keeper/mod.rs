@@ -46,7 +46,6 @@ use crate::{
     Change, EntryKey, Event, Flaw, Group, GroupId, Handle, Health, Holder, ListUpdate, Message,
     NodeId, Purpose, Table, Term, TicketId, TicketOp, TicketPage, Time, ValueId,
     context::{Context, Signal},
-    published::{Label, Sighting},
     ticket_calls::Withdrawal,
     withdrawals::Share,
 };
@@ -445,7 +444,6 @@ impl Keeper {
         let (op, values) = match op {
             TicketOp::Save(..) if are_there => (op, named()),
             TicketOp::End(_)
-            | TicketOp::Confirm(_)
             | TicketOp::Spend(..)
             | TicketOp::Reopen(..) => (op, named()),
             TicketOp::EndInGroup(id) => (TicketOp::End(id), self.tickets.values_of(id, group)),
@@ -772,7 +770,6 @@ impl Keeper {
         for &value in values {
             match op {
                 TicketOp::Save(id, term) => self.tickets.save((value, *id, term.clone()), cx),
-                TicketOp::Confirm(edition) => self.tickets.confirm(edition),
                 TicketOp::End(id) | TicketOp::EndInGroup(id) => {
                     // To call a ticket saved that has ended promises nothing.
                     let owner = self.owner(value.group());
@@ -882,17 +879,8 @@ impl Keeper {
         self.tickets.of(value).map(|(id, since)| (id, now.saturating_sub(since))).collect()
     }
 
-    pub fn label(&self, value: ValueId, id: TicketId) -> Option<&Label> {
+    pub fn label(&self, value: ValueId, id: TicketId) -> Option<&str> {
         self.tickets.label(value, id)
-    }
-
-    pub fn sightings(
-        &self,
-        name: &str,
-        after: Option<Sighting>,
-    ) -> impl Iterator<Item = &Sighting> {
-        let first = Sighting { name: name.into(), ticket: open_tickets::FIRST_TICKET, revision: 0 };
-        self.tickets.sightings(after.map_or(Bound::Included(first), Bound::Excluded))
     }
 
     pub fn open_tickets(&self, now: Time) -> impl Iterator<Item = (ValueId, TicketId, Duration)> {

@@ -2,14 +2,13 @@
 //!
 //! Anyone may load an open ticket, so no worker's node can hold it. Each keeper of each of its values
 //! has an entry for it instead, and a value with an entry is not freed. A published ticket is kept in
-//! the same way, with a label.
+//! the same way, with its name as a label.
 //!
 //! A load may never return to its program, so it does not remove an entry, but marks it as spent. A
 //! spent entry holds nothing. It goes when the loader's node ends it, or with its value. If that
 //! node is expelled first, nobody can tell whether the load returned, so its mark is struck out.
 //!
-//! Invariants: `expiries` has exactly the entries that have a time limit, and `sightings` those that are confirmed.
-//! Every mark is a member's, so
+//! Invariants: `expiries` has exactly the entries that have a time limit. Every mark is a member's, so
 //! keepers that have the same view agree, in whatever order they heard of the mark and the expulsion.
 
 use std::{
@@ -24,7 +23,6 @@ use crate::{
     context::Context,
     deadline::Deadline,
     message::Load,
-    published::{Edition, Label, Sighting},
 };
 
 pub(crate) const FIRST_TICKET: TicketId =
@@ -34,14 +32,13 @@ pub(crate) const FIRST_TICKET: TicketId =
 pub(super) struct OpenTickets {
     entries: BTreeMap<EntryKey, Entry>,
     expiries: BTreeSet<(Time, ValueId, TicketId)>,
-    sightings: BTreeSet<Sighting>,
 }
 
 #[derive(Clone, Debug, Hash)]
 struct Entry {
     since: Time,
     deadline: Deadline,
-    label: Option<Arc<Label>>,
+    label: Option<Arc<str>>,
     spent_by: BTreeSet<Load>,
 }
 
@@ -59,18 +56,8 @@ impl OpenTickets {
             }
         };
         let deadline = Deadline::after(ttl, now);
-        self.sightings.extend(label.as_ref().and_then(|label| label.sighting()));
         self.entries.insert((value, id), Entry { since, deadline, label, spent_by });
         self.expiries.extend(deadline.time().map(|at| (at, value, id)));
-    }
-
-    pub fn confirm(&mut self, edition: &Edition) {
-        let entry = self.entries.get_mut(&(edition.body.value, edition.ticket.id));
-        if let Some(label) = entry.and_then(|entry| entry.label.as_mut()) {
-            label.sighting().inspect(|old| _ = self.sightings.remove(old));
-            Arc::make_mut(label).confirmed = Some(edition.clone());
-            self.sightings.extend(label.sighting());
-        }
     }
 
     pub fn spend(&mut self, cx: &Context, value: ValueId, id: TicketId, load: Load) {
@@ -90,7 +77,6 @@ impl OpenTickets {
 
     pub fn end(&mut self, value: ValueId, id: TicketId) {
         let Some(entry) = self.entries.remove(&(value, id)) else { return };
-        entry.label.and_then(|label| label.sighting()).inspect(|it| _ = self.sightings.remove(it));
         if let Some(at) = entry.deadline.time() {
             assert!(self.expiries.remove(&(at, value, id)), "{id} had a time limit and no expiry");
         }
@@ -151,12 +137,8 @@ impl OpenTickets {
     }
 
     /// Absent unless the ticket is a published one.
-    pub fn label(&self, value: ValueId, id: TicketId) -> Option<&Label> {
+    pub fn label(&self, value: ValueId, id: TicketId) -> Option<&str> {
         self.entries.get(&(value, id))?.label.as_deref()
-    }
-
-    pub fn sightings(&self, start: Bound<Sighting>) -> impl Iterator<Item = &Sighting> {
-        self.sightings.range((start, Bound::Unbounded))
     }
 
     /// Every unspent entry with its age, in the order of their values.

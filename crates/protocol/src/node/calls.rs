@@ -90,12 +90,6 @@ impl Node {
         self.route_signals();
     }
 
-    /// Tells a node that one of this node's workers has claimed a name.
-    pub fn announce(&mut self, to: NodeId, name: &str, worker: WorkerId, from: Option<WorkerId>) {
-        self.cx.tell(to, Message::Claimed { name: name.into(), worker: worker.index, from });
-        self.route_signals();
-    }
-
     /// Saves bytes that the driver has. Ends with a new handle.
     pub fn put(&mut self, worker: WorkerId, call: CallId, size: u64) -> Result<(), Misuse> {
         self.put_to(worker, call, size, &[])

@@ -338,9 +338,8 @@ impl Node {
             }
             Message::Gone { worker } => self.mail.on_gone(cx, there(worker)),
             Message::Inquire { worker } => self.mail.on_inquiry(cx, from, worker),
-            Message::Claimed { name, worker, from } => {
-                cx.emit(Event::Claimed { name, worker: there(worker), from });
-            }
+            Message::AwaitEntry(index) => cx.emit(Event::AwaitsEntry { peer: from, index }),
+            Message::Applied(index) => cx.emit(Event::HasApplied { peer: from, index }),
             Message::ListUpdate(update) => {
                 self.keeper.on_list_update(cx, from, view, &update);
                 self.holdings.on_list_update(cx, from, update);

@@ -3,12 +3,10 @@
 //! These calls are the node's own, since a transaction outlives the worker that began it. They hold
 //! nothing: the worker holds the values while they are saved, and its going abandons that.
 
-use std::sync::Arc;
-
 use super::Node;
 use crate::{
-    CallId, Handle, Misuse, Reason, Term, Ticket, TicketId, TicketKind, ValueId, WorkerId,
-    published::{KeepersTask, Label, Sighting},
+    CallId, Handle, Message, Misuse, NodeId, Reason, Term, Ticket, TicketId, TicketKind, ValueId, WorkerId,
+    published::KeepersTask,
     ticket_calls::Goal,
 };
 
@@ -28,12 +26,7 @@ impl Node {
         assert!(!self.ticket_calls.is_open(key), "a transaction asks one thing at a time");
         let (goal, id, handles, required) = match task {
             KeepersTask::Save { id, handles, required } => {
-                let label = Label { name: name.into(), confirmed: None };
-                (Goal::Make(Term::Published(Arc::new(label))), id, handles, required)
-            }
-            KeepersTask::Confirm(edition) => {
-                let (id, handles) = (edition.ticket.id, vec![edition.body]);
-                (Goal::Confirm(Arc::new(edition)), id, handles, 0)
+                (Goal::Make(Term::Published(name.into())), id, handles, required)
             }
             KeepersTask::End(ticket) => {
                 let of = |group| Handle { value: ValueId::new(group, 0), size: 0, carried: false };
@@ -61,20 +54,22 @@ impl Node {
 
     /// The name that this ticket keeps the value for, if it is a published one that is kept here.
     pub fn published_name(&self, value: ValueId, ticket: TicketId) -> Option<&str> {
-        self.keeper.label(value, ticket).map(|label| &*label.name)
+        self.keeper.label(value, ticket)
     }
 
-    /// The confirmed editions in this node's store, in order, from this name on or else after that one.
-    pub fn sightings(
-        &self,
-        name: &str,
-        after: Option<Sighting>,
-    ) -> impl Iterator<Item = &Sighting> {
-        self.keeper.sightings(name, after)
+    /// Asks a member to say, with [`Self::tell_applied`], when it has applied this entry of the log.
+    pub(crate) fn await_entry(&mut self, peer: NodeId, index: u64) {
+        self.cx.tell(peer, Message::AwaitEntry(index));
+        self.route_signals();
+    }
+
+    pub(crate) fn tell_applied(&mut self, peer: NodeId, index: u64) {
+        self.cx.tell(peer, Message::Applied(index));
+        self.route_signals();
     }
 
     /// Each value of each published ticket in this node's store.
-    pub fn published_entries(&self) -> impl Iterator<Item = (ValueId, TicketId, &Label)> {
+    pub fn published_entries(&self) -> impl Iterator<Item = (ValueId, TicketId, &str)> {
         let entries = self.keeper.open_tickets(self.cx.now());
         entries.filter_map(|(value, id, _)| Some((value, id, self.keeper.label(value, id)?)))
     }

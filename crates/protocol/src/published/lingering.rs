@@ -1,8 +1,8 @@
 //! Letting a slow reader catch up with a name that keeps being replaced.
 //!
 //! A lookup takes several round trips, and starts again if its edition is freed meanwhile. One that
-//! has been outrun asks every node to put off ending that name's editions, for as long as it has been
-//! trying. So the time allowed grows until it is enough.
+//! has been outrun asks every node, through the log, to put off ending that name's discards for as long
+//! as it has been trying. So the time allowed grows until it is enough.
 //!
 //! Invariant: this only delays frees, and by at most [`LONGEST`].
 
@@ -11,16 +11,16 @@ use std::{
     time::Duration,
 };
 
-use moorings_protocol::Time;
+use crate::Time;
 
-/// Asking is a question to every node, so a reader first tries by itself for this long.
+/// Asking takes an entry, so a reader first tries by itself for this long.
 const SHORTEST: Duration = Duration::from_millis(50);
 
 /// With two sweeps, this must fit in the 15 s of promise 5.
 const LONGEST: Duration = Duration::from_secs(4);
 
-#[derive(Default)]
-pub struct Lingering {
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Lingering {
     /// For how long each name's editions are to stay, and until when that is wanted.
     wishes: BTreeMap<String, (Duration, Time)>,
     jobs: BTreeSet<(Time, u64)>,
@@ -35,6 +35,7 @@ impl Lingering {
 
     pub fn ask(&mut self, name: &str, time: Duration, now: Time) {
         let time = time.min(LONGEST);
+        self.wishes.retain(|_, (_, until)| now < *until);
         let wish = self.wishes.entry(name.into()).or_default();
         if wish.1 < now + time {
             *wish = (time, now + time);
@@ -47,13 +48,12 @@ impl Lingering {
         wish.is_some_and(|(time, _)| self.jobs.insert((now + *time, job)))
     }
 
-    pub fn take_due(&mut self, now: Time) -> Vec<u64> {
-        self.wishes.retain(|_, (_, until)| now < *until);
-        let later = self.jobs.split_off(&(now, u64::MAX));
-        std::mem::replace(&mut self.jobs, later).into_iter().map(|(_, job)| job).collect()
+    pub fn take_due(&mut self, now: Time) -> Option<u64> {
+        self.next_timer().filter(|at| *at <= now)?;
+        self.jobs.pop_first().map(|(_, job)| job)
     }
 
-    pub fn has_jobs(&self) -> bool {
-        !self.jobs.is_empty()
+    pub fn next_timer(&self) -> Option<Time> {
+        self.jobs.first().map(|(at, _)| *at)
     }
 }

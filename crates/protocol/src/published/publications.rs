@@ -1,0 +1,294 @@
+//! Drives one node's transactions, and sweeps up after nodes that could not finish theirs.
+//!
+//! Invariant: each job awaits exactly one thing: a read, an operation, a peer's word that it has applied
+//! an entry, the keepers, or the end of its [`Lingering`]. It runs to its end whatever becomes of its
+//! caller, unless this node's membership ends first.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    mem::take,
+    time::Duration,
+};
+
+use super::{
+    Action, Failure, Proposal, Reply, Transaction, Verdict, lingering::Lingering,
+    progress::Progress,
+};
+use crate::{
+    CallId, Event, GroupId, Host, HostEvent, NODE_ITSELF, NodeId, Settings, TicketId, Time,
+    WorkerId,
+    table::{self, OpId, ReadId, published::Effect, published::Op, published::OpResult},
+};
+
+/// Two sweeps, any lingering and the frees that follow must fit in the 15 s of promise 5.
+const SWEEP_EVERY: Duration = Duration::from_secs(2);
+
+/// One caller's change to a published name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ChangeId(u64);
+
+/// It stands beside a [`Host`]. The driver shows it each of the host's events, calls [`Self::tend`] after
+/// each burst of inputs, and takes the verdicts.
+#[derive(Clone, Debug, Hash)]
+pub struct Publications {
+    settings: Settings,
+    jobs: BTreeMap<u64, Job>,
+    last_job: u64,
+    reads: BTreeSet<(ReadId, u64)>,
+    ops: BTreeMap<OpId, u64>,
+    /// Each job that waits for a peer to apply an entry, after those.
+    held_up: BTreeSet<(NodeId, u64, u64)>,
+    progress: Progress,
+    lingering: Lingering,
+    /// The names for which this node has asked for that, and has yet to see it.
+    asked_to_linger: BTreeSet<String>,
+    /// The discards that jobs here are ending.
+    ending: BTreeSet<TicketId>,
+    /// The discards that the last sweep found. What the next finds too has been held up.
+    lately_discarded: BTreeSet<TicketId>,
+    next_sweep: Time,
+    verdicts: VecDeque<(ChangeId, Verdict)>,
+}
+
+#[derive(Clone, Debug, Hash)]
+struct Job {
+    transaction: Transaction,
+    has_caller: bool,
+    /// The last that it submitted.
+    op: Option<OpId>,
+}
+
+impl Publications {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            settings: settings.clone(),
+            jobs: BTreeMap::new(),
+            last_job: 0,
+            reads: BTreeSet::new(),
+            ops: BTreeMap::new(),
+            held_up: BTreeSet::new(),
+            progress: Progress::default(),
+            lingering: Lingering::default(),
+            asked_to_linger: BTreeSet::new(),
+            ending: BTreeSet::new(),
+            lately_discarded: BTreeSet::new(),
+            next_sweep: Time::ZERO,
+            verdicts: VecDeque::new(),
+        }
+    }
+
+    /// Begins a publish or an unpublish, if the host is a member. The proposal's worker must hold its
+    /// handles until the verdict. There is none if the membership ends.
+    pub fn change(&mut self, host: &mut Host, name: String, proposal: Proposal) -> Option<ChangeId> {
+        // The worker counts its own tickets, so this one is made in the node's name.
+        let maker = WorkerId { node: host.node()?.id(), index: NODE_ITSELF };
+        let id = TicketId { maker, serial: self.last_job + 1 };
+        let number = self.add(Transaction::new(name, id, proposal, &self.settings), true);
+        self.act(number, host);
+        Some(ChangeId(number))
+    }
+
+    /// Nobody waits any more, so no verdict follows. Says what the caller may be told.
+    pub fn abandon(&mut self, host: &mut Host, ChangeId(number): ChangeId) -> Failure {
+        let Some(job) = self.jobs.get_mut(&number) else { return Failure::Unknown };
+        job.has_caller = false;
+        let can_take_back = job.transaction.abandon();
+        let failure = job.transaction.verdict().and_then(Result::err).unwrap_or(Failure::Unknown);
+        let (action, op) = (job.transaction.action().filter(|_| can_take_back), job.op);
+        let is_taken_back = match action {
+            Some(Action::Read | Action::Await { .. }) => {
+                self.reads.retain(|(_, job)| *job != number);
+                self.held_up.retain(|(.., job)| *job != number);
+                true
+            }
+            Some(Action::Submit(_)) => {
+                op.is_some_and(|op| host.withdraw_op(op) && self.ops.remove(&op).is_some())
+            }
+            Some(Action::Keepers(_)) => {
+                host.node_mut().into_iter().for_each(|node| node.stop_saving(CallId(number)));
+                false
+            }
+            None => false,
+        };
+        if is_taken_back {
+            self.reply(number, Reply::Withdrawn, host);
+        }
+        failure
+    }
+
+    /// A lookup has been starting again for so long, since the name keeps being replaced.
+    pub fn note_outrun(&mut self, host: &mut Host, name: &str, time: Duration, now: Time) {
+        if self.lingering.is_worth_asking(name, time, now)
+            && self.asked_to_linger.insert(name.into())
+        {
+            host.submit(table::Op::Published(Op::Linger { name: name.into(), time }));
+        }
+    }
+
+    pub fn on_event(&mut self, host: &mut Host, event: &HostEvent, now: Time) {
+        match *event {
+            HostEvent::Node(Event::Done { worker, call, ref result })
+                if worker.index == NODE_ITSELF =>
+            {
+                let reply = result.as_ref().map_or_else(|why| Reply::Failed(*why), |_| Reply::Done);
+                self.reply(call.0, reply, host);
+            }
+            HostEvent::Node(Event::AwaitsEntry { peer, index }) => {
+                self.progress.on_awaited(peer, index);
+                if host.table().is_some_and(|table| table.index < index) {
+                    host.catch_up();
+                }
+            }
+            HostEvent::Node(Event::HasApplied { peer, index }) => {
+                self.progress.on_applied(peer, index);
+                let ready = self.held_up.range((peer, 0, 0)..=(peer, index, u64::MAX));
+                for key @ (.., number) in Vec::from_iter(ready.copied()) {
+                    self.held_up.remove(&key);
+                    self.act(number, host);
+                }
+            }
+            HostEvent::Result(op, table::OpResult::Published(result)) => {
+                self.on_applied(op, result, host, now);
+            }
+            HostEvent::Effect(table::Effect::Published(Effect::Linger(ref name, time))) => {
+                self.asked_to_linger.remove(name);
+                self.lingering.ask(name, time, now);
+            }
+            HostEvent::Snapshot => self.asked_to_linger.clear(),
+            HostEvent::View(ref view) => {
+                self.progress.on_view(view);
+                take(&mut self.held_up).into_iter().for_each(|(.., job)| self.act(job, host));
+            }
+            // Others will sweep up after it.
+            HostEvent::Expelled => {
+                *self = Self { last_job: self.last_job, ..Self::new(&self.settings) };
+            }
+            _ => {}
+        }
+    }
+
+    /// Does what has come due, or what the table has become ready for.
+    pub fn tend(&mut self, host: &mut Host, now: Time) {
+        let Some(applied) = host.table().map(|table| table.index) else { return };
+        while let Some(peer) = self.progress.take_owed(applied) {
+            host.node_mut().into_iter().for_each(|node| node.tell_applied(peer, applied));
+        }
+        while let Some(&(_, number)) = self.reads.first().filter(|(read, _)| host.has_read(*read)) {
+            self.reads.pop_first();
+            self.reply(number, Reply::Done, host);
+        }
+        while let Some(number) = self.lingering.take_due(now) {
+            self.act(number, host);
+        }
+        if self.next_sweep(host).is_some_and(|at| at <= now) {
+            self.sweep(host, now);
+        }
+    }
+
+    pub fn next_timer(&self, host: &Host) -> Option<Time> {
+        self.lingering.next_timer().into_iter().chain(self.next_sweep(host)).min()
+    }
+
+    pub fn poll_verdict(&mut self) -> Option<(ChangeId, Verdict)> {
+        self.verdicts.pop_front()
+    }
+
+    /// Whether every transaction has ended.
+    pub fn is_idle(&self) -> bool {
+        self.jobs.is_empty()
+    }
+
+    fn on_applied(&mut self, op: OpId, result: OpResult, host: &mut Host, now: Time) {
+        let (Some(number), Some(table)) = (self.ops.remove(&op), host.table()) else { return };
+        self.reply(number, Reply::Applied(result, table.index), host);
+        if let OpResult::Changed(Some(discard)) = result {
+            self.end(discard, host, now);
+        }
+    }
+
+    /// Only the first member sweeps.
+    fn next_sweep(&self, host: &Host) -> Option<Time> {
+        let node = host.node()?;
+        let is_first = node.view().members.keys().next() == Some(&node.id());
+        (is_first && host.table()?.published.discards().next().is_some()).then_some(self.next_sweep)
+    }
+
+    fn sweep(&mut self, host: &mut Host, now: Time) {
+        let found: BTreeSet<_> = host.table().iter().flat_map(|t| t.published.discards()).collect();
+        for id in &take(&mut self.lately_discarded) & &found {
+            self.end(id, host, now);
+        }
+        (self.lately_discarded, self.next_sweep) = (found, now + SWEEP_EVERY);
+    }
+
+    fn end(&mut self, id: TicketId, host: &mut Host, now: Time) {
+        let Some(table) = host.table() else { return };
+        let Some((name, ticket)) = table.published.discard(id) else { return };
+        if self.ending.insert(id) {
+            let job = Transaction::ending(name.clone(), ticket.clone(), table.index, &self.settings);
+            let number = self.add(job, false);
+            if !self.lingering.put_off(number, name, now) {
+                self.act(number, host);
+            }
+        }
+    }
+
+    fn add(&mut self, transaction: Transaction, has_caller: bool) -> u64 {
+        self.last_job += 1;
+        self.jobs.insert(self.last_job, Job { transaction, has_caller, op: None });
+        self.last_job
+    }
+
+    fn reply(&mut self, number: u64, reply: Reply, host: &mut Host) {
+        let Some(job) = self.jobs.get_mut(&number) else { return };
+        job.transaction.on_reply(reply);
+        if let Some(verdict) = job.transaction.verdict().filter(|_| take(&mut job.has_caller)) {
+            self.verdicts.push_back((ChangeId(number), verdict));
+        }
+        self.act(number, host);
+    }
+
+    /// Asks for whatever the job needs next, or removes it.
+    fn act(&mut self, number: u64, host: &mut Host) {
+        let Some(job) = self.jobs.get_mut(&number).filter(|_| host.node().is_some()) else {
+            return;
+        };
+        match job.transaction.action() {
+            Some(Action::Read) => _ = self.reads.insert((host.read(), number)),
+            Some(Action::Submit(op)) => {
+                let op = *job.op.insert(host.submit(table::Op::Published(op)));
+                self.ops.insert(op, number);
+            }
+            Some(Action::Await { index, groups, even_absent }) => {
+                match self.laggard(index, &groups, even_absent, host) {
+                    Some(peer) => _ = self.held_up.insert((peer, index, number)),
+                    None => self.reply(number, Reply::Done, host),
+                }
+            }
+            Some(Action::Keepers(task)) => {
+                let node = host.node_mut().expect("it was a member a moment ago");
+                node.ask_keepers(CallId(number), job.transaction.name(), task);
+            }
+            None => {
+                self.ending.remove(&job.transaction.id());
+                self.jobs.remove(&number);
+            }
+        }
+    }
+
+    /// Asks all that may not have applied the entry, and gives one. Whoever a later view names will
+    /// have applied it on the way to that view.
+    fn laggard(
+        &mut self,
+        index: u64,
+        groups: &BTreeSet<GroupId>,
+        even_absent: bool,
+        host: &mut Host,
+    ) -> Option<NodeId> {
+        let node = host.node_mut()?;
+        let view = node.view().clone();
+        let named = groups.iter().filter_map(|id| view.groups.get(id)).flat_map(|it| it.named());
+        let awaited = named.filter(|peer| even_absent || view.members.contains_key(peer));
+        awaited.filter(|peer| !self.progress.has_applied(*peer, index, node)).max()
+    }
+}

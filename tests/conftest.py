@@ -1,5 +1,6 @@
 import contextlib
 import os
+import signal
 import subprocess
 import uuid
 
@@ -96,6 +97,14 @@ def b(cluster, connect):
 @pytest.fixture
 def c(cluster, connect):
     return connect(cluster.nodes[2], "c")
+
+
+@pytest.fixture
+def interrupt():
+    """Any thread may call it, to raise `KeyboardInterrupt` in the main one."""
+    before = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    yield lambda: signal.raise_signal(signal.SIGUSR1)
+    signal.signal(signal.SIGUSR1, before)
 
 
 @pytest.fixture(scope="session")

@@ -84,6 +84,10 @@ def leader(cluster, asked=None):
     return eventually(now)
 
 
+def declare_dead(gone, node):
+    eventually(lambda: command("expel", "--dead", gone, node=node, check=False).returncode == 0, 30)
+
+
 def can_run(pid):
     for stat in Path(f"/proc/{pid}/task").glob("*/stat"):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):

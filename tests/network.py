@@ -25,6 +25,7 @@ SWITCH = "10.9.0.254"
 SWITCH_MAC = "02:00:00:00:00:fe"
 PORT = 7400
 HOSTS = 3
+LONG_NAME = "x" * 240
 NOBODY = "02:00:00:00:00:01"
 INSIDE = "MOORINGS_TEST_IS_ISOLATED"
 LASTING = contextlib.ExitStack()
@@ -90,6 +91,27 @@ def heal():
     shell("nft delete table inet cut")
 
 
+@contextlib.contextmanager
+def holding_up_names(node, cluster):
+    """Holds up this node's first change to LONG_NAME, and all that it sends behind that.
+
+    It is cut off from the other hosts, and only its short packets reach the arbiter. This gives
+    a function that waits until a long one has been held.
+    """
+
+    def is_held():
+        words = "PATH=$PATH:/usr/sbin:/sbin nft list chain inet cut in | grep -q 'packets [1-9]'"
+        return subprocess.run(["sh", "-c", words]).returncode == 0
+
+    cut_off([node], [other for other in cluster.nodes if other is not node])
+    route = f"ip saddr {node.host} ip daddr {cluster.arbiter.host}"
+    shell(f"nft add rule inet cut in '{route} meta length > {52 + len(LONG_NAME)} counter drop'")
+    try:
+        yield lambda: eventually(is_held)
+    finally:
+        heal()
+
+
 def add_host(number):
     """Gives its address, and the words that run a command on it."""
     name, address = f"h{number}", f"10.9.0.{number + 1}"
@@ -146,6 +168,10 @@ class Hosts:
         yield
         for source, entry in entries:
             shell(f"ip -n h{source} neighbour delete {entry}")
+
+    def cut_from_arbiter(self, host):
+        """The other hosts can still relay for it."""
+        shell(f"ip -n h{host} neighbour replace {SWITCH} dev eth0 lladdr {NOBODY} nud permanent")
 
     def logs(self):
         return "".join(log.read_text() for log in self.directory.glob("*.log"))

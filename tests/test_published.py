@@ -8,7 +8,6 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -28,7 +27,6 @@ from support import (
     script,
     takes,
 )
-from test_registry_tampering import Intruder
 
 EXPEL_AFTER_SECONDS = 6
 
@@ -224,13 +222,6 @@ def test_operators_see_names_and_can_remove_them(cluster, a):
     await_empty(a)
 
 
-def test_the_registry_sees_none_of_the_object(cluster, a):
-    a.publish("state", {"password": "swordfish", "h": a.put(np.zeros(3, [("tuna", "f8")]))})
-    (folder,) = Path(cluster.directory, "registry", "published").iterdir()
-    record = (folder / "value").read_bytes()
-    assert b"swordfish" not in record and b"tuna" not in record and len(record) < 200
-
-
 @pytest.mark.slow
 def test_a_name_outlives_all_the_hosts_that_first_kept_it_one_after_another(start, connect):
     cluster = start(4, expel_after=EXPEL_AFTER_SECONDS)
@@ -315,21 +306,6 @@ def test_a_lookup_that_waits_for_silent_keepers_moves_on_with_the_name(start, co
     await_stats(reader, values=1)
 
 
-@pytest.mark.slow
-def test_a_restore_keeps_the_fence(start, connect, etcd):
-    intruder = Intruder(etcd)
-    cluster = start(3, registry=intruder.url)
-    first = connect(cluster.nodes[0], "a")
-    with moorings.connect(cluster.nodes[1].address, name="a", replace=True) as second:
-        second.publish("state", 1)
-        intruder.empty()
-        command("restore", node=cluster.nodes[0])
-        with pytest.raises(moorings.Refused, match="taken"):
-            first.publish("state", 2)
-        second.publish("state", second.lookup("state") + 2)
-    assert first.lookup("state") == 3
-
-
 def last_number(publisher):
     """The last edition that a publisher which has ended was told of."""
     return max(int(word) for word in publisher.stdout.read().split() if word.isdigit())
@@ -352,7 +328,6 @@ def test_a_crash_in_a_replacement_leaves_the_old_or_the_new_and_leaks_nothing(
         await_stats(reader, values=3, under_replicated=0, repairs=[])
     reader.unpublish("state")
     await_empty(reader)
-    eventually(lambda: not any(Path(cluster.directory, "registry", "published").iterdir()))
 
 
 @pytest.mark.slow
@@ -388,7 +363,7 @@ def test_a_worker_that_was_replaced_can_read_names_but_not_change_them(cluster, 
 @pytest.mark.slow
 @pytest.mark.both_shapes
 def test_a_publisher_that_is_replaced_while_its_host_is_paused_changes_nothing_more(start, connect):
-    """The registry alone is read during the pause, since a lookup would wait for a new owner."""
+    """The table alone is read during the pause, since a lookup would wait for a new owner."""
     cluster = start(3)
     reader, node = connect(cluster.nodes[0]), cluster.nodes[1]
     for turn in range(40):
@@ -409,86 +384,6 @@ def test_a_publisher_that_is_replaced_while_its_host_is_paused_changes_nothing_m
         assert reader.published() == seen
     reader.unpublish("flag")
     await_empty(reader)
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("damage", ["emptied", "rolled-back"])
-def test_names_come_back_with_a_restored_registry(start, connect, etcd, damage):
-    intruder = Intruder(etcd)
-    cluster = start(4, registry=intruder.url, expel_after=EXPEL_AFTER_SECONDS)
-    a, b = connect(cluster.nodes[0], "a"), connect(cluster.nodes[1])
-    publish_edition(a, 1)
-    a.publish("removed", None)
-    backup = intruder.read()
-    with connect(cluster.nodes[3]) as doomed:
-        publish_edition(doomed, 2)
-        publish_edition(doomed, 3, "newer")
-    a.unpublish("removed")
-    cluster.nodes[3].restart()
-    await_stats(a, values=6, under_replicated=0, repairs=[])
-    time.sleep(1)
-
-    intruder.write(dict.fromkeys(intruder.read()) | (backup if damage == "rolled-back" else {}))
-    with pytest.raises(moorings.Unavailable):
-        b.published(timeout=1)
-    with ThreadPoolExecutor() as pool:
-        waiting = pool.submit(read_edition, b, "newer")
-        time.sleep(1)
-        command("restore", node=cluster.nodes[0])
-        assert waiting.result() == 3
-    assert (b.published(), read_edition(b)) == (["newer", "state"], 2)
-    publish_edition(a, 4)
-    await_stats(a, values=6)
-
-
-@pytest.mark.slow
-def test_a_restore_mends_one_forged_or_deleted_name(start, connect, etcd):
-    intruder = Intruder(etcd)
-    cluster = start(3, registry=intruder.url)
-    a = connect(cluster.nodes[0])
-    for number, name in enumerate(["one", "two"]):
-        publish_edition(a, number, name)
-    intruder.write({"published/one": intruder.read()["published/two"], "published/two": None})
-    with pytest.raises(moorings.Unavailable, match="forged"):
-        a.lookup("one")
-    done = json.loads(command("restore", "--json", node=cluster.nodes[0]).stdout)
-    assert (done["written"], done["removed"]) == (2, 1)
-    assert [read_edition(a, name) for name in a.published()] == [0, 1]
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("is_emptied", [False, True])
-def test_restores_under_a_publisher_take_back_nothing_that_it_was_told(
-    start, connect, etcd, is_emptied
-):
-    intruder = Intruder(etcd)
-    cluster = start(3, registry=intruder.url, expel_after=EXPEL_AFTER_SECONDS)
-    a, b = connect(cluster.nodes[0], "a"), connect(cluster.nodes[1])
-    publish_edition(a, 0)
-    told, stopping = [0], threading.Event()
-
-    def publish():
-        for number in range(1, 10**6):
-            with contextlib.suppress(*[moorings.Unavailable] * is_emptied):
-                publish_edition(a, number)
-                told.append(number)
-            if stopping.is_set():
-                return
-
-    with ThreadPoolExecutor() as pool:
-        publisher = pool.submit(publish)
-        try:
-            for _ in range(10):
-                if is_emptied:
-                    intruder.empty()
-                done = json.loads(command("restore", "--json", node=cluster.nodes[2]).stdout)
-                assert is_emptied or done["written"] == 0
-                assert told[-1] <= read_edition(b)
-                time.sleep(0.3)
-        finally:
-            stopping.set()
-        publisher.result()
-    await_stats(a, values=3)
 
 
 @pytest.mark.slow

@@ -4,7 +4,6 @@ import concurrent.futures
 import contextlib
 import json
 import os
-import signal
 import subprocess
 import threading
 import time
@@ -12,7 +11,7 @@ import time
 import pytest
 
 import moorings
-from faults import Etcd, loop_slowed, paused
+from faults import loop_slowed, paused
 from network import Hosts, isolated, shell
 from support import MB, command, eventually, script, takes
 from toolchain import PROGRAMS
@@ -183,7 +182,7 @@ def test_a_cut_off_host_hears_of_a_take_over_and_is_heard_out_when_it_returns(tm
     assert eventually(lambda: reaches(a, "member", old) and reaches(old, "member", old))
     death = a.watch("doomed")
 
-    # It still reaches the registry, so it is not expelled.
+    # Too briefly to be expelled.
     shell("ip link set v1 down")
     for body in "short", bytes(MB):
         doomed.send(a.id, body)
@@ -340,16 +339,14 @@ def test_a_sender_that_is_cut_off_from_all_news_of_a_take_over_waits_for_it(tmp_
     sender = hosts.workers[0]
     old = moorings.connect(sender.address, name="member")
     assert eventually(lambda: reaches(sender, "member", old))
-    on_its_host = f"nsenter --target {hosts.nodes[0].pid} --mount"
-    with hosts.losing((0, 1), (0, 2), (1, 0), (2, 0)):
-        shell(f"{on_its_host} mount -t tmpfs -o ro none {tmp_path}/registry")
-        new = moorings.connect(hosts.workers[2].address, name="member", replace=True, timeout=20)
-        time.sleep(1)
-        with pytest.raises((moorings.Timeout, moorings.Unavailable)):
-            sender.send("member", "for the new one", timeout=1)
-        sender.send(old.id, "by its id", timeout=10)
-        assert old.recv(timeout=10).body == "by its id"
-        shell(f"{on_its_host} umount --lazy {tmp_path}/registry")
+    shell("ip link set v0 down")
+    new = moorings.connect(hosts.workers[2].address, name="member", replace=True, timeout=20)
+    time.sleep(1)
+    with pytest.raises((moorings.Timeout, moorings.Unavailable)):
+        sender.send("member", "for the new one", timeout=1)
+    sender.send(old.id, "by its id", timeout=10)
+    assert old.recv(timeout=10).body == "by its id"
+    shell("ip link set v0 up")
     sender.send("member", "for the new one", timeout=20)
     assert new.recv(timeout=20).body == "for the new one"
 
@@ -360,28 +357,24 @@ def test_a_take_over_is_not_missed_because_its_host_was_expelled_before_it_could
     sender, bystander, _ = hosts.workers
     old = moorings.connect(sender.address, name="member")
     assert eventually(lambda: reaches(sender, "member", old))
-    on_its_host = f"nsenter --target {hosts.nodes[0].pid} --mount"
-    shell(f"{on_its_host} mount -t tmpfs none {tmp_path}")
-    shell(f"{on_its_host} touch {tmp_path}/registry")  # Every read of it now fails.
+    hosts.cut_from_arbiter(0)
     with taken_over_unheard(hosts) as new:
         command("expel", "n3", node=bystander)
         bystander.watch(new.id, timeout=20).exception(20)
         bystander.send(sender.id, "in the new view")
         sender.recv(sender=bystander.id, timeout=20)
         time.sleep(1)
-        with pytest.raises((moorings.Timeout, moorings.Unavailable)):
+        with pytest.raises((moorings.Timeout, moorings.Unavailable, moorings.PeerGone)):
             sender.send("member", "not for the old one", timeout=2)
 
 
 @isolated
-def test_a_roll_call_does_not_overtake_a_claim_that_waits_in_its_nodes_inbox(tmp_path):
+def test_a_sender_whose_log_comes_through_a_busy_node_follows_a_take_over_there(tmp_path):
     hosts = Hosts(tmp_path, count=2, flags=["--window=0"])
     sender, busy = hosts.workers[0], hosts.workers[1].address
     old = moorings.connect(sender.address, name="member")
     assert eventually(lambda: reaches(sender, "member", old))
-    on_its_host = f"nsenter --target {hosts.nodes[0].pid} --mount"
-    shell(f"{on_its_host} mount -t tmpfs none {tmp_path}")
-    shell(f"{on_its_host} touch {tmp_path}/registry")  # Every read of it now fails.
+    hosts.cut_from_arbiter(0)
     with concurrent.futures.ThreadPoolExecutor(100) as pool:
         with loop_slowed(hosts.nodes[1].pid) as go_on:
             taking = pool.submit(moorings.connect, busy, name="member", replace=True, timeout=60)
@@ -400,13 +393,11 @@ def test_a_roll_call_does_not_overtake_a_claim_that_waits_in_its_nodes_inbox(tmp
     assert old.recv(timeout=20).body == "last" and new.name == "member"
 
 
-def test_a_send_that_may_not_wait_gives_its_node_a_moment_to_confirm_a_name(
-    start, connect, tmp_path
-):
+def test_a_send_that_may_not_wait_gives_its_node_a_moment_to_confirm_a_name(start, connect):
     def sends_as_the_others_wake():
         a.send("b", "under a lease", timeout=20)
         with contextlib.ExitStack() as pause, contextlib.suppress(moorings.Timeout):
-            pause.enter_context(paused(registry.pid, cluster.nodes[1].pid))
+            pause.enter_context(paused(cluster.arbiter.pid, cluster.nodes[1].pid))
             time.sleep(1.05)
             waking = threading.Timer(0.02, pause.pop_all().close)
             pause.callback(waking.join)
@@ -414,26 +405,25 @@ def test_a_send_that_may_not_wait_gives_its_node_a_moment_to_confirm_a_name(
             a.send("b", "past it", timeout=0)
             return True
 
-    with Etcd(tmp_path / "etcd", 1) as etcd:
-        cluster = start(2, registry=etcd.url, expel_after=30)
-        a, _ = connect(cluster.nodes[0], "a"), connect(cluster.nodes[0], "b")
-        registry = eventually(etcd.leader)
-        # A loaded machine can miss the moment. Without one, no try succeeds.
-        assert any(sends_as_the_others_wake() for _ in range(20))
+    cluster = start(2, expel_after=30)
+    a, _ = connect(cluster.nodes[0], "a"), connect(cluster.nodes[0], "b")
+    # A loaded machine can miss the moment. Without one, no try succeeds.
+    assert any(sends_as_the_others_wake() for _ in range(20))
 
 
-@pytest.mark.parametrize("loss", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
-def test_sends_by_name_go_on_while_only_the_registry_is_out(start, connect, tmp_path, loss):
-    with Etcd(tmp_path / "etcd", 1) as etcd:
-        cluster = start(3, registry=etcd.url, expel_after=30)
-        a, b = connect(cluster.nodes[0], "a"), connect(cluster.nodes[2], "b")
-        a.send("b", "before")
-        assert b.recv(sender="a", timeout=10).body == "before"
-        eventually(etcd.leader).send_signal(loss)
-        for turn in range(3):
-            time.sleep(1.1)
-            a.send("b", turn, timeout=5)
-            assert b.recv(sender="a", timeout=5).body == turn
+def test_sends_by_name_wait_for_a_leader_and_those_by_id_go_on(start, connect):
+    cluster = start(3, expel_after=30)
+    a, b = connect(cluster.nodes[0], "a"), connect(cluster.nodes[2], "b")
+    a.send("b", "before")
+    assert b.recv(sender="a", timeout=10).body == "before"
+    with concurrent.futures.ThreadPoolExecutor() as pool, paused(cluster.arbiter.pid):
+        time.sleep(1.1)
+        with pytest.raises(moorings.Unavailable):
+            a.send("b", "never", timeout=1)
+        a.send(b.id, "by its id", timeout=5)
+        assert b.recv(sender=a.id, timeout=5).body == "by its id"
+        pool.submit(a.send, "b", "after", timeout=20)
+    assert b.recv(sender="a", timeout=10).body == "after"
 
 
 def test_workers_lists_those_of_a_host_that_its_node_has_yet_to_hear_of(cluster, connect, a):
@@ -450,10 +440,8 @@ def test_workers_lists_those_of_a_host_that_its_node_has_yet_to_hear_of(cluster,
 def test_a_host_that_is_cut_off_does_not_call_a_new_hosts_worker_gone(tmp_path):
     hosts = Hosts(tmp_path, count=3)
     sender, old = hosts.workers[0], hosts.nodes[2]
-    on_its_host = f"nsenter --target {hosts.nodes[0].pid} --mount"
+    hosts.cut_from_arbiter(0)
     with hosts.losing((0, 1), (1, 0), (0, 2), (2, 0)):
-        shell(f"{on_its_host} mount -t tmpfs none {tmp_path}")
-        shell(f"{on_its_host} touch {tmp_path}/registry")  # Every read of it now fails.
         old.kill()
         old.wait()
         assert subprocess.Popen(old.args, stdout=subprocess.PIPE).stdout.readline()
@@ -462,12 +450,11 @@ def test_a_host_that_is_cut_off_does_not_call_a_new_hosts_worker_gone(tmp_path):
             sender.send(new.id, "for a live worker", timeout=1)
 
 
-def test_a_worker_of_no_host_is_called_gone_only_if_every_host_has_been_heard(start, connect):
-    nodes = start(3).nodes
-    sender = connect(nodes[0])
+def test_a_worker_of_no_host_is_called_gone_only_if_the_log_has_been_read(start, connect):
+    cluster = start(3)
+    sender = connect(cluster.nodes[0])
     nobody = sender.id.split("-")[0] + "-w99.1"
-    # A registry that has gone back may hide a join, which the silent host knows of.
-    with paused(nodes[2].pid), pytest.raises((moorings.Timeout, moorings.Unavailable)):
+    with paused(cluster.arbiter.pid), pytest.raises((moorings.Timeout, moorings.Unavailable)):
         sender.send(nobody, "for nobody", timeout=0.5)
     with pytest.raises(moorings.PeerGone):
         sender.send(nobody, "for nobody", timeout=2)

@@ -1,22 +1,28 @@
-//! One published name: the real transactions and the real record, with keepers that are only a set.
+//! One published name: the real transactions and the real table, with keepers that are only a set.
 //!
 //! Each ticket has values in two groups, which are saved and ended one at a time. Any transaction can be
-//! held up at any point for any time, so every pause is among the orders that are tried.
+//! held up at any point for any time, so every pause is among the orders that are tried. A group's
+//! keeper applies no more of the log than it has been made to. In every state, a recovery that had only
+//! that keeper's log must be true to what it keeps.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::BTreeSet, sync::Arc};
 
 use moorings_protocol::{
-    Change, ClusterId, Flaw, GroupId, Handle, NodeId, Reason, Settings, TicketId, ValueId, View,
+    Change, ClusterId, Flaw, GroupId, Handle, NodeId, Reason, Settings, TicketId, ValueId,
     WorkerId,
-    published::{
-        Action, Failure, KeepersTask, Kept, Label, Proposal, PublishedTicket, Record, Reply,
-        Transaction,
-    },
+    published::{Action, Failure, KeepersTask, Proposal, Reply, Transaction},
+    table::{self, Batch, Entry, Op, OpResult, Table, names},
 };
 
 use crate::{Model, Violation, profile, settings, shared::Shared};
 
-const WORKERS_NAME: &str = "coordinator";
+const NAME: &str = "checkpoint";
+
+/// Every body is in the first.
+const GROUPS: [GroupId; 2] = [GroupId(1), GroupId(2)];
+
+/// It is never expelled. It sweeps, and its workers take names over.
+const FIRST: NodeId = NodeId(1);
 
 /// What one worker asks for, each on a node of its own. The first publishes before the rest begin.
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -30,42 +36,33 @@ pub enum Wish {
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct NameFaults {
-    /// The node's peers cut it off. It may run on, and still reaches the registry.
+    /// The node's peers cut it off. It may run on, and its operations still reach the leader.
     pub expulsions: u8,
     pub abandons: u8,
-    /// A swap gets no answer, and is made at any later time or never.
-    pub lost_swaps: u8,
-    pub restores: u8,
-    pub lookups: u8,
+    /// The first member ends a discard that its own node is still ending.
+    pub early_sweeps: u8,
 }
 
 #[derive(Clone, Hash)]
 pub struct Published {
     settings: Settings,
-    view: Shared<View>,
-    record: Record,
-    kept: BTreeMap<(ValueId, TicketId), Label>,
+    /// As of each index.
+    tables: Vec<Shared<Table>>,
+    /// How far each group's keeper has applied the log.
+    applied: [u64; 2],
+    kept: BTreeSet<(GroupId, TicketId)>,
     runners: Vec<Runner>,
-    late_swaps: Vec<(Record, Record)>,
-    /// The record that a lookup has read, since the worker lost its name.
-    lookup: Option<Record>,
     left: NameFaults,
-    was_restored: bool,
-    /// The tickets that were being saved during a restore.
-    saved_across: BTreeSet<TicketId>,
-    is_name_lost: bool,
-    /// Somebody has seen or changed the name since then, so the worker's fate is settled.
-    is_fence_up: bool,
-    /// In the order of their commits. A restore takes back those that it leaves out.
-    committed: Vec<TicketId>,
+    /// Each change that has been made, with its entry's index.
+    made: Vec<(TicketId, u64)>,
 }
 
 #[derive(Clone, Hash)]
 struct Runner {
+    node: NodeId,
     transaction: Transaction,
-    /// A sweep has none.
+    /// One that ends a discard has none.
     wish: Option<Wish>,
-    action: Option<Action>,
     groups_done: usize,
 }
 
@@ -73,88 +70,120 @@ struct Runner {
 pub enum NameStep {
     Act(usize),
     Sweep(TicketId),
+    SweepEarly(TicketId),
     Expel(usize),
-    Abandon(usize),
-    LoseSwap(usize),
-    LandSwap(usize),
-    TakeName,
-    BeginLookup,
-    EndLookup,
-    Restore,
-    RestoreAgain,
+    /// With whether an operation that it has submitted can still be taken back.
+    Abandon(usize, bool),
+    TakeName(WorkerId),
 }
 
 impl Published {
     pub fn new(wishes: &[Wish], faults: NameFaults, flaw: Option<Flaw>) -> Self {
         let settings = settings(flaw);
-        let joins = (0..=wishes.len()).map(|number| Change::Join(profile(number)));
-        let view = View::empty(ClusterId(1), &settings).after(joins);
-        assert!(view.knows_group(GroupId(2)), "a restore trusts a record of later groups");
+        let mut table = Table::new(ClusterId(1), &settings);
+        let joins = (0..wishes.len()).map(|number| Change::Join(profile(number)));
+        table.view = Arc::new(table.view.after(joins));
         let mut model = Self {
             settings,
-            view: Shared::new(view),
-            record: Record::default(),
-            kept: BTreeMap::new(),
+            tables: vec![Shared::new(table)],
+            applied: [0; 2],
+            kept: BTreeSet::new(),
             runners: Vec::new(),
-            late_swaps: Vec::new(),
-            lookup: None,
             left: faults,
-            was_restored: false,
-            saved_across: BTreeSet::new(),
-            is_name_lost: false,
-            is_fence_up: false,
-            committed: Vec::new(),
+            made: Vec::new(),
         };
         model.begin(wishes[0]);
-        while model.runners[0].action.is_some() {
+        while model.runners[0].transaction.action().is_some() {
             model.act(0).expect("nothing has gone wrong yet");
         }
         wishes[1..].iter().for_each(|wish| model.begin(*wish));
         model
     }
 
-    fn begin(&mut self, wish: Wish) {
-        let number = self.runners.len() as u32 + 1;
-        let maker = WorkerId { node: NodeId(number), index: 0 };
-        let id = TicketId { maker, serial: 1 };
-        let has_handles = matches!(wish, Wish::Publish | Wish::PublishByName);
-        let handles = if has_handles { handles_of(id).to_vec() } else { Vec::new() };
-        let by_name = is_by_name(Some(wish)).then(|| (WORKERS_NAME.into(), maker));
-        self.run(
-            Transaction::new(id, Proposal { handles, required: 0, by_name }, &self.settings),
-            Some(wish),
-        );
+    fn table(&self) -> &Table {
+        self.tables.last().expect("there is one from the start")
     }
 
-    fn run(&mut self, transaction: Transaction, wish: Option<Wish>) {
-        self.runners.push(Runner {
-            action: transaction.action(1),
-            transaction,
-            wish,
-            groups_done: 0,
-        });
+    fn append(&mut self, entry: &Entry) {
+        let mut table = self.table().clone();
+        table.apply(self.tables.len() as u64, entry);
+        self.tables.push(Shared::new(table));
+    }
+
+    /// A node that has been expelled gets no result.
+    fn submit(&mut self, node: NodeId, op: Op) -> Option<OpResult> {
+        let number = self.table().receipt(node).0 + 1;
+        self.append(&Entry::Batches(vec![Batch { node, number, ops: vec![op] }]));
+        self.table().receipt(node).1.first().cloned()
+    }
+
+    fn claim(&mut self, worker: WorkerId, holder: WorkerId) {
+        let (name, from) = (holder.to_string(), Some(holder));
+        self.submit(worker.node, Op::Name(names::Op::Claim { name, worker: worker.index, from }));
+    }
+
+    fn begin(&mut self, wish: Wish) {
+        let node = NodeId(self.runners.len() as u32 + 1);
+        let id = TicketId { maker: WorkerId { node, index: 0 }, serial: 1 };
+        let handle = |group| Handle { value: ValueId::new(group, node.0.into()), size: 1, carried: false };
+        let has_handles = matches!(wish, Wish::Publish | Wish::PublishByName);
+        let handles = if has_handles { GROUPS.map(handle).to_vec() } else { Vec::new() };
+        let by = named_worker(node, Some(wish)).inspect(|worker| self.claim(*worker, *worker));
+        let proposal = Proposal { handles, required: 0, by };
+        let transaction = Transaction::new(NAME.into(), id, proposal, &self.settings);
+        self.runners.push(Runner { node, transaction, wish: Some(wish), groups_done: 0 });
+    }
+
+    fn end(&mut self, node: NodeId, discard: TicketId) {
+        let (name, ticket) = self.table().published.discard(discard).expect("it is one").clone();
+        let transaction = Transaction::ending(name, ticket, self.table().index, &self.settings);
+        self.runners.push(Runner { node, transaction, wish: None, groups_done: 0 });
     }
 
     fn is_cut_off(&self, runner: &Runner) -> bool {
-        runner.wish.is_some() && self.view.has_expelled(runner.transaction.id().maker.node)
+        self.table().view.has_expelled(runner.node)
     }
 
     fn act(&mut self, index: usize) -> Result<(), Violation> {
-        let reply = match self.runners[index].action.clone().expect("it has a step to take") {
-            Action::Read => Reply::Record(self.record.clone()),
-            Action::Swap { from, to } => match self.swap(&from, &to)? {
-                true => Reply::Record(to),
-                false => Reply::Conflict,
-            },
-            Action::CheckName(..) => Reply::HasName(!self.is_name_lost),
-            Action::Keepers(_) if self.is_cut_off(&self.runners[index]) => return Ok(()),
+        let Runner { node, wish, groups_done, ref transaction } = self.runners[index];
+        let id = transaction.id();
+        let reply = match transaction.action().expect("it has a step to take") {
+            Action::Read => Reply::Done,
+            Action::Submit(op) => {
+                let before = self.table().published.clone();
+                let Some(OpResult::Published(result)) = self.submit(node, Op::Published(op)) else {
+                    self.runners[index].groups_done = 1;
+                    return match self.table().published == before {
+                        true => Ok(()),
+                        false => Err(format!("{node} changed the table after its expulsion")),
+                    };
+                };
+                if let table::published::OpResult::Changed(old) = result {
+                    let names = &self.table().names;
+                    if named_worker(node, wish).is_some_and(|it| names.name_of(it).is_none()) {
+                        return Err(format!("{id} was committed after its worker was replaced"));
+                    }
+                    self.made.push((id, self.table().index));
+                    old.inspect(|discard| self.end(node, *discard));
+                }
+                Reply::Applied(result, self.table().index)
+            }
+            Action::Await { index, groups, .. } => {
+                for (group, applied) in GROUPS.iter().zip(&mut self.applied) {
+                    *applied = if groups.contains(group) { index.max(*applied) } else { *applied };
+                }
+                Reply::Done
+            }
             Action::Keepers(task) => {
-                let runner = &mut self.runners[index];
-                runner.groups_done += 1;
-                if !keep(&mut self.kept, &task, runner.groups_done - 1) {
+                match task {
+                    KeepersTask::Save { .. } => self.kept.insert((GROUPS[groups_done], id)),
+                    KeepersTask::End(_) => self.kept.remove(&(GROUPS[groups_done], id)),
+                };
+                self.runners[index].groups_done += 1;
+                if groups_done + 1 < GROUPS.len() {
                     return Ok(());
                 }
-                Reply::Keepers(Ok(()))
+                Reply::Done
             }
         };
         self.reply(index, reply);
@@ -164,236 +193,142 @@ impl Published {
     fn reply(&mut self, index: usize, reply: Reply) {
         let runner = &mut self.runners[index];
         runner.transaction.on_reply(reply);
-        (runner.action, runner.groups_done) = (runner.transaction.action(1), 0);
-        if runner.action.is_none() && runner.wish.is_none() {
+        runner.groups_done = 0;
+        if runner.transaction.action().is_none() && runner.wish.is_none() {
             self.runners.remove(index);
         }
     }
 
-    fn swap(&mut self, from: &Record, to: &Record) -> Result<bool, Violation> {
-        if self.record != *from {
-            return Ok(false);
-        }
-        self.record = to.clone();
-        for id in to.committed().filter(|id| from.committed().all(|before| before != *id)) {
-            let wish = self.runners.iter().find(|runner| runner.transaction.id() == id);
-            if self.is_fence_up && is_by_name(wish.and_then(|runner| runner.wish)) {
-                return Err(format!("{id} was committed after others saw its worker replaced"));
-            }
-            self.is_fence_up |= self.is_name_lost;
-            self.committed.push(id);
-        }
-        Ok(true)
+    /// Whether a node that is `among` these is ending it.
+    fn is_being_ended(&self, id: TicketId, among: impl Fn(&Runner) -> bool) -> bool {
+        self.runners.iter().any(|it| it.wish.is_none() && it.transaction.id() == id && among(it))
     }
 
-    /// The registry is emptied and restored. What was confirmed to a publisher must not be taken back.
-    fn restore(&mut self) -> Result<(), Violation> {
-        let entries = self.entries();
-        let was_sound = !std::mem::replace(&mut self.was_restored, true);
-        if was_sound && self.record.restored(&entries, &self.view, &[].into()) != self.record {
-            return Err("a restore would change a sound record".into());
+    /// What one group keeps must agree with the table at this index.
+    fn check_group(&self, group: GroupId, index: u64) -> Result<(), Violation> {
+        let names = &self.tables[index as usize].published;
+        let current = names.edition(NAME).map(|edition| edition.ticket.id);
+        if let Some(id) = current.filter(|id| !self.kept.contains(&(group, *id))) {
+            return Err(format!("at {index} the name means {id}, which {group:?} does not keep"));
         }
-        let is_saving =
-            |r: &&Runner| matches!(r.action, Some(Action::Keepers(KeepersTask::Save { .. })));
-        self.saved_across.extend(self.runners.iter().filter(is_saving).map(|r| r.transaction.id()));
-        self.record = Record::default().restored(&entries, &self.view, &[].into());
-        let current = self.record.current().map(|edition| edition.ticket.id);
-        while let Some(id) = self.committed.pop_if(|id| Some(*id) != current) {
-            let is_told = |r: &Runner| r.transaction.id() == id && r.wish.is_some() && is_ok(r);
-            if self.runners.iter().any(is_told) {
-                return Err(format!("the restore has lost {id}, whose publisher was told"));
-            }
+        let known: BTreeSet<_> = names.intents().chain(names.discards()).chain(current).collect();
+        match self.kept.iter().find(|kept| kept.0 == group && !known.contains(&kept.1)) {
+            Some((_, id)) => Err(format!("{group:?} keeps {id}, which the table lacks at {index}")),
+            None => Ok(()),
         }
-        Ok(())
-    }
-
-    fn entries(&self) -> Vec<Kept> {
-        let part = |(&(value, id), label): (&(ValueId, TicketId), &Label)| Kept {
-            ticket: PublishedTicket { id, groups: [value.group()].into() },
-            label: label.clone(),
-        };
-        self.kept.iter().map(part).collect()
     }
 }
 
-fn is_by_name(wish: Option<Wish>) -> bool {
-    matches!(wish, Some(Wish::PublishByName | Wish::UnpublishByName))
-}
-
-fn is_ok(runner: &Runner) -> bool {
-    runner.transaction.verdict().is_some_and(|verdict| verdict.is_ok())
-}
-
-fn handles_of(id: TicketId) -> [Handle; 2] {
-    let value = |group| ValueId::new(GroupId(group), id.maker.node.0.into());
-    [1, 2].map(|group| Handle { value: value(group), size: 1, carried: false })
-}
-
-/// Does one group's part of the task, and says whether that was the last.
-fn keep(kept: &mut BTreeMap<(ValueId, TicketId), Label>, task: &KeepersTask, part: usize) -> bool {
-    match task {
-        KeepersTask::Save { id, handles, .. } => {
-            let label = Label { name: String::new(), confirmed: None };
-            kept.insert((handles[part].value, *id), label);
-            part + 1 == handles.len()
-        }
-        KeepersTask::Confirm(edition) => {
-            let label = kept.get_mut(&(edition.body.value, edition.ticket.id));
-            label.into_iter().for_each(|label| label.confirmed = Some(edition.clone()));
-            true
-        }
-        KeepersTask::End(ticket) => {
-            let group = ticket.groups.iter().nth(part).expect("it has a group left");
-            kept.retain(|(value, id), _| (value.group(), *id) != (*group, ticket.id));
-            part + 1 == ticket.groups.len()
-        }
-    }
+fn named_worker(node: NodeId, wish: Option<Wish>) -> Option<WorkerId> {
+    let has_name = matches!(wish, Some(Wish::PublishByName | Wish::UnpublishByName));
+    has_name.then_some(WorkerId { node, index: 1 })
 }
 
 impl Model for Published {
     type Step = NameStep;
 
     fn owed_steps(&self) -> Vec<NameStep> {
-        let runners = self.runners.iter().enumerate();
-        let acts =
-            runners.filter(|(_, runner)| runner.action.is_some() && !self.is_cut_off(runner));
-        let is_swept = |id: &TicketId| {
-            self.runners
-                .iter()
-                .any(|runner| runner.wish.is_none() && runner.transaction.id() == *id)
-        };
-        let unfinished = self.record.orphans(&self.view).chain(self.record.committed());
-        let sweeps = unfinished.filter(|id| !is_swept(id)).map(NameStep::Sweep);
-        let lookup = self.lookup.as_ref().map(|_| NameStep::EndLookup);
-        acts.map(|(index, _)| NameStep::Act(index)).chain(sweeps).chain(lookup).collect()
+        let can_act = |it: &Runner| it.transaction.action().is_some() && !self.is_cut_off(it);
+        let acts = self.runners.iter().enumerate().filter(|(_, runner)| can_act(runner));
+        let orphans = self.table().published.discards().filter(|id| !self.is_being_ended(*id, can_act));
+        acts.map(|(index, _)| NameStep::Act(index)).chain(orphans.map(NameStep::Sweep)).collect()
     }
 
     fn optional_steps(&self) -> Vec<NameStep> {
         let (left, mut steps) = (self.left, Vec::new());
         let mut offer = |is_possible: bool, step| steps.extend(is_possible.then_some(step));
         for (index, runner) in self.runners.iter().enumerate() {
-            let Some(action) = &runner.action else { continue };
-            let (is_cut_off, is_wished) = (self.is_cut_off(runner), runner.wish.is_some());
-            let is_swap = matches!(action, Action::Swap { .. });
-            offer(is_cut_off, NameStep::Act(index));
-            offer(left.expulsions > 0 && is_wished && !is_cut_off, NameStep::Expel(index));
-            offer(
-                left.abandons > 0 && runner.transaction.verdict().is_none(),
-                NameStep::Abandon(index),
-            );
-            offer(left.lost_swaps > 0 && is_swap, NameStep::LoseSwap(index));
+            let Some(action) = runner.transaction.action() else { continue };
+            let is_submitted = matches!(action, Action::Submit(_));
+            if self.is_cut_off(runner) {
+                offer(is_submitted && runner.groups_done == 0, NameStep::Act(index));
+                continue;
+            }
+            offer(left.expulsions > 0 && runner.node != FIRST, NameStep::Expel(index));
+            if runner.wish.is_some() && runner.transaction.verdict().is_none() {
+                offer(left.abandons > 0, NameStep::Abandon(index, true));
+                offer(left.abandons > 0 && is_submitted, NameStep::Abandon(index, false));
+                if let Some(worker) = named_worker(runner.node, runner.wish) {
+                    offer(self.table().names.name_of(worker).is_some(), NameStep::TakeName(worker));
+                }
+            }
         }
-        (0..self.late_swaps.len()).for_each(|index| offer(true, NameStep::LandSwap(index)));
-        offer(self.runners.iter().any(|r| is_by_name(r.wish)), NameStep::TakeName);
-        offer(
-            left.lookups > 0 && self.is_name_lost && self.lookup.is_none(),
-            NameStep::BeginLookup,
-        );
-        offer(left.restores > 0, NameStep::Restore);
+        for id in self.table().published.discards() {
+            let is_swept = self.is_being_ended(id, |runner| runner.node == FIRST);
+            offer(left.early_sweeps > 0 && !is_swept, NameStep::SweepEarly(id));
+        }
         steps
     }
 
     fn take(&mut self, step: &NameStep) -> Result<(), Violation> {
         match *step {
             NameStep::Act(index) => self.act(index)?,
-            NameStep::Sweep(id) => {
-                self.run(Transaction::sweep(id, &self.record, &self.settings), None)
+            NameStep::Sweep(id) => self.end(FIRST, id),
+            NameStep::SweepEarly(id) => {
+                self.left.early_sweeps -= 1;
+                self.end(FIRST, id);
             }
             NameStep::Expel(index) => {
                 self.left.expulsions -= 1;
-                let node = self.runners[index].transaction.id().maker.node;
-                self.view = Shared::new(self.view.after([Change::Expel(node)]));
+                self.runners[index].groups_done = 0;
+                let view = &self.table().view;
+                let next = view.after([Change::Expel(self.runners[index].node)]);
+                self.append(&EXPULSION);
             }
-            NameStep::Abandon(index) => {
+            NameStep::Abandon(index, is_unsent) => {
                 self.left.abandons -= 1;
-                let runner = &mut self.runners[index];
-                runner.transaction.abandon();
-                if matches!(runner.action, Some(Action::Keepers(KeepersTask::Save { .. }))) {
-                    self.reply(index, Reply::Keepers(Err(Reason::Abandoned)));
+                let transaction = &mut self.runners[index].transaction;
+                if transaction.abandon() && is_unsent {
+                    let is_saving = matches!(transaction.action(), Some(Action::Keepers(_)));
+                    let failed = Reply::Failed(Reason::Abandoned);
+                    self.reply(index, if is_saving { failed } else { Reply::Withdrawn });
                 }
             }
-            NameStep::LoseSwap(index) => {
-                self.left.lost_swaps -= 1;
-                if let Some(Action::Swap { from, to }) = self.runners[index].action.clone() {
-                    self.late_swaps.push((from, to));
-                }
-                self.reply(index, Reply::Failed);
-            }
-            NameStep::LandSwap(index) => {
-                let (from, to) = self.late_swaps.remove(index);
-                self.swap(&from, &to)?;
-            }
-            NameStep::TakeName => self.is_name_lost = true,
-            NameStep::BeginLookup => {
-                self.left.lookups -= 1;
-                self.lookup = Some(self.record.clone());
-            }
-            NameStep::EndLookup => {
-                let read = self.lookup.take().expect("one has begun");
-                match read.named_intents().next() {
-                    Some((id, ..)) => {
-                        self.swap(&read, &read.voiding(id))?;
-                        self.lookup = Some(self.record.clone());
-                    }
-                    None => self.is_fence_up = true,
-                }
-            }
-            NameStep::Restore => {
-                self.left.restores -= 1;
-                self.restore()?;
-            }
-            NameStep::RestoreAgain => {
-                self.record = self.record.restored(&self.entries(), &self.view, &[].into());
-                self.was_restored = false;
+            NameStep::TakeName(holder) => {
+                self.claim(WorkerId { node: FIRST, index: holder.node.0 }, holder);
             }
         }
         Ok(())
     }
 
     fn check(&self) -> Result<(), Violation> {
-        if let Some(id) = self.record.current().map(|edition| edition.ticket.id)
-            && !handles_of(id).iter().all(|handle| self.kept.contains_key(&(handle.value, id)))
-        {
-            return Err(format!("the name means {id}, which is not kept whole"));
+        for (group, applied) in GROUPS.into_iter().zip(self.applied) {
+            self.check_group(group, self.table().index)?;
+            self.check_group(group, applied)?;
         }
         for runner in self.runners.iter().filter(|runner| runner.wish.is_some()) {
             let (id, verdict) = (runner.transaction.id(), runner.transaction.verdict());
-            let is_wrong = match verdict {
-                None | Some(Err(Failure::Unknown)) => false,
-                Some(verdict) => verdict.is_ok() != self.committed.contains(&id),
-            };
-            if is_wrong {
-                return Err(format!("the verdict on {id} is {verdict:?}, which is not so"));
+            let made_at = self.made.iter().find(|made| made.0 == id).map(|made| made.1);
+            let has_body = matches!(runner.wish, Some(Wish::Publish | Wish::PublishByName));
+            match (verdict, made_at) {
+                (Some(Ok(_)), Some(index)) if has_body && self.applied[0] < index => {
+                    return Err(format!("{id} is confirmed, and its body's keeper could lose that"));
+                }
+                (None | Some(Err(Failure::Unknown)), _) | (Some(Ok(_)), Some(_)) | (Some(Err(_)), None) => {}
+                _ => return Err(format!("the verdict on {id} is {verdict:?}, which is not so")),
             }
         }
         Ok(())
     }
 
     fn check_at_rest(&self) -> Result<Option<NameStep>, Violation> {
-        let current = self.record.current().map(|edition| edition.ticket.id);
-        let kept: BTreeSet<TicketId> = self.kept.keys().map(|key| key.1).collect();
-        // Only its transaction knows of a ticket that was saved across a restore. If that node has been
-        // expelled too, the ticket is promised to go only with a second restore.
-        let is_stray =
-            |id: &TicketId| Some(*id) != current && self.view.has_expelled(id.maker.node);
-        if self.was_restored && kept.intersection(&self.saved_across).any(is_stray) {
-            return Ok(Some(NameStep::RestoreAgain));
+        let names = &self.table().published;
+        let current = names.edition(NAME).map(|edition| edition.ticket.id);
+        if let Some((_, id)) = self.kept.iter().find(|kept| Some(kept.1) != current) {
+            return Err(format!("{id} is kept for ever, and the name means {current:?}"));
         }
-        if !kept.iter().eq(&current) {
-            return Err(format!("{kept:?} are kept for ever, and the name means {current:?}"));
-        }
-        match self.record.has_attempts() {
-            true => Err(format!("the record is never tidied: {:?}", self.record)),
-            false => Ok(None),
+        match names.intents().chain(names.discards()).next() {
+            Some(id) => Err(format!("{id} stays in the table for ever")),
+            None => Ok(None),
         }
     }
 
     fn describe(&self, step: &NameStep) -> String {
         match *step {
             NameStep::Act(index) => {
-                let Runner { transaction, wish, action, .. } = &self.runners[index];
-                let action = format!("{action:?}");
-                format!("{} ({wish:?}): {}", transaction.id(), &action[..action.len().min(40)])
+                let Runner { node, transaction, wish, .. } = &self.runners[index];
+                let action = format!("{:?}", transaction.action());
+                format!("{node}, {} ({wish:?}): {action:.40}", transaction.id())
             }
             other => format!("{other:?}"),
         }

@@ -568,19 +568,20 @@ part!(keepers_lost_in_turn {
 part!(published_names {
     small: [
         published!([Publish, Publish, Unpublish], expulsions: 1, abandons: 1),
-        published!([Publish, PublishByName, Publish], lookups: 1) => {
-            a_name_that_is_checked_once_is_no_fence: CheckNameOnce;
+        published!([Publish, PublishByName, Publish], early_sweeps: 0) => {
+            a_commit_that_does_not_check_its_worker_is_no_fence: NoFence;
         },
-        published!([Publish, UnpublishByName], lookups: 1, lost_swaps: 2, abandons: 1),
-        published!([Publish, Publish], restores: 1, expulsions: 1, lost_swaps: 1) => {
-            an_unconfirmed_edition_is_lost_in_a_restore: NoConfirmation;
+        published!([Publish, UnpublishByName], expulsions: 1, abandons: 1, early_sweeps: 1),
+        published!([Publish, Publish], expulsions: 1, abandons: 1, early_sweeps: 2) => {
+            an_unconfirmed_edition_is_lost_in_a_recovery: NoConfirmation;
+            a_keeper_that_acts_ahead_of_its_log_misleads_a_recovery: ActBeforeApplied;
         },
     ],
     large: [
-        published!([Publish, Publish, Unpublish], lost_swaps: 1),
-        published!([Publish, PublishByName, Publish], lookups: 1, expulsions: 1),
+        published!([Publish, Publish, Unpublish], early_sweeps: 1),
+        published!([Publish, PublishByName, Publish], expulsions: 1),
     ],
     largest: [
-        published!([Publish, Publish, Publish], restores: 1),
+        published!([Publish, Publish, Publish], expulsions: 1, abandons: 1),
     ],
 });

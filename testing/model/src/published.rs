@@ -11,7 +11,7 @@ use moorings_protocol::{
     Change, ClusterId, Flaw, GroupId, Handle, NodeId, Reason, Settings, TicketId, ValueId,
     WorkerId,
     published::{Action, Failure, KeepersTask, Proposal, Reply, Transaction},
-    table::{self, Batch, Entry, Op, OpResult, Table, names},
+    table::{self, Batch, Difference, Entry, Op, OpResult, Table, names},
 };
 
 use crate::{Model, Violation, profile, settings, shared::Shared};
@@ -125,7 +125,8 @@ impl Published {
     fn begin(&mut self, wish: Wish) {
         let node = NodeId(self.runners.len() as u32 + 1);
         let id = TicketId { maker: WorkerId { node, index: 0 }, serial: 1 };
-        let handle = |group| Handle { value: ValueId::new(group, node.0.into()), size: 1, carried: false };
+        let handle =
+            |group| Handle { value: ValueId::new(group, node.0.into()), size: 1, carried: false };
         let has_handles = matches!(wish, Wish::Publish | Wish::PublishByName);
         let handles = if has_handles { GROUPS.map(handle).to_vec() } else { Vec::new() };
         let by = named_worker(node, Some(wish)).inspect(|worker| self.claim(*worker, *worker));
@@ -230,7 +231,8 @@ impl Model for Published {
     fn owed_steps(&self) -> Vec<NameStep> {
         let can_act = |it: &Runner| it.transaction.action().is_some() && !self.is_cut_off(it);
         let acts = self.runners.iter().enumerate().filter(|(_, runner)| can_act(runner));
-        let orphans = self.table().published.discards().filter(|id| !self.is_being_ended(*id, can_act));
+        let orphans =
+            self.table().published.discards().filter(|id| !self.is_being_ended(*id, can_act));
         acts.map(|(index, _)| NameStep::Act(index)).chain(orphans.map(NameStep::Sweep)).collect()
     }
 
@@ -273,7 +275,8 @@ impl Model for Published {
                 self.runners[index].groups_done = 0;
                 let view = &self.table().view;
                 let next = view.after([Change::Expel(self.runners[index].node)]);
-                self.append(&EXPULSION);
+                let difference = Difference::between(view, &next);
+                self.append(&Entry::View { difference, settled: Vec::new() });
             }
             NameStep::Abandon(index, is_unsent) => {
                 self.left.abandons -= 1;
@@ -302,9 +305,13 @@ impl Model for Published {
             let has_body = matches!(runner.wish, Some(Wish::Publish | Wish::PublishByName));
             match (verdict, made_at) {
                 (Some(Ok(_)), Some(index)) if has_body && self.applied[0] < index => {
-                    return Err(format!("{id} is confirmed, and its body's keeper could lose that"));
+                    return Err(format!(
+                        "{id} is confirmed, and its body's keeper could lose that"
+                    ));
                 }
-                (None | Some(Err(Failure::Unknown)), _) | (Some(Ok(_)), Some(_)) | (Some(Err(_)), None) => {}
+                (None | Some(Err(Failure::Unknown)), _)
+                | (Some(Ok(_)), Some(_))
+                | (Some(Err(_)), None) => {}
                 _ => return Err(format!("the verdict on {id} is {verdict:?}, which is not so")),
             }
         }

@@ -27,7 +27,6 @@ mod owner;
 mod repair;
 mod saves;
 
-use std::ops::Bound;
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -443,9 +442,7 @@ impl Keeper {
         let named = || handles.iter().map(|handle| handle.value).collect();
         let (op, values) = match op {
             TicketOp::Save(..) if are_there => (op, named()),
-            TicketOp::End(_)
-            | TicketOp::Spend(..)
-            | TicketOp::Reopen(..) => (op, named()),
+            TicketOp::End(_) | TicketOp::Spend(..) | TicketOp::Reopen(..) => (op, named()),
             TicketOp::EndInGroup(id) => (TicketOp::End(id), self.tickets.values_of(id, group)),
             _ => (TicketOp::Prepare, Vec::new()),
         };

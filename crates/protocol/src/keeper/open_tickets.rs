@@ -20,9 +20,7 @@ use std::{
 
 use crate::{
     EntryKey, GroupId, NodeId, Term, TicketEntry, TicketId, TicketPage, Time, ValueId, WorkerId,
-    context::Context,
-    deadline::Deadline,
-    message::Load,
+    context::Context, deadline::Deadline, message::Load,
 };
 
 pub(crate) const FIRST_TICKET: TicketId =

@@ -58,7 +58,8 @@ impl Directory {
         let holder = |name: &str| host.table().and_then(|table| table.names.holder(name));
         match event {
             HostEvent::Effect(Effect::Name(changed)) => {
-                if self.told.get(&changed.name).is_some_and(|it| Some(*it) != holder(&changed.name)) {
+                if self.told.get(&changed.name).is_some_and(|it| Some(*it) != holder(&changed.name))
+                {
                     self.overtaken.extend(self.told.remove(&changed.name));
                 }
             }

@@ -5,9 +5,8 @@
 
 use super::Node;
 use crate::{
-    CallId, Handle, Message, Misuse, NodeId, Reason, Term, Ticket, TicketId, TicketKind, ValueId, WorkerId,
-    published::KeepersTask,
-    ticket_calls::Goal,
+    CallId, Handle, Message, Misuse, NodeId, Reason, Term, Ticket, TicketId, TicketKind, ValueId,
+    WorkerId, published::KeepersTask, ticket_calls::Goal,
 };
 
 /// The index in the [`crate::Event::Done`] of a call that no worker made. No worker has it.

@@ -79,7 +79,12 @@ impl Publications {
 
     /// Begins a publish or an unpublish, if the host is a member. The proposal's worker must hold its
     /// handles until the verdict. There is none if the membership ends.
-    pub fn change(&mut self, host: &mut Host, name: String, proposal: Proposal) -> Option<ChangeId> {
+    pub fn change(
+        &mut self,
+        host: &mut Host,
+        name: String,
+        proposal: Proposal,
+    ) -> Option<ChangeId> {
         // The worker counts its own tickets, so this one is made in the node's name.
         let maker = WorkerId { node: host.node()?.id(), index: NODE_ITSELF };
         let id = TicketId { maker, serial: self.last_job + 1 };
@@ -225,7 +230,8 @@ impl Publications {
         let Some(table) = host.table() else { return };
         let Some((name, ticket)) = table.published.discard(id) else { return };
         if self.ending.insert(id) {
-            let job = Transaction::ending(name.clone(), ticket.clone(), table.index, &self.settings);
+            let job =
+                Transaction::ending(name.clone(), ticket.clone(), table.index, &self.settings);
             let number = self.add(job, false);
             if !self.lingering.put_off(number, name, now) {
                 self.act(number, host);

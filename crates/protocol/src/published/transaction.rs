@@ -95,7 +95,10 @@ enum Stage {
     AwaitIntent(u64),
     Save,
     Commit,
-    AwaitCommit { index: u64, was_published: bool },
+    AwaitCommit {
+        index: u64,
+        was_published: bool,
+    },
     AwaitDiscard(u64),
     End,
     Close,
@@ -151,7 +154,9 @@ impl Transaction {
             Stage::Read => Action::Read,
             Stage::Remove => Action::Submit(Op::Remove { name: name(), by: *by }),
             Stage::Intend => Action::Submit(Op::Intend { name: name(), ticket: ticket() }),
-            Stage::AwaitIntent(_) | Stage::AwaitDiscard(_) if self.settings.has(Flaw::ActBeforeApplied) => {
+            Stage::AwaitIntent(_) | Stage::AwaitDiscard(_)
+                if self.settings.has(Flaw::ActBeforeApplied) =>
+            {
                 Action::Await { index: 0, groups: BTreeSet::new(), even_absent: false }
             }
             Stage::AwaitIntent(index) | Stage::AwaitDiscard(index) => {
@@ -167,7 +172,11 @@ impl Transaction {
             }
             Stage::AwaitCommit { index, .. } => {
                 let index = if self.settings.has(Flaw::NoConfirmation) { 0 } else { index };
-                Action::Await { index, groups: [handles[0].value.group()].into(), even_absent: true }
+                Action::Await {
+                    index,
+                    groups: [handles[0].value.group()].into(),
+                    even_absent: true,
+                }
             }
             Stage::End => Action::Keepers(KeepersTask::End(ticket())),
             Stage::Close => Action::Submit(Op::Ended(id)),

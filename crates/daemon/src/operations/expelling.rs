@@ -6,8 +6,9 @@ use std::{sync::Arc, thread, time::Duration};
 
 use moorings_control::{Command, Refusal};
 use moorings_ipc::{Failure, FailureKind};
-use moorings_protocol::{NodeId, Settings, View, WorkerId, table::{Table, ToLog}};
+use moorings_protocol::{NodeId, Settings, View, table::{Table, ToLog}};
 use moorings_shm::awake_time;
+use serde::de::IgnoredAny;
 
 use super::{Cluster, POLL_INTERVAL, Result};
 use crate::{
@@ -55,8 +56,8 @@ impl Cluster<'_> {
     }
 
     fn answers(&self, node: NodeId) -> bool {
-        let question = Question::IsAlive(WorkerId { node, index: 0 });
-        !asking::ask::<bool>(self.inbox, vec![node], question).given.is_empty()
+
+        !asking::ask::<IgnoredAny>(self.inbox, vec![node], Question::Runs).given.is_empty()
     }
 
     /// Gives the view that shows it done.

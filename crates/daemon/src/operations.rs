@@ -17,7 +17,6 @@ use moorings_control::Command;
 use moorings_ipc::{Failure, FailureKind, Operation, Outcome, check_published_name};
 use moorings_protocol::{
     Group, Missing, NODE_ITSELF, NodeId, ParseIdError, TicketId, ValueId, View,
-    WorkerId,
 };
 use rustc_hash::FxHashMap;
 use serde::{Serialize, de::DeserializeOwned};

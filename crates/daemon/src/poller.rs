@@ -25,11 +25,6 @@ impl Poller {
         };
         self.0.register(&mut SourceFd(&file.as_fd().as_raw_fd()), source.into(), interest)
     }
-
-    pub fn unwatch(&self, file: &impl AsFd) {
-        // It fails only if the descriptor is not in the set.
-        _ = self.0.deregister(&mut SourceFd(&file.as_fd().as_raw_fd()));
-    }
 }
 
 /// What a descriptor in the poller is.

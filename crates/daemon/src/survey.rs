@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
 use moorings_protocol::{
-    Description, GroupSet, Health, Holder, Horizon, Host, Missing, Node, NodeId, TicketId,
+    Description, Health, Holder, Host, Missing, Node, NodeId, TicketId,
     Time, Traffic, ValueId, View, WorkerId,
 };
 use moorings_transport::Transport;

@@ -38,6 +38,7 @@ impl Dispatcher {
             HostEvent::Aside(from, bytes) => {
                 peers::dial_as_asked(&self.host, &self.transport, from, &bytes)
             }
+            HostEvent::Effect(_) | HostEvent::Result(..) | HostEvent::Read(_) | HostEvent::Snapshot => {}
             HostEvent::Mismatch(mismatch) => self.fail(mismatch),
         }
     }

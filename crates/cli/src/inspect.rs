@@ -11,15 +11,15 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use moorings_client::{Operation, Wait, operate};
 use moorings_daemon::report::{
-    self, AbsentKeeper, Counts, Expulsion, Holding, HostStatus, Inventory, Member, OutOfReach,
-    PAGE, Founded, Recovered, Roll, Status, Ticket, Why,
+    self, AbsentKeeper, Counts, Expulsion, Founded, Holding, HostStatus, Inventory, Member,
+    OutOfReach, PAGE, Recovered, Roll, Status, Ticket, Why,
 };
 use serde::de::DeserializeOwned;
 use tabwriter::TabWriter;
 
 use crate::words::{
-    IN_DOUBT, age, backups, broken_pair, holder_count, host_order, keeper, kind_of_holder, loader_of, log_warnings, voters,
-    name_or_id, repairs, size, slow_hosts,
+    IN_DOUBT, age, backups, broken_pair, holder_count, host_order, keeper, kind_of_holder,
+    loader_of, log_warnings, name_or_id, repairs, size, slow_hosts, voters,
 };
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);

@@ -16,7 +16,9 @@ pub fn voters(log: &Log) -> String {
 pub fn log_warnings(log: &Log) -> Vec<String> {
     let in_doubt = log.in_doubt.then(|| format!("in doubt after a recovery: {IN_DOUBT}"));
     let weak = log.log_stops_without.as_ref().map(|spot| {
-        format!("the loss of {spot} would stop the log; spread the voters with more hosts or an arbiter")
+        format!(
+            "the loss of {spot} would stop the log; spread the voters with more hosts or an arbiter"
+        )
     });
     [log.log_trouble.clone(), in_doubt, weak].into_iter().flatten().collect()
 }

@@ -64,11 +64,7 @@ pub(crate) fn greet_as_worker(
     })
 }
 
-fn greet<T: DeserializeOwned>(
-    address: &Path,
-    purpose: Purpose,
-    wait: Wait,
-) -> Result<Greeted<T>> {
+fn greet<T: DeserializeOwned>(address: &Path, purpose: Purpose, wait: Wait) -> Result<Greeted<T>> {
     let connection = retry(address, wait, || Connection::open(address))?;
     // Anyone can make a socket under /tmp, and what a node delivers gets unpickled.
     let node = socket::peer(&*connection).map_err(|error| unreachable_node(address, &error))?;

@@ -165,9 +165,7 @@ impl Worker {
         outrun_for: Duration,
         wait: Wait,
     ) -> Result<Option<Edition>> {
-        match self
-            .ask(PublishedCall::LookUp { name: name.into(), outrun_for }, wait)?
-        {
+        match self.ask(PublishedCall::LookUp { name: name.into(), outrun_for }, wait)? {
             Outcome::Published(edition) => Ok(edition),
             _ => Err(nonsense("the node's answer about a name")),
         }
@@ -221,11 +219,7 @@ impl Worker {
         let load = self.session().start(|| Ok(Call::Load { ticket, required: 0, ttl: None }))?;
         let mut load = load.or_undo(Undo::Drop(handles.into()));
         while !load.is_answered_within(LOOK_AGAIN_AFTER, WHAT, wait)? {
-            match self.current_edition(
-                name,
-                Duration::ZERO,
-                wait.for_at_most(LOOK_AGAIN_AFTER),
-            ) {
+            match self.current_edition(name, Duration::ZERO, wait.for_at_most(LOOK_AGAIN_AFTER)) {
                 Ok(current) if current != Some(edition) => {
                     return Err(Error::new(ErrorKind::HandleExpired, "it has been replaced"));
                 }
@@ -252,8 +246,6 @@ fn unreadable(name: &str, error: Error) -> Error {
     if error.kind != ErrorKind::HandleExpired {
         return Error::new(error.kind, format!("could not look up {name:?}: {error}"));
     }
-    let message = format!(
-        "{name:?} means an object which has been freed; publish the name again"
-    );
+    let message = format!("{name:?} means an object which has been freed; publish the name again");
     Error::new(ErrorKind::Unavailable, message)
 }

@@ -131,7 +131,11 @@ impl Waiting {
 
     /// The name, of either kind, that it waits for somebody to take.
     fn name(&self) -> Option<&String> {
-        if let Self::Name { name, .. } | Self::Appearance { name } = self { Some(name) } else { None }
+        if let Self::Name { name, .. } | Self::Appearance { name } = self {
+            Some(name)
+        } else {
+            None
+        }
     }
 
     pub fn part(handle: Handle, part: Slab, since: Time) -> Self {
@@ -176,8 +180,19 @@ pub struct Calls {
 
 impl Calls {
     pub fn new(expel_after: Duration) -> Self {
-        let (loads, by_worker, pulls, for_room, for_read, for_name, for_change) = Default::default();
-        Self { loads, expel_after, by_worker, count: 0, pulls, for_room, for_read, for_name, for_change }
+        let (loads, by_worker, pulls, for_room, for_read, for_name, for_change) =
+            Default::default();
+        Self {
+            loads,
+            expel_after,
+            by_worker,
+            count: 0,
+            pulls,
+            for_room,
+            for_read,
+            for_name,
+            for_change,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -225,7 +240,10 @@ impl Calls {
             Waiting::Part { part, .. } => moving(part.packed_bytes()),
             Waiting::Fetching { size, .. } => moving(size + incoming_bytes),
             Waiting::Backup { .. } => BACKUP_WAIT,
-            Waiting::View { .. } | Waiting::Joiner { .. } | Waiting::Peers(_) | Waiting::Change { .. } => moving(0),
+            Waiting::View { .. }
+            | Waiting::Joiner { .. }
+            | Waiting::Peers(_)
+            | Waiting::Change { .. } => moving(0),
         };
         calls.by_id.insert(id, OpenCall { waiting, deadline: now + patience });
         self.count += 1;

@@ -8,16 +8,10 @@ use std::{
 
 use mio::{Poll, Waker};
 use moorings_ipc::{Failure, Outcome};
-use moorings_protocol::{
-    Change, NodeId, SentMail, View, table::FromLog,
-};
+use moorings_protocol::{Change, NodeId, SentMail, View, table::FromLog};
 
 use crate::{
-    commander::Commander,
-    names::Claim,
-    poller::Source,
-    spills::DiskEvent,
-    survey::Question,
+    commander::Commander, names::Claim, poller::Source, spills::DiskEvent, survey::Question,
     workers::Attached,
 };
 

@@ -64,7 +64,9 @@ pub use moorings_shm::janitor::run as run_janitor;
 pub enum Start {
     Join,
     /// Founds a cluster at once, which only a launcher may do.
-    Found { voters: usize },
+    Found {
+        voters: usize,
+    },
 }
 
 pub struct Config {

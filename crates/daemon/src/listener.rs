@@ -161,9 +161,10 @@ impl Porter {
                 let answer = answer.map_err(|failure| log.standing().explain(failure));
                 (&*commander.0).write_all(&framed(&answer))
             }
-            Purpose::Work { .. } if self.descriptors.is_empty() => {
-                refuse(stream, refused("this is an arbiter, which has no workers; connect to a node"))
-            }
+            Purpose::Work { .. } if self.descriptors.is_empty() => refuse(
+                stream,
+                refused("this is an arbiter, which has no workers; connect to a node"),
+            ),
             Purpose::AwaitLeader => stream.write_all(&framed(&self.await_leader())),
             Purpose::Work { name, replace } => match self.admit(&stream, name, replace) {
                 Ok((attached, claim)) => self.welcome(&stream, attached, claim),
@@ -205,7 +206,8 @@ impl Porter {
             };
             let Some(name) = name else { return Ok((attached, 0)) };
             let worker = attached.worker;
-            let number = self.inbox.ask(|reply| Input::Claim(Claim { worker, name, replace, reply }));
+            let number =
+                self.inbox.ask(|reply| Input::Claim(Claim { worker, name, replace, reply }));
             return Ok((attached, number.ok_or_else(not_a_member)??));
         }
     }

@@ -84,7 +84,13 @@ impl Names {
         now: Time,
     ) {
         if let Some(change) = self.publications.change(host, name.clone(), Proposal::default()) {
-            self.removals.push(Removal { change, name, commander, deadline: now + LOG_WAIT, reply });
+            self.removals.push(Removal {
+                change,
+                name,
+                commander,
+                deadline: now + LOG_WAIT,
+                reply,
+            });
         }
     }
 
@@ -115,7 +121,8 @@ impl Names {
 
     /// By [`awake_time`].
     pub fn next_timer(&self, host: &Host) -> Option<Time> {
-        let read = self.directory.next_timer().map(|at| awake_time() + at.saturating_sub(boottime()));
+        let read =
+            self.directory.next_timer().map(|at| awake_time() + at.saturating_sub(boottime()));
         let removal = self.removals.first().map(|removal| removal.deadline);
         let timers = [read, removal, self.claims.next_timer(), self.publications.next_timer(host)];
         timers.into_iter().flatten().min()

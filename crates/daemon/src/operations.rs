@@ -32,8 +32,8 @@ use crate::{
     inbox::{Inbox, Input},
     out_of_reach::{Held, Reach},
     report::{
-        AbsentKeeper, BrokenPair, Counts, HolderKind, Holding, HostStatus, Inventory,
-        Member, OutOfReach, PAGE, Repair, Roll, Status, Ticket, Value, Why, page_of, walled_off_pairs,
+        AbsentKeeper, BrokenPair, Counts, HolderKind, Holding, HostStatus, Inventory, Member,
+        OutOfReach, PAGE, Repair, Roll, Status, Ticket, Value, Why, page_of, walled_off_pairs,
     },
     rounds::Rounds,
     spare_room::{self, Carried, SpareRoom},
@@ -428,7 +428,11 @@ impl<'a> Cluster<'a> {
         hosts
             .retain(|node| !self.view.members.contains_key(node) && !self.view.has_expelled(*node));
         missing.extend(hosts.into_iter().map(|node| Missing { node, is_silent: false }));
-        Ok(Roll { workers, silent_hosts: names(&missing, true), late_hosts: names(&missing, false) })
+        Ok(Roll {
+            workers,
+            silent_hosts: names(&missing, true),
+            late_hosts: names(&missing, false),
+        })
     }
 
     fn inventory(&mut self, limit: usize) -> Result<Inventory> {

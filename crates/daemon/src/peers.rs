@@ -20,7 +20,9 @@ pub fn ask_to_dial(host: &mut Host, source: NodeId, lane: Lane) {
 }
 
 pub fn dial_as_asked(host: &Host, transport: &Transport, puller: NodeId, request: &[u8]) {
-    if let Some((puller, lane)) = among(&[puller], host).pop().zip(postcard::from_bytes(request).ok()) {
+    if let Some((puller, lane)) =
+        among(&[puller], host).pop().zip(postcard::from_bytes(request).ok())
+    {
         transport.dial_puller(puller, lane);
     }
 }

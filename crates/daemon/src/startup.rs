@@ -18,7 +18,10 @@ use crate::{
 };
 
 /// The log is started last, so that a node which can't start has joined nothing.
-pub fn open_port(config: &Config, inbox: &Inbox) -> io::Result<(Arc<Transport>, Profile, Unstarted)> {
+pub fn open_port(
+    config: &Config,
+    inbox: &Inbox,
+) -> io::Result<(Arc<Transport>, Profile, Unstarted)> {
     let (unstarted, store) = (Unstarted::new(), random()?);
     let (log, inbox) = (unstarted.log.clone(), inbox.clone());
     let own = transport::Config {

@@ -3,8 +3,8 @@
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
 use moorings_protocol::{
-    Description, Health, Holder, Host, Missing, Node, NodeId, TicketId,
-    Time, Traffic, ValueId, View, WorkerId,
+    Description, Health, Holder, Host, Missing, Node, NodeId, TicketId, Time, Traffic, ValueId,
+    View, WorkerId,
 };
 use moorings_transport::Transport;
 use rustc_hash::FxHashMap;

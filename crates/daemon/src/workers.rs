@@ -317,9 +317,8 @@ impl Workers {
     pub fn notify(&mut self, worker: WorkerId, notice: &Notice) {
         if let Some(session) = self.sessions.get_mut(&worker) {
             match (notice, self.log_trouble.as_deref()) {
-                (Notice::Done(call, Err(failure)), trouble @ Some(_)) => {
-                    session.notify(&Notice::Done(*call, Err(with_trouble(failure.clone(), trouble))))
-                }
+                (Notice::Done(call, Err(failure)), trouble @ Some(_)) => session
+                    .notify(&Notice::Done(*call, Err(with_trouble(failure.clone(), trouble)))),
                 _ => session.notify(notice),
             }
             self.written_to.push(worker);

@@ -62,10 +62,7 @@ pub enum Route {
 #[derive(Debug)]
 pub enum ControlEvent {
     Packet(Route, Packet),
-    Dialled {
-        address: String,
-        outcome: Result<(), DialFailure>,
-    },
+    Dialled { address: String, outcome: Result<(), DialFailure> },
 }
 
 #[derive(Clone, Debug)]

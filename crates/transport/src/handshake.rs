@@ -262,7 +262,9 @@ pub async fn accept(
         let greeting: Greeting = session.receive().await?;
         let membership = match greeting.purpose {
             Purpose::Seek(store) if store != shared.store => None,
-            Purpose::Control | Purpose::Seek(_) => Some(Arc::new(Membership::new(greeting.cluster, greeting.to))),
+            Purpose::Control | Purpose::Seek(_) => {
+                Some(Arc::new(Membership::new(greeting.cluster, greeting.to)))
+            }
             _ => shared.membership(),
         };
         let verdict = match &membership {

@@ -445,7 +445,9 @@ impl Transport {
 
     /// While the log shows that a peer has stopped renewing its lease, no other path to it is looked for.
     pub fn set_lapsed(&self, peer: NodeId, has_lapsed: bool) {
-        if let Some(membership) = self.shared.membership().filter(|it| it.introduced(peer).is_some()) {
+        if let Some(membership) =
+            self.shared.membership().filter(|it| it.introduced(peer).is_some())
+        {
             membership.pool(peer).path.set_lapsed(has_lapsed);
         }
     }

@@ -131,12 +131,7 @@ impl Taken {
     }
 }
 
-async fn answers(
-    through: Through,
-    shared: &Shared,
-    membership: &Membership,
-    peer: &Peer,
-) -> bool {
+async fn answers(through: Through, shared: &Shared, membership: &Membership, peer: &Peer) -> bool {
     match handshake::dial_through(through, shared, membership, peer, Purpose::Probe).await {
         // Whatever answers at that address is as wrong on any other path.
         Err(Failure::WrongNode) => through.is_none(),

@@ -14,7 +14,8 @@ const BYTES: [u8; 1000] = [7; 1000];
 fn start(node: u32) -> (Transport, mpsc::Receiver<Event>, Peer) {
     let (sender, events) = mpsc::channel();
     let listen = ([127, 0, 0, 1], 0).into();
-    let config = Config { listen, secret: b"the tide is out".into(), encrypts_values: false, store: 1 };
+    let config =
+        Config { listen, secret: b"the tide is out".into(), encrypts_values: false, store: 1 };
     let transport = Transport::start(config, move |event| drop(sender.send(event))).unwrap();
     transport.set_identity(Some((ClusterId(1), NodeId(node))));
     let peer = Peer { node: NodeId(node), address: transport.local_addr().to_string() };

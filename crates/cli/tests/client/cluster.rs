@@ -77,7 +77,8 @@ impl Cluster {
             .unwrap();
         let mut ready = String::new();
         BufReader::new(node.stdout.as_mut().unwrap()).read_line(&mut ready).unwrap();
-        let ready: serde_json::Value = serde_json::from_str(&ready).expect("the node did not start");
+        let ready: serde_json::Value =
+            serde_json::from_str(&ready).expect("the node did not start");
         (node, ready["listen"].as_str().unwrap().into())
     }
 

@@ -364,16 +364,10 @@ fn in_a_call_about_a_published_name() {
         change("state", &[Handle { carried: true, ..forged }]),
         PublishedCall::Await { name: "x".repeat(1000) },
         change("", &[]),
-        PublishedCall::LookUp {
-            name: "x".repeat(1000),
-            outrun_for: Duration::MAX,
-        },
+        PublishedCall::LookUp { name: "x".repeat(1000), outrun_for: Duration::MAX },
     ] {
         let mut vandal = Vandal::attach(&cluster.address(1));
-        let hint = PublishedCall::LookUp {
-            name: "state".into(),
-            outrun_for: Duration::MAX,
-        };
+        let hint = PublishedCall::LookUp { name: "state".into(), outrun_for: Duration::MAX };
         vandal.ask(&[
             Request::Call(CallId(1), Call::Published(hint)),
             Request::Call(CallId(2), Call::Published(call)),

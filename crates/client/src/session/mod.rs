@@ -50,7 +50,6 @@ pub(crate) use self::{
 use self::{notices::Notices, pins::Pins};
 use crate::{Error, ErrorKind, Result, Wait, task};
 
-
 /// Why a worker can do no more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum End {

@@ -19,7 +19,10 @@ use moorings_protocol::{
 use moorings_shm::boottime;
 use moorings_transport::{ControlEvent, Transport};
 
-pub use self::{standing::{Standing, with_trouble}, thread::survives_panic};
+pub use self::{
+    standing::{Standing, with_trouble},
+    thread::survives_panic,
+};
 use crate::{Config, Start, inbox::Inbox};
 
 /// How long a node that is stopping waits for another to take its vote.

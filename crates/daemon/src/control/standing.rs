@@ -79,7 +79,9 @@ impl Standing {
 
 pub fn with_trouble(failure: Failure, trouble: Option<&str>) -> Failure {
     match trouble.filter(|_| failure.kind == FailureKind::Unavailable) {
-        Some(trouble) => Failure::new(failure.kind, format!("{}. Also, {trouble}", failure.message)),
+        Some(trouble) => {
+            Failure::new(failure.kind, format!("{}. Also, {trouble}", failure.message))
+        }
         None => failure,
     }
 }

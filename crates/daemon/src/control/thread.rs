@@ -55,7 +55,9 @@ impl Seeds {
         let refusal = outcome.err().filter(|failure| failure.is_refusal).map(|it| it.cause);
         self.0.get_mut(address)?.clone_from(&refusal);
         let is_outvoted = self.0.values().flatten().count() * 2 > self.0.len();
-        refusal.filter(|_| is_outvoted).map(|why| format!("can't join the node at {address}: {why}"))
+        refusal
+            .filter(|_| is_outvoted)
+            .map(|why| format!("can't join the node at {address}: {why}"))
     }
 }
 

@@ -26,19 +26,28 @@ impl Dispatcher {
                 self.end_membership();
             }
             HostEvent::Seek(view, members) => {
-                let profile = |node| view.profile_of(node).expect("the view names all that are sought");
+                let profile =
+                    |node| view.profile_of(node).expect("the view names all that are sought");
                 let peer = |&node: &NodeId| Peer { node, address: profile(node).address.clone() };
                 // The rest have answered, or are not renewing their leases.
                 let rest = view.members.keys().filter(|node| !members.contains(node));
                 let thirds: Vec<_> = rest.map(peer).collect();
                 for node in &members {
-                    self.transport.seek(view.cluster, peer(node), profile(*node).store, thirds.clone());
+                    self.transport.seek(
+                        view.cluster,
+                        peer(node),
+                        profile(*node).store,
+                        thirds.clone(),
+                    );
                 }
             }
             HostEvent::Aside(from, bytes) => {
                 peers::dial_as_asked(&self.host, &self.transport, from, &bytes)
             }
-            HostEvent::Effect(_) | HostEvent::Result(..) | HostEvent::Read(_) | HostEvent::Snapshot => {}
+            HostEvent::Effect(_)
+            | HostEvent::Result(..)
+            | HostEvent::Read(_)
+            | HostEvent::Snapshot => {}
             HostEvent::Mismatch(mismatch) => self.fail(mismatch),
         }
     }

@@ -5,8 +5,8 @@
 
 mod events;
 mod inputs;
-mod names;
 mod log;
+mod names;
 mod requests;
 mod steps;
 
@@ -165,8 +165,13 @@ impl Dispatcher {
         let links = self.links.mend_at().map(|at| at.max(self.next_chores));
         let chores = [repairs, links].into_iter().flatten().fold(chores, Time::min);
         let chores = chores.max(self.after_chores.until);
-        let timers =
-            [self.host.next_tick(), self.leave_at, self.stop_at, self.next_release(), self.names.next_timer(&self.host)];
+        let timers = [
+            self.host.next_tick(),
+            self.leave_at,
+            self.stop_at,
+            self.next_release(),
+            self.names.next_timer(&self.host),
+        ];
         timers.into_iter().flatten().chain(self.dial_backs.next_at()).fold(chores, Time::min)
     }
 
@@ -232,17 +237,8 @@ impl Dispatcher {
     }
 
     fn call_handler(&mut self) -> CallHandler<'_> {
-        let Self { host, calls, workers, copies, names, view, now, .. } =
-            self;
-        CallHandler {
-            host,
-            calls,
-            workers,
-            copies,
-            names,
-            view: view.as_deref(),
-            now: *now,
-        }
+        let Self { host, calls, workers, copies, names, view, now, .. } = self;
+        CallHandler { host, calls, workers, copies, names, view: view.as_deref(), now: *now }
     }
 
     fn tick(&mut self) {

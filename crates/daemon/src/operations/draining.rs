@@ -33,7 +33,8 @@ pub fn unreachable_targets(host: &Host, transport: &Transport) -> Vec<String> {
         } else {
             return None;
         };
-        let dial = transport.dial_failure(peer).map(|why| format!(", and this host's dial failed: {why}"));
+        let dial =
+            transport.dial_failure(peer).map(|why| format!(", and this host's dial failed: {why}"));
         let address = &view.members[&peer].profile.address;
         Some(format!("{peer} at {address} ({symptom}{})", dial.unwrap_or_default()))
     };
@@ -49,7 +50,9 @@ impl Cluster<'_> {
     pub(super) fn drain(&mut self) -> Result<()> {
         static TURN: Mutex<()> = Mutex::new(());
         if self.me == NOBODY {
-            return Err(refused("an arbiter keeps no values; it gives up its vote when it is stopped"));
+            return Err(refused(
+                "an arbiter keeps no values; it gives up its vote when it is stopped",
+            ));
         }
         let turn = TURN.lock().expect("a panic ends the node");
         self.view = self.view_now()?;

@@ -6,7 +6,10 @@ use std::{sync::Arc, thread, time::Duration};
 
 use moorings_control::{Command, Refusal};
 use moorings_ipc::{Failure, FailureKind};
-use moorings_protocol::{NodeId, Settings, View, table::{Table, ToLog}};
+use moorings_protocol::{
+    NodeId, Settings, View,
+    table::{Table, ToLog},
+};
 use moorings_shm::awake_time;
 use serde::de::IgnoredAny;
 
@@ -56,7 +59,6 @@ impl Cluster<'_> {
     }
 
     fn answers(&self, node: NodeId) -> bool {
-
         !asking::ask::<IgnoredAny>(self.inbox, vec![node], Question::Runs).given.is_empty()
     }
 
@@ -103,7 +105,11 @@ impl Cluster<'_> {
                     _ => {}
                 }
             }
-            thread::sleep(Settings { expel_after: view.expel_after, ..Settings::default() }.renew_every().min(POLL_INTERVAL));
+            thread::sleep(
+                Settings { expel_after: view.expel_after, ..Settings::default() }
+                    .renew_every()
+                    .min(POLL_INTERVAL),
+            );
         }
     }
 }

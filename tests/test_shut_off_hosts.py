@@ -10,8 +10,7 @@ import pytest
 import moorings
 from faults import paused
 from network import Hosts, isolated, shell
-from support import MOORINGS, command, eventually
-from test_unnoticed_rollbacks import WrongAnswer, demand
+from support import MOORINGS, WrongAnswer, command, demand, eventually
 from toolchain import need
 
 pytestmark = pytest.mark.slow

@@ -1,4 +1,4 @@
-"""A take-over that is held up takes no name unless its caller hears of that, or that it may have."""
+"""A take-over that is held up takes a name only if its caller is told that it has, or may."""
 
 import contextlib
 import threading

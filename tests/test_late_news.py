@@ -16,7 +16,7 @@ pytestmark = pytest.mark.slow
 
 @pytest.fixture
 def day_1(start, connect):
-    """Gives the worker that published it, one on another host, and a way to hold up that host's changes."""
+    """Gives its publisher, a worker on another host, and a way to hold up that host's changes."""
     cluster = start(2)
     other, worker = map(connect, cluster.nodes)
     other.publish(LONG_NAME, "day 1")

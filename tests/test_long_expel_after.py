@@ -26,7 +26,7 @@ def test_what_a_dead_publisher_left_is_freed(start, connect):
     declare_dead(backup.id, home)
     publisher = connect(node)
     field = field.hand(maker, publisher)
-    # No host has room for the field's second copy, so it dies with its object saved, and not committed.
+    # No host has room for the field's second copy, so the ticket is saved and never committed.
     with ThreadPoolExecutor() as pool:
         pool.submit(publisher.publish, "state", field.handle, timeout=20)
         eventually(published)

@@ -1,4 +1,4 @@
-"""A recovery that may have lost a change to a name gives no answer about one, until that is accepted."""
+"""After a recovery that may have lost a change, no answer is given until that is accepted."""
 
 import pytest
 

@@ -265,7 +265,9 @@ impl Cluster {
         profile: Profile,
         dead: Option<NodeId>,
     ) -> Result<NodeId, Violation> {
-        self.publish(vec![Change::Join(profile)], dead)?;
+        let struck = dead.filter(|old| self.registry.profile_of(*old).store != profile.store);
+        let changes = struck.map(Change::Dead).into_iter().chain([Change::Join(profile)]);
+        self.publish(changes.collect(), dead)?;
         Ok(*self.view().members.keys().last().expect("a node has just joined"))
     }
 

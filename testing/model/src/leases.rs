@@ -1,230 +1,204 @@
-//! Real hosts that join, renew and expel through a registry, on a clock that moves in coarse ticks.
+//! Real hosts that join, renew and are expelled through a real leader, on a clock that moves in coarse ticks.
 //!
-//! Within a tick, their requests reach the registry in every order, and a read is two steps. A host
-//! can pause before any request or before hearing its answer, for any number of ticks or for ever.
+//! Between any two ticks a host can be paused or cut off, the leader can stop or be replaced, and a host's
+//! requests can be held up. Each fault lasts for any number of ticks, or for ever.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use moorings_protocol::{Flaw, Lease, NodeId, RegistryReply, RegistryRequest, Time, View};
+use moorings_protocol::{Flaw, NodeId, Time, table::Request, wire};
 
-use crate::{Model, Station, Store, Violation, settings, shared::Shared};
+use crate::{Log, Model, Station, Violation, profile, settings, shared::Shared};
 
-/// The longest time between two looks that a host counts in full.
 const TICK: Duration = Duration::from_secs(3);
 
-/// 30 s without a renewal, while the registry worked.
+/// Each host renews, and the leader beats, once in a round.
+const ROUND: Duration = Duration::from_millis(500);
+
+/// 30 s in which a host was paused or cut off, or the leader was out.
 const TICKS_TO_DESERVE_EXPULSION: u8 = 10;
 
 /// By then a silent host has been expelled, if nothing else was wrong.
-const TICKS_TO_BE_EXPELLED: u8 = 13;
+const TICKS_TO_BE_EXPELLED: u8 = 12;
 
 /// The bounds of a search.
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct LeaseFaults {
     /// How long the run lasts.
     pub ticks: u8,
-    /// Pauses begin before this tick. They end at any time.
-    pub pauses_before: u8,
+    /// Pauses and cuts begin before this tick. They end at any time.
+    pub begin_before: u8,
     pub pauses: u8,
+    pub cuts: u8,
     pub outages: u8,
-    /// Swaps that get no answer, and are applied at any later time or never.
-    pub late_swaps: u8,
-    /// The registry is copied at any moment, and restored from that copy at any later one.
-    pub rollback: bool,
-    /// Within a tick, the hosts use the registry one after another instead of in every order.
-    pub in_turn: bool,
+    pub elections: u8,
+    /// Requests that the leader hears again, at any later time.
+    pub late_requests: u8,
 }
 
 #[derive(Clone, Hash)]
 pub struct Leases {
     clients: Vec<Client>,
-    store: Shared<Store>,
+    log: Shared<Log>,
+    now: Time,
     tick: u8,
     left: LeaseFaults,
     is_down: bool,
-    late: Option<RegistryRequest>,
-    saved_store: Option<Shared<Store>>,
-    restored: bool,
+    late: Vec<Request>,
 }
 
 #[derive(Clone, Hash)]
 struct Client {
     station: Shared<Station>,
-    paused: bool,
-    view_read: Option<Option<Shared<Arc<View>>>>,
-    unheard: Option<RegistryReply>,
-    /// Ticks since its last renewal, in which the registry worked.
+    state: State,
+    /// Its next requests are kept for later.
+    is_copied: bool,
+    /// Ticks in a row in which it could not renew, and those of them in which that was its own fault.
+    unheard_ticks: u8,
     silent_ticks: u8,
-    /// The latest of those in a row in which a healthy host was watching.
+    /// It has had so many, and has not since had a whole tick in which to act on that.
+    deserves_expulsion: bool,
+    /// The latest silent ticks in a row in which the leader and another host ran.
     plainly_silent_ticks: u8,
-    /// It has been paused or has had no answer, in this tick.
-    troubled: bool,
-    was_ever_troubled: bool,
-    /// The last lease that it has heard that it wrote.
-    confirmed: u64,
+    healthy_ticks: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+enum State {
+    Running,
+    Paused,
+    CutOff,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum LeaseStep {
     Tick,
-    Serve(usize),
     Pause(usize),
-    ServeAndPause(usize),
-    Resume(usize),
+    CutOff(usize),
+    Return(usize),
     BeginOutage,
     EndOutage,
-    Delay(usize),
-    ApplyDelayed,
-    CopyRegistry,
-    RestoreRegistry,
+    Elect,
+    CopyRequests(usize),
+    RepeatRequests,
 }
 
 impl Leases {
     /// Hosts that are already members.
     pub fn joined(hosts: usize, faults: LeaseFaults, flaw: Option<Flaw>) -> Self {
-        let (stations, store) = Station::joined(hosts, &settings(flaw));
-        Self::new(stations, store, faults)
+        let (stations, log, now) = Station::joined(hosts, &settings(flaw));
+        Self::new(stations, log, now, faults)
     }
 
-    /// Hosts that start at the same moment on an empty registry.
+    /// Hosts that start at the same moment, in a cluster that has just been founded.
     pub fn founding(hosts: usize, faults: LeaseFaults, flaw: Option<Flaw>) -> Self {
-        let mut stations: Vec<_> = (1..=hosts).map(|n| Station::new(n, &settings(flaw))).collect();
-        stations.iter_mut().for_each(|station| station.tick(Time::ZERO));
-        Self::new(stations, Store::default(), faults)
+        let stations = (1..=hosts).map(|n| Station::new(n, &settings(flaw))).collect();
+        Self::new(stations, Log::new(&settings(flaw)), Time::ZERO, faults)
     }
 
-    fn new(stations: Vec<Station>, store: Store, left: LeaseFaults) -> Self {
+    fn new(stations: Vec<Station>, log: Log, now: Time, left: LeaseFaults) -> Self {
         let clients = stations.into_iter().map(|station| Client {
             station: Shared::new(station),
-            paused: false,
-            view_read: None,
-            unheard: None,
+            state: State::Running,
+            is_copied: false,
+            unheard_ticks: 0,
             silent_ticks: 0,
+            deserves_expulsion: false,
             plainly_silent_ticks: 0,
-            troubled: false,
-            was_ever_troubled: false,
-            confirmed: 0,
+            healthy_ticks: 0,
         });
-        Self {
-            clients: clients.collect(),
-            store: Shared::new(store),
-            tick: 0,
-            left,
-            is_down: false,
-            late: None,
-            saved_store: None,
-            restored: false,
-        }
+        let (clients, log) = (clients.collect(), Shared::new(log));
+        Self { clients, log, now, tick: 0, left, is_down: false, late: Vec::new() }
     }
 
-    fn now(&self) -> Time {
-        TICK * self.tick.into()
-    }
-
-    /// The host that has this membership, whether or not it knows yet.
-    fn client_of(&self, node: NodeId) -> Option<usize> {
-        let member = self.store.view.as_ref()?.members.get(&node)?;
-        (0..self.clients.len()).find(|n| crate::profile(n + 1).address == member.profile.address)
+    /// Each member, with the host that has that membership, whether or not it knows yet.
+    fn members(&self) -> Vec<(NodeId, usize)> {
+        let host = |store| (0..self.clients.len()).find(|n| profile(n + 1).store == store);
+        let members = self.log.table.view.members.iter();
+        members.filter_map(|(node, it)| Some((*node, host(it.profile.store)?))).collect()
     }
 
     fn advance(&mut self) -> Result<(), Violation> {
-        // However many are paused, one that has never been troubled must expel them.
-        self.clients.iter_mut().for_each(|client| client.was_ever_troubled |= client.troubled);
-        let has_steady_witness = self.clients.iter().any(|client| !client.was_ever_troubled);
-        let troubled = self.clients.iter().filter(|client| client.troubled).count();
-        for node in self.store.members().into_iter().filter(|_| !self.restored) {
-            let client = self.client_of(node).map(|index| &self.clients[index]);
-            if client.is_some_and(|client| client.plainly_silent_ticks >= TICKS_TO_BE_EXPELLED) {
-                return Err(format!("{node} is silent, and is not expelled"));
-            }
-        }
         self.tick += 1;
-        let (now, has_witness) = (self.now(), self.clients.len() > 1);
+        let is_watched = !self.is_down
+            && self.clients.iter().any(|it| it.healthy_ticks > 0 && it.state == State::Running);
         for client in &mut self.clients {
-            client.silent_ticks += u8::from(!self.is_down);
-            let is_watched = troubled == 1 && has_witness || has_steady_witness;
+            let is_silent = client.state != State::Running;
+            let count = |ticks: u8, goes_on: bool| if goes_on { ticks + 1 } else { 0 };
+            let is_unheard = is_silent || self.is_down;
+            client.unheard_ticks = count(client.unheard_ticks, is_unheard);
+            client.silent_ticks =
+                if is_unheard { client.silent_ticks + u8::from(is_silent) } else { 0 };
             client.plainly_silent_ticks =
-                if client.paused && is_watched { client.plainly_silent_ticks + 1 } else { 0 };
-            client.troubled = client.paused;
-            if !client.paused {
-                client.station.edit(|station| station.tick(now));
-            }
+                count(client.plainly_silent_ticks, is_silent && is_watched);
+            client.healthy_ticks = count(client.healthy_ticks, !is_unheard).min(2);
+            client.deserves_expulsion &= client.healthy_ticks < 2;
+            client.deserves_expulsion |= client.unheard_ticks >= TICKS_TO_DESERVE_EXPULSION
+                && client.silent_ticks >= TICKS_TO_DESERVE_EXPULSION - 1;
         }
-        Ok(())
-    }
-
-    /// Gives no reply after the first half of a read.
-    fn serve(&mut self, index: usize) -> Result<Option<RegistryReply>, Violation> {
-        let client = &mut self.clients[index];
-        let request = client.station.request.clone().expect("only a request is served");
-        let view_read = client.view_read.take();
-        Ok(match (request, view_read) {
-            _ if self.is_down => Some(RegistryReply::Failed),
-            (RegistryRequest::Read, None) => {
-                client.view_read = Some(self.store.view.clone().map(Shared::new));
-                None
-            }
-            (RegistryRequest::Read, Some(view)) => {
-                let (view, leases) = (view.as_deref().cloned(), self.store.leases.clone());
-                Some(RegistryReply::Read { view, leases })
-            }
-            (swap, _) => Some(self.swap(&swap)?),
-        })
-    }
-
-    fn swap(&mut self, swap: &RegistryRequest) -> Result<RegistryReply, Violation> {
-        let before = self.store.clone();
-        let reply = self.store.edit(|store| store.serve(swap));
-        let (RegistryRequest::SwapLease { node, to: Some(to), .. }, RegistryReply::Swapped(true)) =
-            (swap, &reply)
-        else {
-            return Ok(reply);
-        };
-        let index = self.client_of(*node).filter(|_| before.is_in_good_standing(*node));
-        let Some(client) = index.map(|index| &mut self.clients[index]) else { return Ok(reply) };
-        match to {
-            Lease::Renewed(_) => (client.silent_ticks, client.plainly_silent_ticks) = (0, 0),
-            Lease::Revoked(_) => return Err(format!("{node} is taken for stranded by one host")),
-            Lease::Expelled if self.restored => {}
-            Lease::Expelled if client.silent_ticks < TICKS_TO_DESERVE_EXPULSION => {
-                let silent = TICK * client.silent_ticks.into();
-                return Err(format!("{node} is expelled after {silent:?} of a working registry"));
-            }
-            Lease::Expelled | Lease::Missed(_) | Lease::Lapsed(_) => {}
+        let end = self.now + TICK;
+        while self.now < end {
+            self.now += ROUND;
+            self.run_round()?;
         }
-        Ok(reply)
+        let is_due =
+            |index: usize| self.clients[index].plainly_silent_ticks >= TICKS_TO_BE_EXPELLED;
+        match self.members().into_iter().find(|(_, index)| is_due(*index)) {
+            Some((node, _)) => Err(format!("{node} is silent, and is not expelled")),
+            None => Ok(()),
+        }
     }
 
-    fn answer(&mut self, index: usize, reply: RegistryReply) -> Result<(), Violation> {
-        let client = &mut self.clients[index];
-        client.troubled |= reply == RegistryReply::Failed;
-        if let Some(RegistryRequest::SwapLease { from, to: Some(Lease::Renewed(count)), .. }) =
-            client.station.request
-            && reply == RegistryReply::Swapped(true)
-        {
-            if client.confirmed
-                > if let Some(Lease::Renewed(from) | Lease::Missed(from) | Lease::Lapsed(from)) =
-                    from
-                {
-                    from
-                } else {
-                    0
+    fn run_round(&mut self) -> Result<(), Violation> {
+        let (now, members) = (self.now, self.members());
+        for client in self.clients.iter_mut().filter(|it| it.state != State::Paused) {
+            client.station.edit(|station| station.tick(now));
+        }
+        self.carry_frames();
+        // A second exchange carries what the first has led to.
+        for _ in 0..2 * u8::from(!self.is_down) {
+            for client in self.clients.iter_mut().filter(|it| it.state == State::Running) {
+                let requests = client.station.edit(|station| {
+                    station.catch_up(&self.log);
+                    station.take_requests()
+                });
+                if !requests.is_empty() && std::mem::take(&mut client.is_copied) {
+                    self.late = requests.clone();
                 }
-            {
-                return Err(format!("host {index} renews on a registry that has gone back"));
+                self.log.edit(|log| requests.into_iter().for_each(|it| log.hear(now, it)));
             }
-            client.confirmed = count;
+            for entry in self.log.edit(|log| log.append(now)) {
+                for client in self.clients.iter_mut().filter(|it| it.state == State::Running) {
+                    client.station.edit(|station| station.feed(entry.clone()));
+                }
+            }
         }
-        client.station.edit(|station| station.reply(reply));
-        if client.station.id().is_none() {
-            client.confirmed = 0;
+        for (node, index) in members {
+            let Client { station, deserves_expulsion, silent_ticks, .. } = &self.clients[index];
+            let has_ended = station.expulsions > 0 && station.id().is_none_or(|id| id > node);
+            if (has_ended || !self.log.is_in_good_standing(node)) && !deserves_expulsion {
+                return Err(format!(
+                    "{node} is expelled after {:?}",
+                    TICK * (*silent_ticks).into()
+                ));
+            }
         }
-        Ok(())
+        self.check()
     }
 
-    fn pause(&mut self, index: usize) {
-        self.left.pauses -= 1;
-        (self.clients[index].paused, self.clients[index].troubled) = (true, true);
+    fn carry_frames(&mut self) {
+        let running = self.clients.iter().enumerate().filter(|(_, it)| it.state == State::Running);
+        let nodes = Vec::from_iter(running.filter_map(|(n, it)| Some((n, it.station.id()?))));
+        for (&(writer, from), &(reader, to)) in
+            nodes.iter().flat_map(|a| nodes.iter().map(move |b| (a, b)))
+        {
+            let bytes = self.clients[writer].station.host.unwritten(to).to_vec();
+            let mut rest = &bytes[..];
+            while let Ok(Some((frame, length))) = wire::decode(rest) {
+                self.clients[writer].station.edit(|station| station.host.wrote(to, length));
+                self.clients[reader].station.edit(|station| _ = station.host.receive(from, frame));
+                rest = &rest[length..];
+            }
+        }
     }
 }
 
@@ -232,96 +206,67 @@ impl Model for Leases {
     type Step = LeaseStep;
 
     fn owed_steps(&self) -> Vec<LeaseStep> {
-        let is_asking =
-            |n: &usize| !self.clients[*n].paused && self.clients[*n].station.request.is_some();
-        let mut steps: Vec<_> =
-            (0..self.clients.len()).filter(is_asking).map(LeaseStep::Serve).collect();
-        if self.left.in_turn {
-            steps.truncate(1);
-        }
-        steps.extend((steps.is_empty() && self.tick < self.left.ticks).then_some(LeaseStep::Tick));
-        steps
+        (self.tick < self.left.ticks).then_some(LeaseStep::Tick).into_iter().collect()
     }
 
     fn optional_steps(&self) -> Vec<LeaseStep> {
-        let (mut steps, left) = (Vec::new(), self.left);
-        let turn = self.clients.iter().position(|c| !c.paused && c.station.request.is_some());
-        for (index, client) in self.clients.iter().enumerate() {
-            let may_ask = !left.in_turn || turn == Some(index);
-            if client.paused {
-                steps.push(LeaseStep::Resume(index));
-            } else if let Some(request) = client.station.request.as_ref().filter(|_| may_ask) {
-                if left.pauses > 0 && self.tick < left.pauses_before {
-                    steps.extend([LeaseStep::Pause(index), LeaseStep::ServeAndPause(index)]);
-                }
-                if left.late_swaps > 0 && self.late.is_none() && *request != RegistryRequest::Read {
-                    steps.push(LeaseStep::Delay(index));
-                }
-            }
-        }
-        let others = [
+        let left = self.left;
+        let mut steps = vec![
             (!self.is_down && left.outages > 0, LeaseStep::BeginOutage),
             (self.is_down, LeaseStep::EndOutage),
-            (!self.is_down && self.late.is_some(), LeaseStep::ApplyDelayed),
-            (left.rollback, LeaseStep::CopyRegistry),
-            (self.saved_store.is_some(), LeaseStep::RestoreRegistry),
+            (!self.is_down && left.elections > 0, LeaseStep::Elect),
+            (!self.is_down && !self.late.is_empty(), LeaseStep::RepeatRequests),
         ];
-        steps.extend(others.into_iter().filter(|step| step.0).map(|step| step.1));
+        for (index, client) in self.clients.iter().enumerate() {
+            let is_running = client.state == State::Running;
+            let may_begin = is_running && self.tick < left.begin_before;
+            steps.extend([
+                (may_begin && left.pauses > 0, LeaseStep::Pause(index)),
+                (may_begin && left.cuts > 0, LeaseStep::CutOff(index)),
+                (may_begin && left.late_requests > 0, LeaseStep::CopyRequests(index)),
+                (!is_running, LeaseStep::Return(index)),
+            ]);
+        }
         steps
+            .into_iter()
+            .filter(|step| step.0 && self.tick < left.ticks)
+            .map(|step| step.1)
+            .collect()
     }
 
     fn take(&mut self, step: &LeaseStep) -> Result<(), Violation> {
+        let (now, left) = (self.now, &mut self.left);
         match *step {
             LeaseStep::Tick => self.advance()?,
-            LeaseStep::Serve(index) => {
-                self.serve(index)?.map_or(Ok(()), |reply| self.answer(index, reply))?;
+            LeaseStep::Pause(index) => {
+                (self.clients[index].state, left.pauses) = (State::Paused, left.pauses - 1);
             }
-            LeaseStep::Pause(index) => self.pause(index),
-            LeaseStep::ServeAndPause(index) => {
-                self.clients[index].unheard = self.serve(index)?;
-                self.pause(index);
+            LeaseStep::CutOff(index) => {
+                (self.clients[index].state, left.cuts) = (State::CutOff, left.cuts - 1);
             }
-            LeaseStep::Resume(index) => {
-                let (now, client) = (self.now(), &mut self.clients[index]);
-                client.paused = false;
-                client.station.edit(|station| station.tick(now));
-                client.unheard.take().map_or(Ok(()), |reply| self.answer(index, reply))?;
-            }
-            LeaseStep::BeginOutage => {
-                (self.is_down, self.left.outages) = (true, self.left.outages - 1)
-            }
+            LeaseStep::Return(index) => self.clients[index].state = State::Running,
+            LeaseStep::BeginOutage => (self.is_down, left.outages) = (true, left.outages - 1),
             LeaseStep::EndOutage => self.is_down = false,
-            LeaseStep::Delay(index) => {
-                self.left.late_swaps -= 1;
-                self.late = self.clients[index].station.request.clone();
-                self.answer(index, RegistryReply::Failed)?;
+            LeaseStep::Elect => {
+                left.elections -= 1;
+                self.log.edit(|log| log.elect(now));
             }
-            LeaseStep::ApplyDelayed => {
-                _ = self.late.take().map(|swap| self.swap(&swap)).transpose()?
+            LeaseStep::CopyRequests(index) => {
+                (self.clients[index].is_copied, left.late_requests) =
+                    (true, left.late_requests - 1);
             }
-            LeaseStep::CopyRegistry => {
-                (self.saved_store, self.left.rollback) = (Some(self.store.clone()), false)
-            }
-            LeaseStep::RestoreRegistry => {
-                self.store = self.saved_store.take().expect("it was copied");
-                self.restored = true;
-                self.clients.iter_mut().for_each(|client| client.troubled = true);
+            LeaseStep::RepeatRequests => {
+                let late = std::mem::take(&mut self.late);
+                self.log.edit(|log| late.into_iter().for_each(|request| log.hear(now, request)));
             }
         }
         Ok(())
     }
 
     fn check(&self) -> Result<(), Violation> {
-        for station in self.clients.iter().map(|client| &client.station).filter(|_| !self.restored)
-        {
-            if let Some(why) = station.mismatch {
-                return Err(format!("a host stops for no cause: {why:?}"));
-            }
-            if let Some(why) = station.host.stall() {
-                return Err(format!("a host stalls for no cause: {why:?}"));
-            }
-            if let Some(id) = station.id().filter(|_| station.lease_until > self.now())
-                && !self.store.is_in_good_standing(id)
+        for station in self.clients.iter().map(|client| &client.station) {
+            if let Some(id) = station.id().filter(|_| station.lease_until > self.now)
+                && !self.log.is_in_good_standing(id)
             {
                 return Err(format!("{id} is expelled while its lease is valid"));
             }
@@ -330,10 +275,9 @@ impl Model for Leases {
     }
 
     fn check_at_rest(&self) -> Result<Option<LeaseStep>, Violation> {
-        for (index, client) in self.clients.iter().enumerate().filter(|(_, c)| !c.troubled) {
-            let station = &client.station;
-            let has_renewed = station.lease_until == self.now() + settings(None).expel_after;
-            if !has_renewed && station.host.stall().is_none() {
+        for (index, client) in self.clients.iter().enumerate().filter(|(_, c)| c.healthy_ticks > 1)
+        {
+            if client.station.lease_until + ROUND * 2 < self.now + settings(None).expel_after {
                 return Err(format!("host {index} is healthy, and has no new lease"));
             }
         }
@@ -341,14 +285,6 @@ impl Model for Leases {
     }
 
     fn describe(&self, step: &LeaseStep) -> String {
-        match *step {
-            LeaseStep::Serve(n) | LeaseStep::ServeAndPause(n) | LeaseStep::Delay(n) => {
-                match self.clients[n].station.request.as_ref().expect("only a request is served") {
-                    RegistryRequest::SwapView { to, .. } => format!("{step:?}: view {}", to.number),
-                    request => format!("{step:?}: {request:?}"),
-                }
-            }
-            _ => format!("{step:?} at {:?}", self.now()),
-        }
+        format!("{step:?} at {:?}", self.now)
     }
 }

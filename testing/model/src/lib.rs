@@ -28,7 +28,7 @@ pub use nests::NestFlaw;
 pub use published::{NameFaults, Published, Wish};
 pub use search::{Model, Report, Violation, search, threads};
 pub use shared::fingerprint;
-pub use station::{Station, Store};
+pub use station::{Log, Station};
 pub use walk::wander;
 
 use moorings_protocol::{Flaw, Profile, Settings};

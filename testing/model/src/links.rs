@@ -10,6 +10,8 @@ use crate::{Model, Station, Violation, settings, shared::Shared};
 #[derive(Clone, Hash)]
 pub struct Links {
     ends: [End; 2],
+    /// It stands still.
+    now: Time,
     breaks_left: u8,
     half_writes_left: u8,
 }
@@ -48,13 +50,13 @@ impl Links {
     pub fn new(sends: [u8; 2], breaks: u8, half_writes: u8, flaw: Option<Flaw>) -> Self {
         // With no window every tick is the end of one, so the clock need not move.
         let settings = Settings { window: Duration::ZERO, ..settings(flaw) };
-        let (stations, _) = Station::joined(2, &settings);
+        let (stations, _, now) = Station::joined(2, &settings);
         let ends = [0, 1].map(|end| {
             let mut station = Shared::new(stations[end].clone());
             station.edit(|station| station.node_mut().add_worker());
             End { station, sent: 0, to_send: sends[end], connections: vec![Vec::new()] }
         });
-        let mut links = Self { ends, breaks_left: breaks, half_writes_left: half_writes };
+        let mut links = Self { ends, now, breaks_left: breaks, half_writes_left: half_writes };
         // What the two say on joining is got out of the way.
         while links
             .ends
@@ -146,7 +148,7 @@ impl Model for Links {
                     sent.map_err(|misuse| misuse.to_string())
                 })?;
             }
-            LinkStep::EndWindow(end) => self.ends[end].station.edit(|s| s.tick(Time::ZERO)),
+            LinkStep::EndWindow(end) => self.ends[end].station.edit(|s| s.tick(self.now)),
             LinkStep::WriteAll(end) => self.write(end, 1),
             LinkStep::WriteHalf(end) => {
                 self.half_writes_left -= 1;

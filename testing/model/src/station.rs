@@ -1,111 +1,90 @@
-//! A real [`Host`] with a minimal driver, and a registry in memory.
+//! A real [`Host`] with a minimal driver, and the log of a leader that needs no vote but its own.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use moorings_protocol::{
-    ClusterId, Digest, Event, Host, HostEvent, Lease, Lineage, Mismatch, Node, NodeId, Profile,
-    RegistryReply, RegistryRequest, Settings, Testimony, Time, View,
+    ClusterId, Event, Host, HostEvent, Node, NodeId, Settings, Time,
+    table::{Entry, FromLog, Request, Sequencer, Table, ToLog},
 };
 
 use crate::profile;
 
-/// What the registry holds.
-#[derive(Clone, Debug, Default, PartialEq, Hash)]
-pub struct Store {
-    pub view: Option<Arc<View>>,
-    pub leases: BTreeMap<NodeId, Lease>,
-    pub annals: BTreeMap<Digest, Lineage>,
+/// Enough for a join, its view and its first beat, on a leader that rests between views.
+const ROUNDS_TO_JOIN: u32 = 50;
+const ROUND: Time = Time::from_millis(10);
+
+#[derive(Clone, Debug, Hash)]
+pub struct Log {
+    pub table: Table,
+    sequencer: Sequencer,
+    settings: Settings,
 }
 
-impl Store {
-    pub fn serve(&mut self, request: &RegistryRequest) -> RegistryReply {
-        RegistryReply::Swapped(match request {
-            RegistryRequest::Read => {
-                return RegistryReply::Read {
-                    view: self.view.clone(),
-                    leases: self.leases.clone(),
-                };
-            }
-            RegistryRequest::SwapLease { node, from, to }
-                if self.leases.get(node) == from.as_ref() =>
-            {
-                self.leases.remove(node);
-                self.leases.extend(to.map(|lease| (*node, lease)));
-                true
-            }
-            RegistryRequest::SwapView { from, to } if self.view == *from => {
-                self.annals.extend(from.as_ref().and_then(|from| from.entry_for_annals()));
-                self.view = Some(to.clone());
-                true
-            }
-            RegistryRequest::Trace { view, back_to } => {
-                let annals = |digest| Ok::<_, ()>(self.annals.get(&digest).cloned());
-                return RegistryReply::Traced(view.traces_back_to(back_to, annals) == Ok(true));
-            }
-            _ => false,
-        })
+impl Log {
+    pub fn new(settings: &Settings) -> Self {
+        let table = Table::new(ClusterId(1), settings);
+        let sequencer = Sequencer::new(Time::ZERO, settings, &table);
+        Self { table, sequencer, settings: settings.clone() }
     }
 
-    pub fn members(&self) -> Vec<NodeId> {
-        self.view.iter().flat_map(|view| view.members.keys().copied()).collect()
+    /// Another leader takes over. It knows only the table.
+    pub fn elect(&mut self, now: Time) {
+        self.sequencer = Sequencer::new(now, &self.settings, &self.table);
+    }
+
+    pub fn hear(&mut self, now: Time, request: Request) {
+        self.sequencer.on_request(now, &self.table, request);
+    }
+
+    /// Appends what is due, and returns it as a host is fed it.
+    pub fn append(&mut self, now: Time) -> Vec<FromLog> {
+        let entries = self.sequencer.poll(now, &self.table);
+        let commit = |entry: Entry| {
+            self.table.apply(self.table.index + 1, &entry);
+            FromLog::Entry(self.table.index, Arc::new(entry))
+        };
+        entries.into_iter().map(commit).collect()
     }
 
     /// In the view, and not marked for expulsion.
     pub fn is_in_good_standing(&self, node: NodeId) -> bool {
-        self.members().contains(&node) && self.leases.get(&node) != Some(&Lease::Expelled)
+        let is_marked = self.table.liveness.standing(node).is_some_and(|it| it.is_marked);
+        self.table.view.members.contains_key(&node) && !is_marked
     }
 }
 
 #[derive(Clone, Debug, Hash)]
 pub struct Station {
     pub host: Host,
-    /// The request that the registry has yet to answer.
-    pub request: Option<RegistryRequest>,
     /// Until when it would answer its workers.
     pub lease_until: Time,
     pub expulsions: u32,
-    /// Once it has been expelled, it reaches no member.
-    pub is_stranded: bool,
-    /// The addresses that it waits to hear from. With `None`, it finds nobody at any of them.
-    pub consulting: Option<Vec<String>>,
-    pub mismatch: Option<Mismatch>,
     /// What its node has said, oldest first.
     pub events: Vec<Event>,
-    now: Time,
 }
 
 impl Station {
     pub fn new(number: usize, settings: &Settings) -> Self {
-        Self::with_profile(profile(number), settings)
+        let host = Host::new(settings.clone(), profile(number));
+        Self { host, lease_until: Time::ZERO, expulsions: 0, events: Vec::new() }
     }
 
-    pub fn with_profile(profile: Profile, settings: &Settings) -> Self {
-        let cluster = ClusterId(profile.store);
-        Self {
-            host: Host::new(settings.clone(), profile, cluster),
-            request: None,
-            lease_until: Time::ZERO,
-            expulsions: 0,
-            is_stranded: false,
-            consulting: None,
-            mismatch: None,
-            events: Vec::new(),
-            now: Time::ZERO,
-        }
-    }
-
-    /// Stations that are nodes 1 to `count`, all in the latest view and with leases.
-    pub fn joined(count: usize, settings: &Settings) -> (Vec<Self>, Store) {
+    /// Stations that are nodes 1 to `count`, all in the latest view and with leases, and the time by then.
+    pub fn joined(count: usize, settings: &Settings) -> (Vec<Self>, Log, Time) {
         let mut stations: Vec<_> = (1..=count).map(|n| Self::new(n, settings)).collect();
-        let mut store = Store::default();
-        for _ in 0..2 {
+        let mut log = Log::new(settings);
+        for now in (0..ROUNDS_TO_JOIN).map(|round| ROUND * round) {
             for station in &mut stations {
-                station.host.catch_up();
-                station.tick(Time::ZERO);
-                station.use_registry(&mut store);
+                station.tick(now);
+                station.catch_up(&log);
+                station.take_requests().into_iter().for_each(|request| log.hear(now, request));
             }
+            if stations.iter().all(|station| station.lease_until > now) {
+                return (stations, log, now);
+            }
+            log.append(now);
         }
-        (stations, store)
+        panic!("the hosts have not joined");
     }
 
     pub fn id(&self) -> Option<NodeId> {
@@ -116,47 +95,50 @@ impl Station {
         self.host.node_mut().expect("the host is a member")
     }
 
-    /// Takes the host's events, sets its time, and takes its next request.
+    /// Takes the host's events, and sets its time.
     pub fn tick(&mut self, now: Time) {
-        self.now = now;
         self.take_events();
         self.host.note_running(now);
         self.host.tick(now);
         self.take_events();
-        self.request = self.request.take().or_else(|| self.host.poll_registry());
     }
 
-    pub fn reply(&mut self, reply: RegistryReply) {
-        self.request = None;
-        self.host.handle_registry(reply);
-        self.tick(self.now);
+    pub fn feed(&mut self, input: FromLog) {
+        self.host.on_log(input);
+        self.take_events();
     }
 
-    /// Serves requests until the host has no more.
-    pub fn use_registry(&mut self, store: &mut Store) {
-        while let Some(request) = &self.request {
-            self.reply(store.serve(request));
+    /// Gives it a snapshot, if it lacks any entry.
+    pub fn catch_up(&mut self, log: &Log) {
+        if self.host.table().is_none_or(|table| table.index < log.table.index) {
+            self.feed(FromLog::Snapshot(Box::new(log.table.clone())));
         }
+    }
+
+    /// For a host that has caught up, since it also answers its reads.
+    pub fn take_requests(&mut self) -> Vec<Request> {
+        let mut requests = Vec::new();
+        while let Some(output) = self.host.poll_log() {
+            match output {
+                ToLog::Request(request) => requests.push(request),
+                ToLog::Read(read) => self.feed(FromLog::Read(read)),
+                ToLog::CatchUp => {}
+            }
+        }
+        requests
     }
 
     pub fn take_events(&mut self) {
         while let Some(event) = self.host.poll_event() {
             match event {
                 HostEvent::Node(event) => self.events.push(event),
-                HostEvent::View(_) | HostEvent::Aside(..) => {}
                 HostEvent::LeaseUntil(until) => self.lease_until = until,
-                HostEvent::Expelled | HostEvent::Retreated => {
+                HostEvent::Expelled => {
                     (self.lease_until, self.expulsions) = (Time::ZERO, self.expulsions + 1);
                 }
-                HostEvent::Seek(..) if self.is_stranded => {}
                 HostEvent::Seek(_, all) => all.into_iter().for_each(|n| self.host.on_reached(n)),
-                HostEvent::Consult(all) => match &mut self.consulting {
-                    Some(consulting) => consulting.extend(all),
-                    None => all.iter().for_each(|a| self.host.on_testimony(a, Testimony::Nobody)),
-                },
-                HostEvent::Mismatch(why) => {
-                    (self.lease_until, self.mismatch) = (Time::ZERO, Some(why))
-                }
+                HostEvent::Mismatch(why) => panic!("every host has the same settings: {why}"),
+                _ => {}
             }
         }
         while self.host.poll_transmit().is_some() {}

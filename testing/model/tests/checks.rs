@@ -458,22 +458,21 @@ part!(links_that_resume {
 
 part!(membership_and_silence {
     small: [
-        leases!(joined(2), ticks: 15, pauses: 1, pauses_before: 2),
-        leases!(joined(2), ticks: 14, outages: 1) => {
+        leases!(joined(2), ticks: 16, begin_before: 2, pauses: 1, cuts: 1) => {
+            a_lease_must_end_before_its_holder_is_expelled: ExpelUnderLease;
+        },
+        leases!(joined(2), ticks: 16, begin_before: 16, cuts: 1, outages: 1) => {
             an_outage_must_not_count: CountOwnPause;
         },
-        leases!(joined(3), ticks: 14, pauses: 2, pauses_before: 2, in_turn: true),
-        leases!(joined(2), ticks: 3, rollback: true),
-        leases!(founding(2), ticks: 1, late_swaps: 1),
+        leases!(joined(3), ticks: 15, begin_before: 2, pauses: 2),
+        leases!(founding(2), ticks: 15, begin_before: 2, pauses: 1, late_requests: 1),
     ],
     large: [
-        leases!(joined(2), ticks: 14, pauses: 1, pauses_before: 2, rollback: true, in_turn: true),
-        leases!(joined(2), ticks: 14, pauses: 1, pauses_before: 2, late_swaps: 1),
-        leases!(founding(3), ticks: 1),
-        leases!(joined(3), ticks: 14, pauses: 1, pauses_before: 2, outages: 1, in_turn: true),
-        leases!(founding(2), ticks: 12, pauses: 1, pauses_before: 1, late_swaps: 1),
+        leases!(joined(2), ticks: 16, begin_before: 2, pauses: 1, elections: 1, late_requests: 1),
+        leases!(joined(3), ticks: 15, begin_before: 2, pauses: 1, outages: 1),
+        leases!(founding(3), ticks: 14, begin_before: 2, cuts: 1, elections: 1),
     ],
-    largest: [leases!(joined(3), ticks: 14, pauses: 1, pauses_before: 2)],
+    largest: [leases!(joined(3), ticks: 15, begin_before: 2, pauses: 1, cuts: 1, outages: 1)],
 });
 
 /// Everything at once, with two hosts expelled and one dead unless the bounds go on to say otherwise.

@@ -133,6 +133,7 @@ impl Control {
     /// Gives up this node's vote for good, because it is about to stop. See [`Status::may_stop`].
     pub fn resign(&mut self, now: Time) {
         (self.has_resigned, self.present_at) = (true, now);
+        self.leader.iter_mut().for_each(|leader| leader.staffing.review_soon());
     }
 
     pub fn poll(&mut self, now: Time) -> Vec<Output> {
@@ -529,7 +530,7 @@ impl Control {
         let is_lost =
             self.follower.lost_since().is_some_and(|since| cx.now >= since + RECOVER_AFTER);
         let must_yield = self.office.seal.is_some() && cx.now < self.office.sealed_at + YIELD_FOR;
-        if self.task.is_none() && votes && is_lost && !must_yield && !self.has_resigned {
+        if self.task.is_none() && votes && is_lost && !must_yield {
             self.task = Some(Task::Recovery(Recovery::new(cx, None, Vec::new(), false)));
         }
         let result = match &mut self.task {

@@ -173,13 +173,12 @@ impl Voter {
         let Some(roster) = cx.roster() else { return };
         let newest = roster.voters.keys().next_back().copied().unwrap_or(0);
         self.peers.retain(|id, _| roster.voters.contains_key(id) || *id > newest);
-        let learners = roster.with_role(Role::Learner);
-        for learner in learners.collect::<Vec<u64>>() {
-            if learner == self.id {
-                self.tell_of_knocks(cx);
-            } else if let Some(route) = self.route_to(cx, learner) {
-                cx.send(route, Body::Knock { voter: self.id, learner });
-            }
+        let Some(learner) = roster.with_role(Role::Learner).next() else { return };
+        if learner == self.id {
+            self.tell_of_knocks(cx);
+        } else {
+            let route = Route::to(&roster.voters[&learner].profile);
+            cx.send(route, Body::Knock { voter: self.id, learner });
         }
     }
 
@@ -281,10 +280,15 @@ impl Voter {
         }
     }
 
-    /// A voter that is behind may have to answer one that it has never heard of.
+    /// A follower answers the way that it was asked. It may be unable to dial the asker, or so far
+    /// behind that it has never heard of it.
     fn route_to(&self, cx: &Context, id: u64) -> Option<Route> {
-        let voter = cx.roster()?.voters.get(&id).map(|voter| Route::to(&voter.profile));
-        voter.or_else(|| self.peers.get(&id).map(|peer| peer.route.clone()))
+        let back = self.peers.get(&id).map(|peer| peer.route.clone());
+        match cx.roster()?.voters.get(&id) {
+            Some(_) if back.is_some() && self.raw.raft.state == StateRole::Follower => back,
+            Some(voter) => Some(Route::to(&voter.profile)),
+            None => back,
+        }
     }
 
     fn tell_of_knocks(&self, cx: &mut Context) {

@@ -1,0 +1,103 @@
+//! Checks the log's invariants against everything that any host is given.
+
+use std::{
+    collections::BTreeMap,
+    hash::{DefaultHasher, Hash, Hasher},
+    sync::Arc,
+};
+
+use moorings_protocol::{
+    ClusterId,
+    table::{Entry, Table, roster::Change},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Violation {
+    /// Two nodes have different entries, or tables, at one index of one generation.
+    Disagreement,
+    /// A host was given an entry that does not follow its last.
+    Gap,
+    /// A read ended without an entry that some node had applied before it began.
+    StaleRead,
+    SharedVoterId,
+    TwoClusters,
+    /// Two generations come from one.
+    Split,
+    /// A recovery that called itself whole lacks an entry that some node has applied.
+    LostEntry,
+    /// A node halted for an entry that it could not apply.
+    BadEntry,
+}
+
+#[derive(Default)]
+pub struct Judge {
+    pub violation: Option<Violation>,
+    /// The operator has called live nodes dead, so the old generation may go on beside the new.
+    pub allows_split: bool,
+    pub allows_other_clusters: bool,
+    cluster: Option<ClusterId>,
+    entries: BTreeMap<(u64, u64), Arc<Entry>>,
+    tables: BTreeMap<(u64, u64), u64>,
+    /// The last entry of each generation that any node has applied.
+    latest: BTreeMap<u64, u64>,
+    children: BTreeMap<u64, u64>,
+    /// Where each generation ended, if a whole recovery ended it.
+    ends: BTreeMap<u64, u64>,
+    voters: BTreeMap<(u64, u64), u64>,
+}
+
+impl Judge {
+    pub fn require(&mut self, holds: bool, violation: Violation) {
+        self.violation = self.violation.or((!holds).then_some(violation));
+    }
+
+    pub fn latest(&self, generation: u64) -> u64 {
+        self.latest.get(&generation).copied().unwrap_or(0)
+    }
+
+    /// `table` is the host's, before the entry.
+    pub fn on_entry(&mut self, table: &Table, index: u64, entry: &Arc<Entry>) {
+        self.require(index == table.index + 1, Violation::Gap);
+        let generation = generation_of(table);
+        match &**entry {
+            Entry::Recovered { is_whole } => {
+                self.ends.extend(is_whole.then_some((generation, index - 1)));
+            }
+            Entry::Roster(Change::Begin { generation: child, .. }) => {
+                let first = *self.children.entry(generation).or_insert(child.id);
+                self.require(first == child.id || self.allows_split, Violation::Split);
+            }
+            _ => {
+                let is_same =
+                    self.entries.entry((generation, index)).or_insert(entry.clone()) == entry;
+                self.require(is_same, Violation::Disagreement);
+                let latest = self.latest.entry(generation).or_default();
+                *latest = index.max(*latest);
+            }
+        }
+        let is_kept = self.ends.get(&generation).is_none_or(|end| self.latest(generation) <= *end);
+        self.require(is_kept, Violation::LostEntry);
+    }
+
+    pub fn on_table(&mut self, table: &Table) {
+        let cluster = *self.cluster.get_or_insert(table.view.cluster);
+        self.require(
+            cluster == table.view.cluster || self.allows_other_clusters,
+            Violation::TwoClusters,
+        );
+        let mut hasher = DefaultHasher::new();
+        table.hash(&mut hasher);
+        let first =
+            *self.tables.entry((generation_of(table), table.index)).or_insert(hasher.finish());
+        self.require(first == hasher.finish(), Violation::Disagreement);
+    }
+
+    pub fn on_voter(&mut self, table: &Table, id: u64, store: u64) {
+        let first = *self.voters.entry((generation_of(table), id)).or_insert(store);
+        self.require(first == store, Violation::SharedVoterId);
+    }
+}
+
+pub fn generation_of(table: &Table) -> u64 {
+    table.roster.generation().expect("a table has a generation")
+}

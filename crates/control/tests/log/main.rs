@@ -1,0 +1,10 @@
+//! Real [`Control`](moorings_control::Control)s and hosts, joined in memory under virtual time.
+
+mod feed;
+mod founding;
+mod judge;
+mod process;
+mod random;
+mod recovery;
+mod voters;
+mod world;

@@ -1,0 +1,236 @@
+//! New generations, by an operator's command or by proof of death.
+
+use moorings_control::{Command, Halt, Outcome, Refusal};
+use moorings_protocol::Flaw;
+
+use crate::{
+    judge::Violation,
+    world::{World, address, millis, seconds},
+};
+
+const WHOLE: Result<Outcome, Refusal> = Ok(Outcome::Recovered { is_whole: true });
+const IN_DOUBT: Result<Outcome, Refusal> = Ok(Outcome::Recovered { is_whole: false });
+
+fn recover(machines: &[usize]) -> Command {
+    Command::Recover { without: machines.iter().copied().map(address).collect() }
+}
+
+/// Seven hosts, in the order of the leader, the other voters, and the followers.
+fn seven(seed: u64, flaw: Option<Flaw>) -> (World, [usize; 7]) {
+    let world = World::new(seed, flaw).launch(7, 5);
+    let (mut order, voters, leader) = ([0, 1, 2, 3, 4, 5, 6], world.voters(0), world.leader(0));
+    order.sort_by_key(|machine| (Some(*machine) != leader, !voters.contains(machine)));
+    (world, order)
+}
+
+fn all_have_a_leader(world: &World) -> bool {
+    world.processes.keys().all(|machine| world.leader(*machine).is_some())
+}
+
+#[test]
+fn the_loss_of_most_voters_is_recovered_in_doubt_with_every_confirmed_name() {
+    let (mut world, [a, b, c, d, _, f, g]) = seven(1, None);
+    world.claim(g, "before");
+    let (names, voters) = ([a, b, c].map(|it| world.name(it)), world.voters(f));
+    [a, b, c].into_iter().for_each(|machine| world.kill(machine));
+    world.run(seconds(60));
+    assert_eq!((world.leader(f), world.status(f).missing.len()), (None, 3));
+    assert_eq!(world.voters(f), voters);
+    assert_eq!(world.command(f, Command::Recover { without: names.into() }), IN_DOUBT);
+    world.until(seconds(3), |world| all_have_a_leader(world) && world.voters(d).len() == 4);
+    assert!(world.table(d).is_in_doubt && world.table(d).names.holder("before").is_some());
+    assert_eq!(world.command(d, Command::Accept), Ok(Outcome::Accepted));
+    world.run(seconds(25));
+    assert_eq!((world.table(g).view.members.len(), world.table(g).is_in_doubt), (7, false));
+    world.run(seconds(15));
+    assert_eq!((world.table(g).view.members.len(), world.expulsions()), (4, 0));
+}
+
+#[test]
+fn a_refused_recovery_says_why_and_seals_nobody() {
+    let (mut world, [a, b, c, d, e, f, _]) = seven(1, None);
+    assert_eq!(world.command(f, recover(&[])), Err(Refusal::HasLeader));
+    let before = world.table(d).roster.clone();
+    [a, b, c].into_iter().for_each(|machine| world.at(machine).is_paused = true);
+    assert_eq!(world.command(f, recover(&[a, b])), Err(Refusal::Silent(vec![world.name(c)])));
+    assert_eq!(world.command(f, recover(&[a, b, c, d])), Err(Refusal::Answers(world.name(d))));
+    assert_eq!(world.command(f, recover(&[a, b, c, 9])), Err(Refusal::Unknown(address(9))));
+    let without = [a, b, c].map(address).into();
+    assert_eq!(world.command(f, Command::RecoverWhole { without }), Err(Refusal::NotWhole));
+    assert!([d, e].iter().all(|voter| world.processes[voter].control.voter_id().is_some()));
+    [a, b, c].into_iter().for_each(|machine| world.at(machine).is_paused = false);
+    world.claim(f, "after");
+    assert_eq!(world.table(f).roster.generations, before.generations);
+}
+
+#[test]
+fn one_of_two_hosts_goes_on_when_the_other_is_restarted() {
+    for restarted in 0..2 {
+        let mut world = World::with_voters(1, 2);
+        world.claim(1 - restarted, "before");
+        world.start(restarted);
+        world.until(seconds(5), World::is_settled);
+        assert_eq!((world.voters(restarted), world.expulsions()), (vec![0, 1], 0));
+        let table = world.table(restarted);
+        assert!(!table.is_in_doubt && table.names.holder("before").is_some());
+    }
+}
+
+#[test]
+fn a_process_at_the_same_address_after_a_reboot_proves_nothing() {
+    let mut world = World::with_voters(1, 2);
+    let mut config = world.config(1);
+    config.profile.seat += 100;
+    let control = moorings_control::Control::new(world.now, config.clone());
+    world.processes.insert(1, crate::process::Process::new(&config, control));
+    world.run(seconds(60));
+    assert_eq!(world.leader(0), None);
+    assert_eq!(world.command(0, Command::RecoverWhole { without: vec![address(1)] }), WHOLE);
+    world.until(seconds(5), World::is_settled);
+}
+
+#[test]
+fn two_hosts_that_are_cut_apart_both_wait() {
+    let cut = |flaw| {
+        let mut world = World::new(1, flaw).launch(2, 5);
+        world.cut_off(&[0]);
+        world.run(seconds(100));
+        world.cuts.clear();
+        world.claim(1, "after");
+        world.judge.violation.take()
+    };
+    assert_eq!(cut(None), None);
+    assert!(matches!(
+        cut(Some(Flaw::RecoverOnSilence)),
+        Some(Violation::Split | Violation::LostEntry)
+    ));
+}
+
+#[test]
+fn a_whole_recovery_keeps_an_entry_that_only_the_dead_leader_knew_to_be_committed() {
+    let scene = |flaw| {
+        let mut world = World::new(1, flaw).launch(2, 5);
+        world.claim(0, "confirmed");
+        world.cut_off(&[0]);
+        world.kill(0);
+        assert!(world.table(1).names.holder("confirmed").is_none());
+        _ = world.command(1, Command::RecoverWhole { without: vec![address(0)] });
+        assert!(flaw.is_some() || world.table(1).names.holder("confirmed").is_some());
+        world.judge.violation.take()
+    };
+    assert_eq!(scene(None), None);
+    assert_eq!(scene(Some(Flaw::DropTail)), Some(Violation::LostEntry));
+}
+
+/// A deposed leader survives with a long tail, which the voters that die had overruled.
+fn tail_that_was_overruled(flaw: Option<Flaw>) -> Option<Violation> {
+    let (mut world, [a, b, c, d, e, f, g]) = seven(1, flaw);
+    world.cut_off(&[a]);
+    world.at(a).claim("overruled");
+    world.run(millis(10));
+    world.at(a).is_paused = true;
+    world.cut_off(&[f, g]);
+    world.claim(b, "committed");
+    [b, c, d, e].into_iter().for_each(|machine| world.kill(machine));
+    world.run(millis(10));
+    world.cuts.clear();
+    world.at(a).is_paused = false;
+    world.run(seconds(3));
+    let verdict = world.command(f, recover(&[b, c, d, e]));
+    assert!(flaw.is_some() || verdict == IN_DOUBT);
+    world.judge.violation.take()
+}
+
+#[test]
+fn a_recovery_that_is_not_whole_adopts_no_entry_that_was_never_committed() {
+    assert_eq!(tail_that_was_overruled(None), None);
+    assert_eq!(tail_that_was_overruled(Some(Flaw::AdoptAnyTail)), Some(Violation::Disagreement));
+}
+
+/// Three voters and a follower go on alone for a moment, and are then left out with another follower.
+fn left_out(flaw: Option<Flaw>) -> (World, usize, usize) {
+    let (mut world, [a, b, c, d, e, f, g]) = seven(1, flaw);
+    world.at(g).is_paused = true;
+    world.cut_off(&[g]);
+    world.run(seconds(1));
+    world.cut_off(&[d, e]);
+    world.claim(f, "lost");
+    world.at(f).is_paused = true;
+    [a, b, c].into_iter().for_each(|machine| world.kill(machine));
+    assert_eq!(world.command(d, recover(&[a, b, c, f, g])), IN_DOUBT);
+    world.run(seconds(5));
+    world.cuts.clear();
+    [f, g].into_iter().for_each(|machine| world.at(machine).is_paused = false);
+    world.run(seconds(10));
+    (world, f, g)
+}
+
+#[test]
+fn a_node_that_was_left_out_returns_only_if_it_had_applied_nothing_that_was_lost() {
+    let (world, ahead, behind) = left_out(None);
+    assert_eq!((world.status(ahead).halt, world.leader(ahead)), (Some(Halt::LeftOut), None));
+    assert!(world.leader(behind).is_some() && world.processes[&behind].expulsions == 0);
+    let (mut world, ..) = left_out(Some(Flaw::FollowAnyFork));
+    assert_eq!(world.judge.violation.take(), Some(Violation::Disagreement));
+}
+
+#[test]
+fn of_recoveries_that_are_run_at_once_one_begins() {
+    for lag in 0..40 {
+        let (mut world, [a, b, c, d, _, f, g]) = seven(lag, None);
+        [a, b, c].into_iter().for_each(|machine| world.kill(machine));
+        world.longest_delay_ms = 20;
+        for machine in [d, f, g] {
+            world.begin(machine, recover(&[a, b, c]));
+            world.run(millis(lag));
+        }
+        let verdicts = [d, f, g].map(|machine| world.verdict(machine));
+        assert_eq!(verdicts.iter().filter(|verdict| verdict.is_ok()).count(), 1, "{verdicts:?}");
+        world.until(seconds(3), all_have_a_leader);
+    }
+}
+
+/// Its node dies just as it has sealed the two voters that answer.
+fn interrupted() -> (World, [usize; 7]) {
+    let (mut world, order @ [a, b, c, d, e, f, _]) = seven(1, None);
+    [a, b, c].into_iter().for_each(|machine| world.at(machine).is_paused = true);
+    world.cut_off(&[a, b, c]);
+    world.begin(f, recover(&[a, b, c]));
+    world.until(seconds(4), |it| {
+        [d, e].iter().all(|voter| it.processes[voter].control.voter_id().is_none())
+    });
+    world.kill(f);
+    world.run(seconds(5));
+    (world, order)
+}
+
+#[test]
+fn an_interrupted_recovery_can_be_run_again() {
+    let (mut world, [a, b, c, d, _, f, g]) = interrupted();
+    assert!(matches!(world.command(d, recover(&[a, b, c])), Err(Refusal::Silent(_))));
+    assert_eq!(world.command(d, recover(&[a, b, c, f])), IN_DOUBT);
+    world.claim(g, "after");
+}
+
+#[test]
+fn sealed_voters_vote_again_if_the_others_return_after_an_interrupted_recovery() {
+    let (mut world, [a, b, c, d, ..]) = interrupted();
+    world.cuts.clear();
+    [a, b, c].into_iter().for_each(|machine| world.at(machine).is_paused = false);
+    world.run(seconds(10));
+    let votes = |voter: &usize| world.processes[voter].control.voter_id().is_some();
+    assert_eq!(world.voters(d).into_iter().filter(votes).count(), 5);
+    assert_eq!(world.status(d).recoveries, 0);
+}
+
+#[test]
+fn hosts_recover_from_the_loss_of_their_only_arbiter() {
+    let mut world = World::with_arbiter(1, 3);
+    world.claim(3, "before");
+    world.start(0);
+    world.run(seconds(10));
+    assert_eq!(world.leader(1), None);
+    assert_eq!(world.command(1, recover(&[])), IN_DOUBT);
+    world.until(seconds(5), |world| world.is_settled() && world.leader(3) == Some(0));
+    assert!(world.table(0).names.holder("before").is_some());
+}

@@ -1,0 +1,280 @@
+//! Elections, and the choice and swapping of voters.
+
+use std::time::Duration;
+
+use moorings_protocol::{Change, Flaw};
+
+use crate::{
+    judge::Violation,
+    world::{World, millis, seconds},
+};
+
+fn leader(world: &World) -> usize {
+    let mut machines = world.processes.keys().copied();
+    machines.find(|machine| world.leader(*machine) == Some(*machine)).expect("there is a leader")
+}
+
+fn has_live_voters(world: &World, count: usize) -> bool {
+    world.processes.iter().all(|(machine, process)| {
+        let voters = process.control.status().voters;
+        let is_live = |store| world.processes.values().any(|it| it.profile.store == store);
+        world.leader(*machine).is_some()
+            && voters.len() == count
+            && voters.iter().all(|voter| is_live(voter.store))
+    })
+}
+
+fn resign(world: &mut World, machines: &[usize]) -> Duration {
+    let now = world.now;
+    machines.iter().for_each(|machine| world.at(*machine).resign(now));
+    world.until(seconds(2), |world| machines.iter().all(|machine| world.status(*machine).may_stop))
+}
+
+fn spread(name: &str, mut times: Vec<Duration>) -> Duration {
+    times.sort();
+    let (least, median, most) = (times[0], times[times.len() / 2], times[times.len() - 1]);
+    println!("{name}: least {least:?}, median {median:?}, most {most:?}");
+    most
+}
+
+#[test]
+fn names_work_on_every_host_within_three_seconds_of_the_leaders_death() {
+    let outage = |seed| {
+        let mut world = World::with_voters(seed, 8);
+        world.run(millis(seed * 13 % 500));
+        world.kill(leader(&world));
+        world.processes.iter_mut().for_each(|(machine, it)| it.claim(&machine.to_string()));
+        world.until(seconds(9), |world| world.processes.values().all(|it| it.confirmed.len() == 1))
+    };
+    assert!(spread("outage", (0..300).map(outage).collect()) < seconds(3));
+}
+
+#[test]
+fn two_voters_that_die_at_once_are_replaced() {
+    let repair = |seed| {
+        let mut world = World::with_voters(seed, 8);
+        let first = leader(&world);
+        let second = world.voters(first).into_iter().find(|voter| *voter != first).unwrap();
+        [first, second].into_iter().for_each(|machine| world.kill(machine));
+        world.until(seconds(6), |world| has_live_voters(world, 5))
+    };
+    spread("repair", (0..50).map(repair).collect());
+}
+
+#[test]
+fn the_log_outlives_eight_leaders_that_die_three_seconds_apart() {
+    for seed in 0..30 {
+        let mut world = World::with_voters(seed, 12);
+        for _ in 0..8 {
+            world.kill(leader(&world));
+            world.run(seconds(3));
+        }
+        world.until(seconds(5), |world| has_live_voters(world, 4));
+        assert_eq!(world.expulsions(), 0);
+    }
+}
+
+#[test]
+fn a_pause_of_any_voter_for_29_seconds_expels_nobody() {
+    for machine in 0..5 {
+        let mut world = World::with_voters(machine as u64, 5);
+        world.at(machine).is_paused = true;
+        world.run(seconds(29));
+        assert_eq!(world.voters((machine + 1) % 5).len(), 4);
+        world.at(machine).is_paused = false;
+        world.run(seconds(10));
+        assert!(has_live_voters(&world, 5));
+        assert_eq!(world.expulsions(), 0);
+    }
+}
+
+#[test]
+fn a_job_that_is_suspended_as_a_whole_keeps_its_voters() {
+    let mut world = World::with_voters(1, 8);
+    let before = world.table(0).roster.clone();
+    world.processes.values_mut().for_each(|process| process.is_paused = true);
+    world.run(seconds(100));
+    world.processes.values_mut().for_each(|process| process.is_paused = false);
+    world.run(seconds(10));
+    assert_eq!((&world.table(0).roster, world.expulsions()), (&before, 0));
+}
+
+#[test]
+fn a_silent_voter_of_three_stays_until_it_is_expelled() {
+    let mut world = World::with_voters(1, 3);
+    world.kill(2);
+    world.run(seconds(25));
+    assert_eq!(world.voters(0), [0, 1, 2]);
+    world.until(seconds(10), |world| world.voters(0) == [0, 1]);
+}
+
+#[test]
+fn a_voter_that_cannot_reach_the_leader_goes_on_through_another() {
+    let mut world = World::with_voters(1, 3);
+    world.cut(&[0], &[2]);
+    world.run(seconds(60));
+    assert!(world.claim(2, "relayed") < millis(30));
+    assert_eq!((world.leader(2), world.expulsions()), (Some(0), 0));
+}
+
+#[test]
+fn a_voter_that_can_no_longer_dial_the_leader_keeps_its_lease() {
+    let mut world = World::with_voters(1, 3);
+    world.walls.insert((2, 0));
+    world.run(seconds(60));
+    world.claim(2, "answered");
+    assert_eq!(world.expulsions(), 0);
+}
+
+#[test]
+fn a_voter_that_is_behind_the_leaders_log_catches_up_and_counts_again() {
+    let mut world = World::with_voters(1, 3);
+    world.cut_off(&[2]);
+    (0..600).for_each(|turn| _ = world.claim(0, &format!("name {turn}")));
+    world.cuts.clear();
+    world.kill(1);
+    assert!(world.claim(0, "needs its vote") < seconds(4));
+}
+
+#[test]
+fn arbiters_vote_first_and_take_their_places_back() {
+    let mut world = World::new(1, None);
+    world.arbiters.extend([4, 5, 6]);
+    let mut world = world.launch(7, 3);
+    assert_eq!(world.voters(0), [4, 5, 6]);
+    world.kill(5);
+    world.until(seconds(4), |world| has_live_voters(world, 3));
+    world.start(5);
+    world.until(seconds(2), World::is_settled);
+    world.run(seconds(1));
+    assert_eq!((world.voters(0), world.status(0).arbiters.len()), (vec![4, 5, 6], 3));
+}
+
+#[test]
+fn the_loss_of_any_one_of_three_racks_is_survived() {
+    for lost in ["a", "b", "c"] {
+        let mut world = World::new(1, None);
+        world
+            .racks
+            .extend((0..12).map(|machine| (machine, ["a", "a", "a", "a", "b", "c"][machine / 2])));
+        let mut world = world.launch(12, 5);
+        assert_eq!(world.status(0).weak_spot, None);
+        world.processes.retain(|_, process| process.profile.rack.as_deref() != Some(lost));
+        world.until(seconds(6), |world| {
+            world
+                .processes
+                .keys()
+                .all(|it| world.leader(*it).is_some_and(|it| world.processes.contains_key(&it)))
+        });
+        let survivor = world.all_but(&[])[0];
+        world.claim(survivor, "after");
+    }
+}
+
+#[test]
+fn status_names_a_rack_or_machine_that_can_stop_the_log() {
+    let mut world = World::new(1, None);
+    world.racks.extend([(0, "a"), (1, "a"), (2, "b")]);
+    assert_eq!(world.launch(3, 5).status(2).weak_spot.as_deref(), Some("rack a"));
+    assert_eq!(World::with_arbiter(1, 2).status(2).weak_spot.as_deref(), Some("machine m0"));
+}
+
+#[test]
+fn a_host_that_some_voter_cannot_dial_gets_no_vote() {
+    let mut world = World::with_voters(1, 3);
+    world.walls.insert((1, 3));
+    world.start(3);
+    world.until(seconds(4), World::is_settled);
+    for _ in 0..100 {
+        world.run(seconds(1));
+        assert_eq!(world.voters(0), [0, 1, 2]);
+    }
+    world.walls.clear();
+    world.until(seconds(35), |world| world.voters(0).len() == 4);
+}
+
+#[test]
+fn a_leader_that_resigns_hands_over_with_no_election_timeout() {
+    for hosts in [2, 3, 8] {
+        let mut world = World::with_voters(1, hosts);
+        let old = leader(&world);
+        assert!(resign(&mut world, &[old]) < millis(300));
+        world.kill(old);
+        assert!(world.claim(1, "after") < millis(50));
+    }
+}
+
+#[test]
+fn all_voters_can_resign_at_once() {
+    for hosts in [1, 2, 5, 8] {
+        let mut world = World::with_voters(1, hosts);
+        let everyone = world.all_but(&[]);
+        assert!(resign(&mut world, &everyone) < millis(300));
+    }
+}
+
+#[test]
+fn an_arbiter_that_resigns_leaves_the_roster() {
+    let mut world = World::with_arbiter(1, 2);
+    resign(&mut world, &[0]);
+    world.kill(0);
+    world.claim(2, "after");
+    assert_eq!(world.status(2).arbiters, []);
+}
+
+#[test]
+fn a_draining_host_gives_up_its_vote() {
+    let mut world = World::with_voters(1, 6);
+    let id = world.processes[&0].id().unwrap();
+    world.at(0).host.as_mut().unwrap().order(Change::Drain(id));
+    world.until(seconds(2), |world| world.voters(1) == [1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn hosts_can_be_killed_and_restarted_in_turn_as_soon_as_each_has_settled() {
+    for (seed, hosts) in (0..40).zip([2, 3, 4, 5, 7].into_iter().cycle()) {
+        let mut world = World::with_voters(seed, hosts);
+        for machine in 0..hosts {
+            world.start(machine);
+            world.until(seconds(10), World::is_settled);
+        }
+        world.until(seconds(1), |world| has_live_voters(world, hosts.min(5)));
+        assert!(!world.table(0).is_in_doubt);
+    }
+}
+
+/// The old leader is cut off, and the others go on while it is paused.
+fn deposed_leader(flaw: Option<Flaw>) -> Option<Violation> {
+    let mut world = World::new(1, flaw).launch(3, 5);
+    world.cut_off(&[0]);
+    world.at(0).is_paused = true;
+    world.claim(1, "elsewhere");
+    world.at(0).is_paused = false;
+    world.at(0).claim("here");
+    world.processes.get_mut(&0).unwrap().read(&world.judge);
+    world.run(seconds(5));
+    world.cuts.clear();
+    world.until(seconds(5), |it| {
+        it.processes[&0].reads.is_empty() && it.processes[&0].claims.is_empty()
+    });
+    world.judge.violation.take()
+}
+
+#[test]
+fn a_deposed_leader_answers_no_read_and_applies_nothing() {
+    assert_eq!(deposed_leader(None), None);
+    assert_eq!(deposed_leader(Some(Flaw::ReadWithoutQuorum)), Some(Violation::StaleRead));
+    assert_eq!(deposed_leader(Some(Flaw::ApplyUncommitted)), Some(Violation::Disagreement));
+}
+
+#[test]
+fn a_restarted_voter_is_a_stranger() {
+    let restart = |flaw| {
+        let mut world = World::new(1, flaw).launch(3, 5);
+        world.start(2);
+        world.run(seconds(5));
+        world.judge.violation.take()
+    };
+    assert_eq!(restart(None), None);
+    assert_eq!(restart(Some(Flaw::VoteAsPredecessor)), Some(Violation::SharedVoterId));
+}

@@ -3,9 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use moorings_protocol::{
-    CallId, Event, Handle, Message, NodeId, Outcome, Settings, Ticket, TicketId, TicketKind, Time,
-    WorkerId,
-    wire::{self, Frame},
+    CallId, Event, Handle, NodeId, Outcome, Settings, Ticket, TicketId, TicketKind, Time, WorkerId,
 };
 use moorings_sim::cluster::{Cluster, Notice, Tag};
 
@@ -81,31 +79,28 @@ impl Crowd {
     }
 
     fn view_bytes(&self) -> usize {
-        let (message, mut bytes) = (Message::View(self.cluster.registry.view.clone()), Vec::new());
-        wire::encode(&Frame { received: 0, sent: 0, view: 0, message: Some(message) }, &mut bytes);
-        bytes.len()
+        postcard::to_stdvec(&self.cluster.registry.view).unwrap().len()
     }
 
-    /// How many views there have been, and how many have been proposed.
-    fn views(&self) -> [u64; 2] {
-        [self.cluster.registry.view.number, self.cluster.registry.views_proposed]
+    fn views(&self) -> u64 {
+        self.cluster.registry.view.number
     }
 
-    /// Returns how many views have been proposed since the mark.
-    fn report(&self, what: &str, (began, before): (Time, [u64; 2])) -> u64 {
-        let [views, proposed] = [0, 1].map(|index| self.views()[index] - before[index]);
+    /// Returns how many views there have been since the mark.
+    fn report(&self, what: &str, (began, before): (Time, u64)) -> u64 {
+        let views = self.views() - before;
         println!(
-            "{} hosts, {what}: {views} views of {proposed} proposed, the last after {:.2?}; \
+            "{} hosts, {what}: {views} views, the last after {:.2?}; \
              {} aimed groups, {} bytes",
             self.workers.len(),
             self.last_view_at.saturating_sub(began),
             self.aimed_groups(),
             self.view_bytes(),
         );
-        proposed
+        views
     }
 
-    fn mark(&self) -> (Time, [u64; 2]) {
+    fn mark(&self) -> (Time, u64) {
         (self.cluster.now, self.views())
     }
 
@@ -155,10 +150,10 @@ fn sixty_hosts_that_all_aim_at_each_other_open_their_groups_and_share_a_repair()
     // The first values came before their groups.
     crowd.aim_at_the_next(59);
 
-    let [_, before] = crowd.views();
+    let before = crowd.views();
     let (waited, most_taken_on) = crowd.lose_a_host();
     assert!(waited < Duration::from_secs(5) && most_taken_on <= 8);
-    assert!(crowd.views()[1] - before <= 2 * 60);
+    assert!(crowd.views() - before <= 2 * 60);
 }
 
 #[test]

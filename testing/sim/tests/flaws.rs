@@ -52,7 +52,6 @@ caught! {
     drop_early: DropEarly breaks Saved;
     drop_expelled: DropExpelled breaks Saved;
     same_store_after_restart: SameStoreAfterRestart breaks NotFreedEarly;
-    strike_successor: StrikeSuccessor breaks Cause with laggards;
     keep_disowned: KeepDisowned breaks Reclaimed;
     seize_alone: SeizeAlone breaks Cause with steady;
     lose_while_absent: LoseWhileAbsent breaks Cause with damage;
@@ -72,7 +71,8 @@ caught! {
     expel_under_lease: ExpelUnderLease breaks Cause with steady;
     no_probes: NoProbes breaks Progress with steady;
     rejoin_stranded: RejoinStranded breaks SilentExpelled with steady;
-    probe_old_doubts: ProbeOldDoubts breaks NoStorm with aimed;
+    leader_clock: LeaderClock breaks Cause with laggards;
+    apply_uncommitted: ApplyUncommitted breaks OneLog with voters;
     expel_in_minority: ExpelInMinority breaks Cause;
 }
 

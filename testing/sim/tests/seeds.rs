@@ -62,12 +62,21 @@ fn aimed_puts_keep_every_promise_while_their_consumers_fail() {
 }
 
 #[test]
-fn hosts_that_hear_the_registry_late_or_wake_replaced_harm_nobody() {
+fn late_entries_reboots_and_suspensions_harm_nobody() {
     let seeds = 200.max(40 * rayon::current_num_threads() as u64);
     let laggards = Options { actions: 1_500, laggards: true, ..Options::default() };
     let options = |seed: u64| Options { aimed: seed % 4 < 3, ambush: seed % 2 == 1, ..laggards };
     let total = all_pass((0..seeds).map(|seed| (seed, options(seed))).collect());
     assert!(total.nodes_expelled > seeds, "{total:?}");
+}
+
+#[test]
+fn every_promise_holds_while_several_voters_keep_the_log_and_its_leader_fails() {
+    let seeds = 200.max(40 * rayon::current_num_threads() as u64);
+    let voters = Options { actions: 1_000, voters: true, ..Options::default() };
+    let options = |seed: u64| Options { ambush: seed % 2 == 1, laggards: seed % 4 == 3, ..voters };
+    let total = all_pass((0..seeds).map(|seed| (seed, options(seed))).collect());
+    assert!(total.nodes_expelled > seeds / 2, "{total:?}");
 }
 
 #[test]
@@ -103,7 +112,8 @@ fn every_seed_that_ever_failed_passes() {
         let options =
             Options { actions, ambush, plots, losses, steady, aimed, tight, ..Options::default() };
         let (damage, laggards) = (how.contains("damage"), how.contains("laggards"));
-        let options = Options { damage, laggards, slow: how.contains("slow"), ..options };
+        let (slow, voters) = (how.contains("slow"), how.contains("voters"));
+        let options = Options { damage, laggards, slow, voters, ..options };
         seeds.split_whitespace().map(move |seed| (seed.parse().unwrap(), options))
     });
     // The older seeds failed with the plain ending, and the newer ones with the other.

@@ -4,8 +4,8 @@
 
 mod agenda;
 mod bytes;
+mod log;
 mod network;
-mod registry;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -15,15 +15,15 @@ use std::{
 
 use fastrand::Rng;
 use moorings_protocol::{
-    Acquaintances, Body, CallId, Change, ClusterId, Event, Host, HostEvent, Mismatch, Node, NodeId,
-    Outcome, Profile, RegistryReply, Settings, Silence, Time, ValueId, View, WorkerId,
+    Body, CallId, Change, Event, Host, HostEvent, Mismatch, Node, NodeId, Outcome, Profile,
+    Settings, Silence, Time, ValueId, View, WorkerId, table::FromLog,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::oracle::{Verdict, ensure};
 pub use bytes::Tag;
+pub use log::{Log, Voters};
 pub use network::{Mishaps, Network};
-pub use registry::{Backup, Registry, Writer};
 
 /// A host counts its token up each time that it joins again. The bits above these name its process.
 const REJOIN_BITS: u32 = 16;
@@ -84,19 +84,20 @@ pub enum Notice {
         machine: usize,
         node: Option<NodeId>,
     },
+    /// A beat has heard it.
     Renewed(NodeId),
     /// The node will answer its workers until then.
     Leased {
         node: NodeId,
         until: Time,
     },
-    /// A node has marked this one's lease in the registry, because it was silent.
-    Condemned(NodeId, Writer),
-    /// Or because it was stranded.
-    Revoked(NodeId, Writer),
-    /// Or only as missed, which it may renew over.
-    Missed(NodeId),
-    /// The registry has a new view, which follows this one.
+    /// A beat has marked it, so the view after this one expels it.
+    Condemned(NodeId, Arc<View>),
+    /// Two processes have been given different entries.
+    Forked {
+        index: u64,
+    },
+    /// The log has a new view, which follows this one.
     ViewAfter(Arc<View>),
 }
 
@@ -105,7 +106,7 @@ pub struct Cluster {
     pub settings: Settings,
     pub machines: Vec<Machine>,
     pub network: Network,
-    pub registry: Registry,
+    pub registry: Log,
     pub notices: VecDeque<Notice>,
     /// Copies may be damaged, so the driver reports each source that lacks a value.
     pub has_disks: bool,
@@ -117,6 +118,8 @@ pub struct Cluster {
     pub refused: FxHashSet<ValueId>,
     /// Prints every frame.
     pub trace: bool,
+    /// The store of the process at each place.
+    stores: Vec<Option<u64>>,
     rng: Rng,
     agenda: agenda::Agenda<Happening>,
 }
@@ -129,8 +132,10 @@ pub struct Machine {
     pub paused_until: Time,
     pub cut_from_registry_until: Time,
     pub full_until: Time,
-    /// Until that time, the registry's answers take this much longer to reach it.
+    /// Until that time, what the log says takes this much longer to reach its host.
     pub slow_registry: (Time, Duration),
+    /// How often the whole machine has started again. Each time, its port is a new seat.
+    pub reboots: u64,
     /// Counts boots and crashes, so that nothing meant for one process reaches the next.
     life: u32,
 }
@@ -149,10 +154,8 @@ pub struct Process {
     /// How far this machine's clock is ahead of the simulation's.
     clock_ahead: Duration,
     tick_at: Time,
-    /// A request has yet to be answered.
-    in_registry: bool,
-    /// The newest member in the last view that the registry has shown it.
-    newest_read: Option<NodeId>,
+    /// It has asked for its own end, and does not join again.
+    is_leaving: bool,
     hearts: BTreeMap<WorkerId, Heart>,
     silence: Silence<WorkerId>,
     drafts: FxHashMap<(WorkerId, CallId), Tag>,
@@ -169,7 +172,7 @@ struct Heart {
 enum Happening {
     Boot(usize),
     Input { machine: usize, life: u32, input: Input },
-    Registry(registry::Visit),
+    Control(log::Visit),
     PullArrives(bytes::Request),
 }
 
@@ -178,17 +181,17 @@ enum Input {
     Beat,
     Segment(network::Shared, Vec<u8>),
     Reset(network::Shared),
-    Registry(RegistryReply),
+    Log(FromLog),
     Pull(bytes::Request, bytes::Answer),
     LookAtPull(ValueId, u64),
 }
 
 impl Cluster {
-    /// No machine runs until it is booted.
-    pub fn new(seed: u64, machines: usize, settings: Settings) -> Self {
-        Self {
+    /// No machine runs until it is booted. Any arbiters start at once.
+    pub fn new(seed: u64, machines: usize, settings: Settings, voters: Voters) -> Self {
+        let mut cluster = Self {
             now: Time::ZERO,
-            registry: Registry::new(&settings),
+            registry: Log::new(&settings, machines, voters),
             settings,
             machines: (0..machines).map(|_| Machine::default()).collect(),
             network: Network::default(),
@@ -198,14 +201,18 @@ impl Cluster {
             refusals: 0,
             refused: FxHashSet::default(),
             trace: false,
+            stores: Vec::new(),
             rng: Rng::with_seed(seed),
             agenda: agenda::Agenda::new(),
-        }
+        };
+        cluster.stores.resize(cluster.arbiters().end, None);
+        cluster.arbiters().for_each(|place| cluster.boot_at(place, Time::ZERO));
+        cluster
     }
 
     /// A healthy cluster, in which every machine is serving and knows of all the others.
     pub fn started(seed: u64, machines: usize, settings: Settings) -> Self {
-        let mut cluster = Self::new(seed, machines, settings);
+        let mut cluster = Self::new(seed, machines, settings, Voters::Arbiters(1));
         let gap = Duration::from_millis(17);
         (0..machines).for_each(|machine| cluster.boot_at(machine, gap * machine as u32));
         while cluster.step(gap * machines as u32 + cluster.settings.beat() * 3) {
@@ -223,8 +230,9 @@ impl Cluster {
         };
         self.now = at;
         match happening {
+            Happening::Boot(place) if self.arbiters().contains(&place) => self.boot_arbiter(place),
             Happening::Boot(machine) => self.boot(machine),
-            Happening::Registry(visit) => self.visit_registry(visit),
+            Happening::Control(visit) => self.visit_control(visit),
             Happening::PullArrives(request) => self.answer_pull(request),
             Happening::Input { machine, life, .. } if self.machines[machine].life != life => {}
             Happening::Input { machine, .. } if self.machines[machine].paused_until > at => {
@@ -239,37 +247,11 @@ impl Cluster {
         self.agenda.plan(at, Happening::Boot(machine));
     }
 
-    /// Replaces a running process now. With its disk, the new one knows how far a member had got.
-    pub fn restart(&mut self, machine: usize, keeps_disk: bool) {
-        let host = &self.process(machine).host;
-        let former = host.node().filter(|_| keeps_disk).map(|node| {
-            let view = node.view();
-            let profiles = view.members.values().map(|m| &m.profile).chain(view.absent.values());
-            Acquaintances {
-                cluster: view.cluster,
-                store: host.seen().store,
-                addresses: profiles.map(|profile| profile.address.clone()).collect(),
-                view: view.number,
-                node: node.id(),
-                renewals: host.renewals(),
-            }
-        });
-        self.boot(machine);
-        former.into_iter().for_each(|former| self.process(machine).host.recall(former));
-    }
-
     pub fn crash(&mut self, machine: usize) {
         let node = self.machines[machine].process.take().and_then(|process| process.node);
         self.machines[machine].life += 1;
+        self.end_control(machine);
         self.notices.push_back(Notice::Crashed { machine, node });
-    }
-
-    /// Takes the machine's process away without ending it, as when a frozen host loses its address.
-    pub fn freeze(&mut self, machine: usize) -> Option<Process> {
-        let process = self.machines[machine].process.take()?;
-        self.machines[machine].life += 1;
-        self.notices.push_back(Notice::Crashed { machine, node: process.node });
-        Some(process)
     }
 
     pub fn host(&self, machine: usize) -> Option<&Host> {
@@ -302,10 +284,17 @@ impl Cluster {
         *paused_until <= self.now && process.as_ref().is_some_and(|p| p.lease_until > self.now)
     }
 
-    /// Whether the machine's host has left the cluster, and will not join again.
-    pub fn has_left(&self, machine: usize) -> bool {
-        let process = self.machines[machine].process.as_ref();
-        process.is_some_and(|process| !process.in_registry && process.host.next_tick().is_none())
+    /// Whether the machine's host has left the cluster for good, and has given up any vote.
+    pub fn has_left(&mut self, machine: usize) -> bool {
+        let Some(process) = self.machines[machine].process.as_ref() else { return false };
+        let mut members = self.registry.view.members.keys();
+        let is_member = members.any(|node| self.registry.process_of(*node) == process.id);
+        let is_running = self.machines[machine].paused_until <= self.now;
+        process.is_leaving
+            && process.node.is_none()
+            && !is_member
+            && is_running
+            && self.resign(machine)
     }
 
     /// Checks that no machine has anything left: no bytes, no pull, no table entry and no frame.
@@ -346,8 +335,15 @@ impl Cluster {
 
     /// Gives an operator's order to a machine that is serving.
     pub fn order(&mut self, machine: usize, change: Change) {
-        self.process(machine).host.order(change);
+        let process = self.process(machine);
+        process.is_leaving |= matches!(change, Change::Expel(node) | Change::Dead(node) if Some(node) == process.node);
+        process.host.order(change);
         self.settle(machine);
+    }
+
+    /// The operator's command ends.
+    pub fn withdraw(&mut self, machine: usize, change: &Change) {
+        self.machines[machine].process.iter_mut().for_each(|it| it.host.withdraw(change));
     }
 
     pub fn add_worker(&mut self, machine: usize) -> WorkerId {
@@ -397,11 +393,13 @@ impl Cluster {
             rack,
             token: id << REJOIN_BITS,
             store,
-            seat: 0,
+            seat: self.machines[machine].reboots << 16 | machine as u64,
         };
+        let host = Host::new(self.settings.clone(), profile.clone());
+        self.start_control(machine, profile);
         self.machines[machine].life += 1;
         self.machines[machine].process = Some(Process {
-            host: Host::new(self.settings.clone(), profile, ClusterId(self.rng.u64(..))),
+            host,
             lease_until: Time::ZERO,
             store: FxHashMap::default(),
             withheld: Default::default(),
@@ -409,8 +407,7 @@ impl Cluster {
             node: None,
             clock_ahead: Duration::from_millis(self.rng.u64(..1_000_000)),
             tick_at: self.now,
-            in_registry: false,
-            newest_read: None,
+            is_leaving: false,
             hearts: BTreeMap::new(),
             silence: Silence::new(&self.settings),
             drafts: FxHashMap::default(),
@@ -440,14 +437,7 @@ impl Cluster {
             }
             Input::Segment(connection, bytes) => self.read_segment(machine, &connection, &bytes),
             Input::Reset(connection) => self.on_reset(machine, &connection),
-            Input::Registry(reply) => {
-                let process = self.process(machine);
-                process.in_registry = false;
-                if let RegistryReply::Read { view: Some(view), .. } = &reply {
-                    process.newest_read = view.members.keys().max().copied();
-                }
-                process.host.handle_registry(reply);
-            }
+            Input::Log(input) => self.process(machine).host.on_log(input),
             Input::Pull(request, answer) => self.on_pull_answered(request, answer),
             Input::LookAtPull(value, pull) => self.look_at_pull(machine, value, pull),
         }
@@ -482,9 +472,8 @@ impl Cluster {
             self.write(machine, peer);
         }
         self.take_events(machine);
-        if let Some(request) = self.process(machine).host.poll_registry() {
-            self.process(machine).in_registry = true;
-            self.call_registry(machine, request);
+        while let Some(message) = self.process(machine).host.poll_log() {
+            self.tell_log(machine, message);
         }
         let now = self.now;
         let process = self.process(machine);
@@ -505,12 +494,12 @@ impl Cluster {
                     process.peers.retain(|peer, _| !view.has_expelled(*peer));
                 }
                 HostEvent::LeaseUntil(at) => {
-                    let until = at - process.clock_ahead;
+                    let until = at.saturating_sub(process.clock_ahead);
                     process.lease_until = until;
                     let leased = process.node.map(|node| Notice::Leased { node, until });
                     self.notices.extend(leased);
                 }
-                HostEvent::Expelled | HostEvent::Retreated => {
+                HostEvent::Expelled => {
                     process.lease_until = Time::ZERO;
                     process.hearts.clear();
                     process.drafts.clear();
@@ -520,8 +509,10 @@ impl Cluster {
                     self.notices.extend(ended);
                 }
                 HostEvent::Seek(_, members) => self.seek(machine, members),
-                HostEvent::Consult(addresses) => self.consult(machine, addresses),
-                HostEvent::Aside(..) => unreachable!("the simulator sends none"),
+                HostEvent::Aside(..) | HostEvent::Effect(_) | HostEvent::Result(..) => {
+                    unreachable!("the simulator sends nothing aside, and has no names")
+                }
+                HostEvent::Read(_) | HostEvent::Snapshot => {}
                 HostEvent::Mismatch(why) => self.notices.push_back(Notice::Stopped(why)),
             }
         }

@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, mem::replace, rc::Rc, time::Duration};
 
-use moorings_protocol::{Content, Message, Node, NodeId, Testimony, Time, wire};
+use moorings_protocol::{Content, Message, Node, NodeId, Time, wire};
 use rustc_hash::FxHashMap;
 
 use super::{Cluster, Input, Notice};
@@ -86,28 +86,11 @@ impl Cluster {
 
     pub(super) fn seek(&mut self, machine: usize, members: Vec<NodeId>) {
         for member in members {
-            let other = self.address_of(member, machine);
-            let is_running =
-                self.host(other).is_some() && self.machines[other].paused_until <= self.now;
+            let other = self.registry.machine_of(member);
+            let is_running = self.is_alive(member) && self.machines[other].paused_until <= self.now;
             if is_running && !self.is_cut(machine, other) && !self.is_cut(other, machine) {
                 self.process(machine).host.on_reached(member);
             }
-        }
-    }
-
-    /// That takes no time either, so that a false objection from a real witness shows as a stall.
-    pub(super) fn consult(&mut self, machine: usize, addresses: Vec<String>) {
-        for address in addresses {
-            let other = address.parse::<usize>().expect("an address is a machine's index");
-            let is_heard = self.machines[other].paused_until <= self.now
-                && !self.is_cut(machine, other)
-                && !self.is_cut(other, machine);
-            let testimony = match self.host(other) {
-                _ if !is_heard => Testimony::Silent,
-                Some(host) => Testimony::Seen(host.seen()),
-                None => Testimony::Nobody,
-            };
-            self.process(machine).host.on_testimony(&address, testimony);
         }
     }
 
@@ -235,7 +218,7 @@ impl Cluster {
 
     fn send_segment(&mut self, machine: usize, connection: &Shared, mut bytes: Vec<u8>) {
         let (from, to) = (connection.borrow().from, connection.borrow().to);
-        let (target, mishaps) = (self.address_of(to, machine), self.network.mishaps);
+        let (target, mishaps) = (self.registry.machine_of(to), self.network.mishaps);
         if self.is_cut(machine, target) || self.happens(mishaps.loss) {
             return self.reset_soon(from, connection);
         }
@@ -280,7 +263,7 @@ mod tests {
         for (sender, receiver) in [(0, 1), (1, 0)] {
             let mut cluster = Cluster::started(0, 2, Settings::default());
             let (from, to) = (cluster.add_worker(sender), cluster.add_worker(receiver));
-            let message = Some(Message::Doubts((0..10_000).map(NodeId).collect()));
+            let message = Some(Message::Aside(vec![0; 10_000]));
             let mut unread = Vec::new();
             wire::encode(&wire::Frame { received: 0, sent: 0, view: 0, message }, &mut unread);
             unread.truncate(100);

@@ -17,7 +17,7 @@ pub struct Figures {
     /// Every frame but the workers' own, with its framing.
     pub bookkeeping: Cost,
     pub busiest_host: Cost,
-    pub leases_read: u64,
+    pub log_bytes: u64,
     /// For each value, its size and the time from its last drop until its last copy was freed.
     pub frees: Vec<(u64, Duration)>,
     /// Over all copies, their size times the seconds that they outlived the last drop.
@@ -93,13 +93,13 @@ impl fmt::Display for Figures {
         writeln!(f, "held late: {:.1} GB on average", self.late_byte_seconds / self.seconds / 1e9)?;
         writeln!(
             f,
-            "a host, each second: {:.0} messages (busiest {:.0}), {:.0} kB (busiest {:.0}), {:.0} \
-             leases read, {:.1} ms of the simulator's time",
+            "a host, each second: {:.0} messages (busiest {:.0}), {:.0} kB (busiest {:.0}), {:.1} \
+             kB for the log, {:.1} ms of the simulator's time",
             per_host(self.bookkeeping.messages),
             rate(self.busiest_host.messages),
             per_host(self.bookkeeping.bytes) / 1e3,
             rate(self.busiest_host.bytes) / 1e3,
-            per_host(self.leases_read),
+            per_host(self.log_bytes) / 1e3,
             per_host(self.real_time.as_millis() as u64),
         )?;
         self.write_faults(f)?;

@@ -1,20 +1,21 @@
-//! Who was expelled and why: a pause of 29 s is survived, and one of 33 s is not.
+//! Who was expelled and why: a pause of 29 s is survived, and so is a cut of 27 s. Neither is at 33 s.
 
 use std::{cmp::Reverse, ops::Range, time::Duration};
 
 use moorings_protocol::{Node, NodeId, Time, View, WorkerId};
 
 use super::{Machines, Oracle, Verdict, ensure};
-use crate::cluster::{Cluster, Writer};
+use crate::cluster::Cluster;
 
 const SURVIVED: Duration = Duration::from_secs(29);
+const CUT_SURVIVED: Duration = Duration::from_secs(27);
 const FATAL: Duration = Duration::from_secs(33);
 
-/// After an outage of the registry, a node has at least this long to renew.
+/// After an outage of the log, a node has at least this long to renew.
 const GRACE: Duration = Duration::from_secs(9);
 
-/// How long a host has after a pause to find that it was missed.
-const WAKING: Duration = Duration::from_secs(10);
+/// The hosts of a job that is suspended may stop and go on this far apart.
+const SKEW: Duration = Duration::from_secs(26);
 
 /// A link may take this long to connect again when a fault has ended.
 const RECONNECTED_WITHIN: Duration = Duration::from_secs(4);
@@ -22,7 +23,7 @@ const RECONNECTED_WITHIN: Duration = Duration::from_secs(4);
 /// A fault that the trial has caused.
 #[derive(Clone, Debug)]
 pub struct Trouble {
-    /// Absent if it concerns the whole network, or the registry.
+    /// Absent if it concerns the whole network, or the log.
     pub machine: Option<usize>,
     pub during: Range<Time>,
     pub stops_renewals: bool,
@@ -55,21 +56,60 @@ impl Oracle {
         Ok(())
     }
 
-    pub(super) fn on_condemned(&mut self, cluster: &Cluster, node: NodeId, by: Writer) -> Verdict {
-        let (now, view) = (cluster.now, &cluster.registry.view);
-        if !view.members.contains_key(&node) {
+    pub(super) fn on_condemned(&mut self, cluster: &Cluster, view: &View, node: NodeId) -> Verdict {
+        self.check_deserves_expulsion(cluster, view, node, self.renewed_at[&node])?;
+        let process = cluster.machines[cluster.registry.machine_of(node)].process.as_ref();
+        let answers = !self.is_lost(node) && process.is_some_and(|p| p.lease_until > cluster.now);
+        ensure!(!answers, SilentExpelled, "{node} was expelled while it may answer its workers");
+        self.must_stop_at.insert(node, cluster.now);
+        self.lost.insert(node);
+        Ok(())
+    }
+
+    /// A host may end its own membership, on the grounds on which the log might.
+    pub(super) fn check_those_that_have_ended(&mut self, cluster: &Cluster) -> Verdict {
+        for &node in cluster.registry.view.members.keys() {
+            let running = cluster.node(cluster.registry.machine_of(node)).map(Node::id);
+            if running == Some(node) {
+                self.have_run.insert(node);
+            } else if self.have_run.contains(&node) && cluster.is_alive(node) && !self.is_lost(node)
+            {
+                let leased = self.leased_at.get(&node).copied().unwrap_or_default();
+                self.check_deserves_expulsion(
+                    cluster,
+                    &cluster.registry.view,
+                    node,
+                    leased.max(self.joined_at[&node]),
+                )?;
+                self.lost.insert(node);
+            }
+        }
+        Ok(())
+    }
+
+    fn check_deserves_expulsion(
+        &self,
+        cluster: &Cluster,
+        view: &View,
+        node: NodeId,
+        renewed: Time,
+    ) -> Verdict {
+        let now = cluster.now;
+        if self.is_lost(node) || self.was_stranded(cluster, view, node) {
             return Ok(());
         }
-        let (machine, renewed) = (cluster.registry.machine_of(node), self.renewed_at[&node]);
+        let machine = cluster.registry.machine_of(node);
         // One that has only just left may have been counted.
         let renewing = self.renewed_at.iter().filter(|(_, at)| **at > renewed + GRACE);
         let renewing = renewing
             .fold(0, |set: Machines, (node, _)| set | 1 << cluster.registry.machine_of(*node));
-        let renewing = renewing.count_ones() as usize;
-        let is_gone = cluster.node(machine).is_none_or(|running| running.id() != node);
-        let unheard = self.longest_unheard(cluster, node, by.machine);
+        let renewing = (renewing & !(1 << machine)).count_ones() as usize;
+        let judges = (0..cluster.machines.len()).filter(|judge| *judge != machine);
+        let unheard = judges.map(|judge| self.longest_unheard(cluster, node, judge, renewed)).max();
         ensure!(
-            renewing * 2 >= view.members.len() || is_gone || unheard > SURVIVED,
+            renewing * 2 >= view.members.len()
+                || unheard > Some(CUT_SURVIVED)
+                || !self.have_run.contains(&node),
             Cause,
             "a minority expelled {node}, which was kept from answering for only {unheard:?}"
         );
@@ -81,24 +121,36 @@ impl Oracle {
         let first = since(Some(machine)).map(|trouble| trouble.during.start).min();
         let last = since(Some(machine)).map(|trouble| trouble.during.end.min(now)).max();
         let span = last.unwrap_or_default() - first.unwrap_or_default();
-        let caused = span > if since(None).count() > 0 { GRACE } else { SURVIVED };
-        ensure!(
-            caused || self.is_lost(node),
-            Cause,
-            "{node} was expelled after {span:?} of trouble"
-        );
-
-        let process = cluster.machines[machine].process.as_ref();
-        let answers = !self.is_lost(node) && process.is_some_and(|p| p.lease_until > now);
-        ensure!(!answers, SilentExpelled, "{node} was expelled while it may answer its workers");
-        self.must_stop_at.insert(node, now);
-        self.lost.insert(node);
+        let is_pause = |it: &Trouble| self.pauses.contains(&(machine, it.during.clone()));
+        let survived = if since(Some(machine)).all(is_pause) { SURVIVED } else { CUT_SURVIVED };
+        let caused = span > if since(None).count() > 0 { GRACE } else { survived };
+        ensure!(caused, Cause, "{node} was expelled after {span:?} of trouble");
+        let ran = self.time_that_any_ran(cluster, renewed);
+        ensure!(ran > SKEW, Cause, "{node} was expelled though all but {ran:?} was a suspension");
         Ok(())
+    }
+
+    /// How much of the time since then was not a pause of every machine.
+    fn time_that_any_ran(&self, cluster: &Cluster, since: Time) -> Duration {
+        let ends = self.pauses.iter().flat_map(|(_, pause)| [pause.start, pause.end]);
+        let mut times = Vec::from_iter(ends.filter(|at| (since..cluster.now).contains(at)));
+        times.extend([since, cluster.now]);
+        times.sort();
+        let runs =
+            |machine, at| !self.pauses.iter().any(|(m, it)| *m == machine && it.contains(&at));
+        let any_runs = |span: &&[Time]| (0..cluster.machines.len()).any(|m| runs(m, span[0]));
+        times.windows(2).filter(any_runs).map(|span| span[1] - span[0]).sum()
     }
 
     /// The longest unbroken time since its last renewal in which it was paused, or its answers to that
     /// machine may have been lost.
-    fn longest_unheard(&self, cluster: &Cluster, node: NodeId, judge: usize) -> Duration {
+    fn longest_unheard(
+        &self,
+        cluster: &Cluster,
+        node: NodeId,
+        judge: usize,
+        renewed: Time,
+    ) -> Duration {
         let machine = cluster.registry.machine_of(node);
         let cuts =
             self.cuts.iter().filter(|(cut, _)| cut.contains(&machine) && cut.contains(&judge));
@@ -108,7 +160,6 @@ impl Oracle {
         let pauses = self.pauses.iter().filter(|(paused, _)| *paused == machine);
         let mut spans = Vec::from_iter(losses.chain(pauses.map(|(_, during)| during.clone())));
         spans.sort_by_key(|span| span.start);
-        let renewed = self.renewed_at[&node];
         let (mut unbroken, mut longest) = (renewed..renewed, Duration::ZERO);
         for span in spans {
             if span.start > unbroken.end {
@@ -118,45 +169,6 @@ impl Oracle {
             longest = longest.max(unbroken.end.saturating_sub(unbroken.start));
         }
         longest
-    }
-
-    pub(super) fn on_revoked(&mut self, cluster: &Cluster, node: NodeId, by: Writer) -> Verdict {
-        // A lease is swapped by itself, so a join can overtake a revocation that is on its way.
-        let members = cluster.registry.view.members.keys().copied();
-        let known = Vec::from_iter(members.filter(|member| Some(*member) <= by.newest_read));
-        let caused = self.is_lost(node) || self.was_stranded(cluster, &known, node);
-        ensure!(caused, Cause, "the lease of {node} was revoked");
-        self.revoked.insert(node);
-        Ok(())
-    }
-
-    pub(super) fn note_revoked_that_have_ended(&mut self, cluster: &Cluster) {
-        let running = |node| cluster.node(cluster.registry.machine_of(node)).map(Node::id);
-        self.lost.extend(self.revoked.iter().filter(|node| running(**node) != Some(**node)));
-    }
-
-    /// A host may end its own membership just after an unbroken pause of `expel_after`, if a peer has
-    /// missed it since that began. None does in the suspension of a whole job.
-    pub(super) fn note_overslept_that_have_ended(&mut self, cluster: &Cluster) {
-        for &node in cluster.registry.view.members.keys() {
-            let machine = cluster.registry.machine_of(node);
-            let is_running = cluster.node(machine).map(Node::id) == Some(node);
-            self.have_run.extend(is_running.then_some(node));
-            if is_running || !self.have_run.contains(&node) {
-                continue;
-            }
-            let mut unbroken = Time::ZERO..Time::ZERO;
-            for (_, pause) in self.pauses.iter().filter(|(paused, _)| *paused == machine) {
-                let start = if pause.start > unbroken.end { pause.start } else { unbroken.start };
-                unbroken = start..unbroken.end.max(pause.end);
-                let is_too_long = start + cluster.settings.expel_after <= unbroken.end;
-                let has_just_ended = (unbroken.end..=unbroken.end + WAKING).contains(&cluster.now);
-                let was_member = self.joined_at.get(&node).is_some_and(|at| *at < unbroken.end);
-                let was_missed = self.missed_at.get(&node).is_some_and(|at| *at > start);
-                let is_due = is_too_long && has_just_ended && was_member && was_missed;
-                self.lost.extend(is_due.then_some(node));
-            }
-        }
     }
 
     pub(super) fn check_members(&mut self, cluster: &Cluster, before: &View) -> Verdict {
@@ -191,10 +203,11 @@ impl Oracle {
     }
 
     /// Most members are cut off from it, and one has not been able to hear it for long enough.
-    fn was_stranded(&self, cluster: &Cluster, members: &[NodeId], node: NodeId) -> bool {
-        let peers = members.iter().filter(|peer| **peer != node);
+    fn was_stranded(&self, cluster: &Cluster, view: &View, node: NodeId) -> bool {
+        let members = &view.members;
+        let peers = members.keys().filter(|peer| **peer != node);
         let times = Vec::from_iter(peers.filter_map(|peer| self.parted_for(cluster, node, *peer)));
-        times.len() * 2 > members.len() && times.iter().any(|time| *time > SURVIVED)
+        times.len() * 2 > members.len() && times.iter().any(|time| *time > CUT_SURVIVED)
     }
 
     /// For how long these two have been parted, up to now and with no break. That takes a cut, which

@@ -56,6 +56,8 @@ pub enum Promise {
     Progress,
     /// No fault makes a node send messages without bound.
     NoStorm,
+    /// Every process applies the same entries.
+    OneLog,
     NoPanic,
 }
 
@@ -104,10 +106,8 @@ pub struct Oracle {
     pub last_expulsion: Time,
     /// Nodes that have crashed or been expelled, whether they know it or not.
     lost: BTreeSet<NodeId>,
-    /// Nodes that were stranded, and will be lost as soon as they know or their leases run out.
-    revoked: BTreeSet<NodeId>,
-    /// When each lease was last marked as missed.
-    missed_at: BTreeMap<NodeId, Time>,
+    /// When each node sent the renewal that gave it its last lease.
+    leased_at: BTreeMap<NodeId, Time>,
     /// For each lost node whose process has joined again, its latest id.
     returned_as: BTreeMap<NodeId, NodeId>,
     /// When each expelled node must stop answering its workers.
@@ -137,8 +137,7 @@ pub struct Oracle {
 
 impl Oracle {
     pub fn observe(&mut self, cluster: &Cluster, notice: Notice) -> Verdict {
-        self.note_revoked_that_have_ended(cluster);
-        self.note_overslept_that_have_ended(cluster);
+        self.check_those_that_have_ended(cluster)?;
         self.note_settlements(cluster);
         match notice {
             Notice::ForWorker(Event::Deliver { receiver, sender, handles, body }, _) => {
@@ -177,13 +176,16 @@ impl Oracle {
             Notice::Unreadable { machine, value } => self.remove_copy(machine, value),
             Notice::WorkerExpelled(worker) => self.on_worker_expelled(cluster.now, worker)?,
             Notice::Renewed(node) => drop(self.renewed_at.insert(node, cluster.now)),
-            Notice::Missed(node) => drop(self.missed_at.insert(node, cluster.now)),
             Notice::Leased { node, until } => {
                 let limit = self.must_stop_at.get(&node).map_or(until, |at| cluster.now.max(*at));
                 ensure!(until <= limit, SilentExpelled, "{node} is expelled, and has a new lease");
+                let leased_at = self.leased_at.entry(node).or_default();
+                *leased_at = until.saturating_sub(cluster.settings.expel_after).max(*leased_at);
             }
-            Notice::Condemned(node, by) => self.on_condemned(cluster, node, by)?,
-            Notice::Revoked(node, by) => self.on_revoked(cluster, node, by)?,
+            Notice::Condemned(node, view) => self.on_condemned(cluster, &view, node)?,
+            Notice::Forked { index } => {
+                ensure!(false, OneLog, "two processes have applied different entries {index}");
+            }
             Notice::ViewAfter(before) => {
                 self.check_members(cluster, &before)?;
                 self.check_keepers(cluster, &before)?;

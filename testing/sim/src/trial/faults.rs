@@ -6,11 +6,13 @@ use moorings_protocol::{Change, Node, NodeId, Time};
 
 use super::{Trial, shape::pick};
 use crate::{
-    cluster::{Mishaps, Registry},
+    cluster::{Log, Mishaps, Voters},
     log_uniform,
     oracle::{Trouble, Verdict},
     seconds_between,
 };
+
+const COMMAND_LASTS: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -18,9 +20,9 @@ pub enum Fault {
     Partition,
     /// Between just two machines.
     Cut,
-    RegistryOutage,
-    CutFromRegistry,
-    /// From the other machines and the registry at once.
+    LogOutage,
+    CutFromLog,
+    /// From the other machines and the log at once.
     Isolation,
     Pause,
     Crash,
@@ -37,20 +39,24 @@ pub enum Fault {
     Drain,
     WorkerCrash,
     WorkerPause,
-    /// The registry's answers reach a machine late, so it acts on views that are over.
-    SlowRegistry,
-    /// A process freezes and another gets its address. It wakes once that one serves.
-    Replace,
-    /// The first member hears the registry late, and is told of a crash during the repairs.
+    /// The log's entries reach a machine late, so it acts on views that are over.
+    SlowLog,
+    /// A whole machine starts again, so its new process proves no death. An operator says so later.
+    Reboot,
+    /// The first member hears the log late, and is told of a crash during the repairs.
     CrashAndTellLate,
+    /// Every machine is paused, at different times, while any arbiters run on.
+    Suspension,
+    /// The leader is paused, or killed if the log can spare it.
+    LeaderFails,
 }
 
 impl Fault {
     pub const WEIGHTS: [(Self, f64); 17] = [
         (Self::Mishaps, 3.0),
         (Self::Partition, 3.0),
-        (Self::RegistryOutage, 1.0),
-        (Self::CutFromRegistry, 2.0),
+        (Self::LogOutage, 1.0),
+        (Self::CutFromLog, 2.0),
         (Self::Isolation, 2.0),
         (Self::Pause, 2.0),
         (Self::Crash, 3.0),
@@ -66,8 +72,12 @@ impl Fault {
         (Self::WorkerPause, 1.5),
     ];
 
-    pub const OF_LAGGARDS: [(Self, f64); 3] =
-        [(Self::SlowRegistry, 4.0), (Self::Replace, 3.0), (Self::CrashAndTellLate, 8.0)];
+    pub const OF_LAGGARDS: [(Self, f64); 4] = [
+        (Self::SlowLog, 4.0),
+        (Self::Reboot, 3.0),
+        (Self::CrashAndTellLate, 8.0),
+        (Self::Suspension, 1.0),
+    ];
 }
 
 impl Trial {
@@ -124,30 +134,43 @@ impl Trial {
                     self.crash(machine, until);
                 }
             }
-            (Fault::RegistryOutage, _) => {
-                let registry = &mut self.cluster.registry;
-                registry.failing_until = registry.failing_until.max(until);
-                registry.failure_chance = if self.rng.bool() { 1.0 } else { self.rng.f64() / 2.0 };
-                self.note_trouble(None, until + Registry::TIMEOUT * 2, true);
+            (Fault::LogOutage, _) => {
+                if self.cluster.arbiters().len() == 1 && self.rng.u8(..3) == 0 {
+                    self.cluster.pause_arbiter(self.cluster.arbiters().start, until);
+                } else {
+                    let log = &mut self.cluster.registry;
+                    log.failing_until = log.failing_until.max(until);
+                    log.failure_chance = if self.rng.bool() { 1.0 } else { self.rng.f64() / 2.0 };
+                }
+                self.note_trouble(None, until + Log::FOUND_WITHIN * 2, true);
             }
-            (Fault::CutFromRegistry, _) => self.cut_from_registry(machine, until),
+            (Fault::LeaderFails, _) => self.fail_the_leader(until),
+            (Fault::Suspension, _) => {
+                let skew = self.rng.f64() * 13.0;
+                for machine in 0..self.shape.machines {
+                    let later = Duration::from_secs_f64(skew * self.rng.f64());
+                    self.pause(machine, until + later);
+                }
+            }
+            (Fault::CutFromLog, _) => self.cut_from_registry(machine, until),
             (Fault::Isolation, _) => {
                 let side = self.side_with(machine);
                 self.isolate(&side, until);
             }
             (Fault::Pause, _) => self.pause(machine, until),
             (Fault::Crash, _) if self.cluster.host(machine).is_some() => self.crash(machine, until),
-            (Fault::SlowRegistry, _) => self.slow_the_registry(machine, until),
+            (Fault::SlowLog, _) => self.slow_the_log(machine, until),
             (Fault::CrashAndTellLate, Some(node)) => {
                 let until = until + Duration::from_secs(5);
                 self.crash(machine, until);
-                self.slow_the_registry(self.first_members_machine(), until);
+                self.slow_the_log(self.first_members_machine(), until);
                 let at = self.cluster.now + seconds_between(&mut self.rng, 1.5, 4.0);
                 self.untold_deaths.push((at, node));
             }
-            (Fault::Replace, Some(_)) => {
-                self.frozen.extend(self.cluster.freeze(machine).map(|process| (machine, process)));
-                self.boot_at(machine, until);
+            (Fault::Reboot, Some(node)) => {
+                self.cluster.machines[machine].reboots += 1;
+                self.crash(machine, until);
+                self.untold_deaths.push((until, node));
             }
             (Fault::Full, _) => self.fill(machine, until),
             (Fault::Leave, Some(node)) => self.expel(machine, node),
@@ -177,35 +200,46 @@ impl Trial {
         }
     }
 
-    /// Wakes the processes that this machine's has replaced. They must stop, and harm nobody.
-    pub(super) fn wake_the_replaced(&mut self, machine: usize, successor: NodeId) -> Verdict {
-        if !self.cluster.registry.view.members.contains_key(&successor) {
-            return Ok(());
-        }
-        let woken: Vec<_> = self.frozen.extract_if(.., |(at, _)| *at == machine).collect();
-        for (_, process) in woken {
-            self.log(format_args!("a process that {successor} has replaced wakes"));
-            self.cluster.wake(machine, process);
-            self.judge()?;
-        }
-        Ok(())
-    }
-
+    /// An operator's command lasts for a while, and is repeated until a node that has crashed is struck.
     pub(super) fn tell_of_deaths(&mut self, machine: usize) {
-        let (now, is_first) = (self.cluster.now, machine == self.first_members_machine());
-        let due: Vec<_> =
-            self.untold_deaths.extract_if(.., |(at, _)| is_first && *at <= now).collect();
-        due.into_iter().for_each(|(_, node)| self.call_dead(machine, node));
+        let (now, view) = (self.cluster.now, self.cluster.registry.view.clone());
+        let is_over =
+            |(from, _, ends): &mut (usize, NodeId, Time)| *from == machine && *ends <= now;
+        for (_, node, _) in self.accusations.extract_if(.., is_over) {
+            self.cluster.withdraw(machine, &Change::Dead(node));
+        }
+        self.untold_deaths.retain(|(_, node)| view.profile_of(*node).is_some());
+        let is_first = machine == self.first_members_machine();
+        for (at, node) in self.untold_deaths.clone() {
+            let is_told = self.accusations.iter().any(|it| (it.0, it.1) == (machine, node));
+            if is_first && at <= now && !is_told {
+                self.call_dead(machine, node);
+            }
+        }
     }
 
-    /// It writes the others' changes for them.
+    fn fail_the_leader(&mut self, until: Time) {
+        let Some(leader) = self.cluster.leader() else { return };
+        let is_killed = self.rng.bool() && self.cluster.can_spare(leader);
+        match (self.cluster.arbiters().contains(&leader), is_killed) {
+            (false, false) => self.pause(leader, until),
+            (false, true) => self.crash(leader, until),
+            (true, false) => self.cluster.pause_arbiter(leader, until),
+            (true, true) => {
+                self.cluster.crash_arbiter(leader);
+                self.cluster.boot_at(leader, until);
+            }
+        }
+        self.note_trouble(None, until + Log::FOUND_WITHIN * 2, true);
+    }
+
     fn first_members_machine(&self) -> usize {
         let registry = &self.cluster.registry;
         let first = registry.view.members.keys().find(|node| self.cluster.is_alive(**node));
         first.map_or(0, |first| registry.machine_of(*first))
     }
 
-    fn slow_the_registry(&mut self, machine: usize, until: Time) {
+    fn slow_the_log(&mut self, machine: usize, until: Time) {
         let delay = seconds_between(&mut self.rng, 0.05, 0.4);
         self.cluster.machines[machine].slow_registry = (until, delay);
         self.note_trouble(Some(machine), until + delay, false);
@@ -228,6 +262,10 @@ impl Trial {
     }
 
     pub(super) fn crash(&mut self, machine: usize, until: Time) {
+        // What needs an operator's `recover` is left to the tests of the log itself.
+        if !self.cluster.can_spare(machine) {
+            return self.pause(machine, until);
+        }
         self.cluster.crash(machine);
         self.boot_at(machine, until);
     }
@@ -252,6 +290,8 @@ impl Trial {
         self.oracle.dismissed.insert(node);
         self.oracle.called_dead.insert(node);
         self.cluster.order(from_machine, Change::Dead(node));
+        self.accusations.push((from_machine, node, self.cluster.now + COMMAND_LASTS));
+        self.calm_at = self.calm_at.max(self.cluster.now + COMMAND_LASTS);
     }
 
     /// `ways` says whether what the first sends is lost, and whether what it is sent is.
@@ -287,6 +327,10 @@ impl Trial {
         let during = self.cluster.now..until;
         self.oracle.troubles.push(Trouble { machine, during, stops_renewals });
         self.calm_at = self.calm_at.max(until);
+        if machine.is_some() && matches!(self.cluster.registry.voters, Voters::Hosts(_)) {
+            // It may take the log's majority with it.
+            self.note_trouble(None, until + Log::FOUND_WITHIN * 2, true);
+        }
     }
 
     fn start_mishaps(&mut self, until: Time) {
@@ -324,6 +368,6 @@ impl Trial {
     pub(super) fn cut_from_registry(&mut self, machine: usize, until: Time) {
         let cut_until = &mut self.cluster.machines[machine].cut_from_registry_until;
         *cut_until = until.max(*cut_until);
-        self.note_trouble(Some(machine), until + Registry::TIMEOUT, true);
+        self.note_trouble(Some(machine), until + Log::FOUND_WITHIN, true);
     }
 }

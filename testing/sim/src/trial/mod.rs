@@ -21,7 +21,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     Promise, Violation,
-    cluster::{Cluster, Notice, Process},
+    cluster::{Cluster, Notice, Voters},
     oracle::{Oracle, RECLAIM_WITHIN, Storms, Verdict, Worker, ensure},
 };
 use actions::Actor;
@@ -73,9 +73,12 @@ pub struct Options {
     /// At the end, bring the bytes of lost values to the hosts that have been told so.
     #[arg(long)]
     pub relics: bool,
-    /// Add hosts that hear the registry late, and processes that wake after they were replaced.
+    /// Add hosts that hear the log late, machines that reboot, and suspensions of the whole job.
     #[arg(long)]
     pub laggards: bool,
+    /// Keep the log on three arbiters or on the hosts, in place of one arbiter, and strike its leader.
+    #[arg(long, conflicts_with = "steady")]
+    pub voters: bool,
     /// Have nodes find some hosts slow, and give up waiting for repairs that stall.
     #[arg(long, conflicts_with_all = ["steady", "tight"])]
     pub slow: bool,
@@ -110,6 +113,7 @@ impl Default for Options {
             damage: false,
             relics: false,
             laggards: false,
+            voters: false,
             slow: false,
             plain_ending: false,
             flaw: None,
@@ -194,8 +198,8 @@ struct Trial {
     late_tries: FxHashMap<(GroupId, NodeId), Time>,
     /// When, in the steady fault, each owner first had each follower from which it is cut off.
     cuts_met: FxHashMap<(NodeId, NodeId), Time>,
-    /// Processes that have yet to wake, each with the machine whose address it had.
-    frozen: Vec<(usize, Process)>,
+    /// Each `expel --dead` that is under way: its machine, whom it names, and when it ends.
+    accusations: Vec<(usize, NodeId, Time)>,
     /// Nodes that have crashed, each with when an operator will say so.
     untold_deaths: Vec<(Time, NodeId)>,
     /// When each member last had no room for each group that was short.
@@ -224,7 +228,12 @@ impl Trial {
         if options.slow {
             shape.slow = (0..shape.machines).filter(|_| rng.u8(..3) == 0).collect();
         }
-        let mut cluster = Cluster::new(rng.u64(..), shape.machines, shape.settings.clone());
+        let mut voters = Voters::Arbiters(1);
+        if options.voters {
+            voters = [Voters::Arbiters(3), Voters::Hosts(3), Voters::Hosts(5)][rng.usize(..3)];
+            shape.faults.push((faults::Fault::LeaderFails, 6.0));
+        }
+        let mut cluster = Cluster::new(rng.u64(..), shape.machines, shape.settings.clone(), voters);
         cluster.has_disks = options.damage || options.slow;
         cluster.reports_stalls = options.slow;
         #[cfg(debug_assertions)]
@@ -247,7 +256,7 @@ impl Trial {
             steady: None,
             late_tries: FxHashMap::default(),
             cuts_met: FxHashMap::default(),
-            frozen: Vec::new(),
+            accusations: Vec::new(),
             untold_deaths: Vec::new(),
             lacked_room_at: FxHashMap::default(),
             calm_at: Time::ZERO,
@@ -258,7 +267,7 @@ impl Trial {
             no_strike_until: Time::ZERO,
             ambushes_left: if options.ambush { AMBUSHES } else { 0 },
         };
-        trial.log(format_args!("{:?}", trial.shape));
+        trial.log(format_args!("{voters:?}, {:?}", trial.shape));
         for machine in 0..trial.shape.machines {
             let rack = machine.checked_rem(trial.shape.racks);
             trial.cluster.machines[machine].rack = rack.map(|rack| rack.to_string());
@@ -489,7 +498,6 @@ impl Trial {
         let Some((node, view)) = serving.map(|node| (node.id(), node.view().clone())) else {
             return self.judge();
         };
-        self.wake_the_replaced(machine, node)?;
         self.tell_of_deaths(machine);
         self.try_slow_peers(machine, &view);
         let keeps_nothing = view.groups.values().all(|group| !group.names(node));

@@ -185,7 +185,7 @@ impl Traffic {
 
     pub fn start_measuring(&mut self) {
         self.measuring.start = self.cluster.now;
-        self.before = (self.costs(), self.cluster.registry.leases_read);
+        self.before = (self.costs(), self.cluster.registry.bytes_sent);
         self.rivals.iter_mut().for_each(Rivals::start_measuring);
     }
 
@@ -200,7 +200,7 @@ impl Traffic {
             figures.busiest_host.messages = figures.busiest_host.messages.max(messages);
             figures.busiest_host.bytes = figures.busiest_host.bytes.max(bytes);
         }
-        figures.leases_read = self.cluster.registry.leases_read - self.before.1;
+        figures.log_bytes = self.cluster.registry.bytes_sent - self.before.1;
         let nodes = (0..figures.hosts).filter_map(|host| self.cluster.node(host));
         figures.live_handles = nodes.map(|node| node.census(&[]).handles).sum();
         self.rivals.iter_mut().for_each(Rivals::stop_measuring);

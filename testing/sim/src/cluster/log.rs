@@ -1,0 +1,332 @@
+//! The real log: each process's [`Control`], the packets between them, and a record of what is committed.
+//!
+//! Every process has a *place*: a machine's index, or one beyond those for an arbiter. That is its address.
+
+use std::{
+    hash::{BuildHasher, Hash},
+    sync::Arc,
+    time::Duration,
+};
+
+use moorings_control::{Config, Control, Output, Route};
+use moorings_protocol::{
+    ClusterId, NodeId, Profile, Settings, Time, View,
+    table::{Entry, FromLog, Table, ToLog},
+};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use super::{Cluster, Happening, Input, Notice, REJOIN_BITS};
+use crate::seconds_between;
+
+/// The bits of a [`Route::Caller`] that have the caller's place. The rest tell its processes apart.
+const PLACE_BITS: u32 = 16;
+
+/// Who keeps the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Voters {
+    /// So many arbiters.
+    Arbiters(usize),
+    /// Up to so many of the machines.
+    Hosts(usize),
+}
+
+pub struct Log {
+    /// The latest that is committed. Number 0 stands for none.
+    pub view: Arc<View>,
+    pub voters: Voters,
+    /// Until then, each packet is lost, or held up for long, with the chance below.
+    pub failing_until: Time,
+    pub failure_chance: f64,
+    /// The size of all the packets that have been sent.
+    pub bytes_sent: u64,
+    /// What every committed entry gives.
+    table: Option<Table>,
+    digests: FxHashMap<u64, u64>,
+    /// The machine and the process of every node that there has been.
+    homes: FxHashMap<NodeId, (usize, u64)>,
+    places: Vec<Place>,
+    is_founded: bool,
+    /// When the latest packet between two places arrives.
+    arrivals: FxHashMap<(usize, usize), Time>,
+}
+
+#[derive(Default)]
+struct Place {
+    control: Option<Control>,
+    /// Counts boots and crashes.
+    life: u32,
+    clock_ahead: Duration,
+    poll_at: Time,
+    /// When its host gets the last thing that it has been given.
+    fed_at: Time,
+    /// Only an arbiter's. A machine has its own.
+    paused_until: Time,
+}
+
+pub(super) struct Visit {
+    place: usize,
+    /// Absent for whichever process is there when it arrives.
+    life: Option<u32>,
+    packet: Option<(Route, Vec<u8>)>,
+}
+
+impl Log {
+    /// A process needs this long to find the leader again, once nothing is in its way.
+    pub const FOUND_WITHIN: Duration = Duration::from_millis(2400);
+
+    pub(super) fn new(settings: &Settings, machines: usize, voters: Voters) -> Self {
+        let arbiters = if let Voters::Arbiters(count) = voters { count } else { 0 };
+        Self {
+            view: Arc::new(View::empty(ClusterId(0), settings)),
+            voters,
+            failing_until: Time::ZERO,
+            failure_chance: 0.0,
+            bytes_sent: 0,
+            table: None,
+            digests: FxHashMap::default(),
+            homes: FxHashMap::default(),
+            places: (0..machines + arbiters).map(|_| Place::default()).collect(),
+            is_founded: false,
+            arrivals: FxHashMap::default(),
+        }
+    }
+
+    /// Where a node runs, or once ran.
+    pub fn machine_of(&self, node: NodeId) -> usize {
+        self.homes[&node].0
+    }
+
+    pub fn process_of(&self, node: NodeId) -> u64 {
+        self.homes[&node].1
+    }
+}
+
+impl Cluster {
+    pub fn arbiters(&self) -> std::ops::Range<usize> {
+        self.machines.len()..self.registry.places.len()
+    }
+
+    /// The place of a process that takes itself for the leader.
+    pub fn leader(&self) -> Option<usize> {
+        let leads = |(place, it): (usize, &Place)| {
+            (it.control.as_ref()?.status().leader?.address == place.to_string()).then_some(place)
+        };
+        self.registry.places.iter().enumerate().find_map(leads)
+    }
+
+    /// Whether every set of voters that is in force, or on its way, would keep a majority without the
+    /// process at this place.
+    pub fn can_spare(&self, place: usize) -> bool {
+        let controls = self.registry.places.iter().map(|it| it.control.as_ref());
+        let runs = |profile: &Profile| {
+            let at = place_at(&profile.address);
+            at != place && self.stores.get(at) == Some(&Some(profile.store))
+        };
+        let has_majority = |table: &Table| {
+            let voting = Vec::from_iter(table.roster.voting().map(|(_, voter)| runs(voter)));
+            let ended = voting.iter().filter(|runs| !**runs).count();
+            // One swap may be under way, so the smaller set may have one fewer.
+            ended == 0 || ended * 2 < voting.len() - usize::from(voting.len().is_multiple_of(2))
+        };
+        controls.flatten().filter_map(Control::table).all(has_majority)
+    }
+
+    pub fn pause_arbiter(&mut self, place: usize, until: Time) {
+        let paused_until = &mut self.registry.places[place].paused_until;
+        *paused_until = until.max(*paused_until);
+    }
+
+    pub fn crash_arbiter(&mut self, place: usize) {
+        self.end_control(place);
+    }
+
+    pub(super) fn boot_arbiter(&mut self, place: usize) {
+        let (address, token, store) = (place.to_string(), self.rng.u64(..), self.rng.u64(..));
+        self.start_control(
+            place,
+            Profile { address, rack: None, token, store, seat: place as u64 },
+        );
+    }
+
+    /// The first process that may vote founds the cluster, as a launcher's would.
+    pub(super) fn start_control(&mut self, place: usize, profile: Profile) {
+        let is_arbiter = self.arbiters().contains(&place);
+        let (seeds, voters) = match self.registry.voters {
+            Voters::Arbiters(count) => (self.arbiters(), count),
+            Voters::Hosts(count) => (0..self.machines.len(), count),
+        };
+        let founds = seeds.contains(&place) && !self.registry.is_founded;
+        self.registry.is_founded |= founds;
+        self.stores[place] = Some(profile.store);
+        let join = seeds.map(|seed| seed.to_string()).collect();
+        let (settings, seed) = (self.settings.clone(), self.rng.u64(..));
+        let config = Config { profile, is_arbiter, join, settings, seed };
+        let clock_ahead = Duration::from_millis(self.rng.u64(..1_000_000));
+        let now = self.now + clock_ahead;
+        let control =
+            if founds { Control::found(now, config, voters) } else { Control::new(now, config) };
+        let it = &mut self.registry.places[place];
+        (it.control, it.clock_ahead, it.poll_at) = (Some(control), clock_ahead, Time::MAX);
+        it.life += 1;
+        self.poll_control_at(place, self.now);
+    }
+
+    pub(super) fn end_control(&mut self, place: usize) {
+        let it = &mut self.registry.places[place];
+        (it.control, it.life) = (None, it.life + 1);
+        self.stores[place] = None;
+    }
+
+    /// Says whether the process may stop now, having asked it to give up any vote.
+    pub(super) fn resign(&mut self, place: usize) -> bool {
+        let Place { control: Some(control), clock_ahead, .. } = &mut self.registry.places[place]
+        else {
+            return true;
+        };
+        control.resign(self.now + *clock_ahead);
+        let may_stop = control.status().may_stop;
+        self.poll_control_at(place, self.now);
+        may_stop
+    }
+
+    pub(super) fn tell_log(&mut self, machine: usize, message: ToLog) {
+        let Place { control, clock_ahead, .. } = &mut self.registry.places[machine];
+        control.iter_mut().for_each(|it| it.on_host(self.now + *clock_ahead, message.clone()));
+        self.poll_control_at(machine, self.now);
+    }
+
+    pub(super) fn visit_control(&mut self, visit: Visit) {
+        let (now, place) = (self.now, visit.place);
+        let it = &mut self.registry.places[place];
+        let paused_until = self.machines.get(place).map_or(it.paused_until, |m| m.paused_until);
+        let Some(control) = it.control.as_mut().filter(|_| visit.life.is_none_or(|l| l == it.life))
+        else {
+            return;
+        };
+        if paused_until > now {
+            let visit = Visit { life: Some(it.life), ..visit };
+            return self.agenda.plan(paused_until, Happening::Control(visit));
+        }
+        match visit.packet {
+            Some((route, bytes)) => control.on_packet(now + it.clock_ahead, route, &bytes),
+            None if it.poll_at > now => return,
+            None => it.poll_at = Time::MAX,
+        }
+        let outputs = control.poll(now + it.clock_ahead);
+        let next = control.next_timer().saturating_sub(it.clock_ahead);
+        // A timer that stayed due would otherwise stop the clock.
+        self.poll_control_at(place, next.max(now + Duration::from_micros(50)));
+        for output in outputs {
+            match output {
+                Output::Send(route, bytes) => self.send_packet(place, route, bytes),
+                Output::Host(input) => self.feed_host(place, input),
+                Output::Done(..) | Output::Changed => {}
+            }
+        }
+    }
+
+    fn poll_control_at(&mut self, place: usize, at: Time) {
+        let it = &mut self.registry.places[place];
+        if at < it.poll_at {
+            it.poll_at = at;
+            let visit = Visit { place, life: Some(it.life), packet: None };
+            self.agenda.plan(at, Happening::Control(visit));
+        }
+    }
+
+    /// Packets go over TCP, so they need both directions, and keep their order unless it starts afresh.
+    fn send_packet(&mut self, from: usize, route: Route, bytes: Vec<u8>) {
+        let own = u64::from(self.registry.places[from].life) << PLACE_BITS | from as u64;
+        let (place, life, back) = match route {
+            Route::Address(address) => (place_at(&address), None, Route::Caller(own)),
+            Route::Caller(caller) => {
+                let (place, life) = (caller % (1 << PLACE_BITS), caller >> PLACE_BITS);
+                (place as usize, Some(life as u32), Route::Address(from.to_string()))
+            }
+        };
+        self.registry.bytes_sent += bytes.len() as u64;
+        let is_shut_off = |place: usize| {
+            self.machines.get(place).is_some_and(|it| it.cut_from_registry_until > self.now)
+        };
+        if is_shut_off(from)
+            || is_shut_off(place)
+            || self.is_cut(from, place)
+            || self.is_cut(place, from)
+        {
+            return;
+        }
+        let mut at = self.now + self.latency();
+        let Log { failing_until, failure_chance, .. } = self.registry;
+        if failing_until > self.now && self.rng.f64() < failure_chance {
+            if self.rng.u8(..4) > 0 {
+                return;
+            }
+            at += seconds_between(&mut self.rng, 0.001, 60.0);
+        } else {
+            let last = self.registry.arrivals.entry((from, place)).or_default();
+            *last = at.max(*last);
+            at = *last;
+        }
+        self.agenda
+            .plan(at, Happening::Control(Visit { place, life, packet: Some((back, bytes)) }));
+    }
+
+    fn feed_host(&mut self, place: usize, input: FromLog) {
+        self.record(&input);
+        let Some(machine) = self.machines.get(place) else { return };
+        let (slow_until, delay) = machine.slow_registry;
+        let fed_at = &mut self.registry.places[place].fed_at;
+        *fed_at =
+            (*fed_at).max(self.now + if self.now < slow_until { delay } else { Duration::ZERO });
+        let after = *fed_at - self.now;
+        self.plan(place, after, Input::Log(input));
+    }
+
+    /// Whoever is first to be given an entry says what it is, and all others must be given the same.
+    fn record(&mut self, input: &FromLog) {
+        let log = &mut self.registry;
+        let (index, entry) = match input {
+            FromLog::Snapshot(table) => {
+                log.table.get_or_insert_with(|| *table.clone());
+                return;
+            }
+            FromLog::Entry(index, entry) => (*index, entry),
+            FromLog::Read(_) | FromLog::Leader => return,
+        };
+        let table = log.table.as_mut().expect("a snapshot comes first");
+        if *log.digests.entry(index).or_insert_with(|| digest(entry)) != digest(entry) {
+            return self.notices.push_back(Notice::Forked { index });
+        }
+        if index <= table.index {
+            return;
+        }
+        assert_eq!(index, table.index + 1, "an entry is left out");
+        table.apply(index, entry);
+        if let Entry::Beat(beat) = &**entry {
+            if self.trace {
+                println!("{:.4?} {beat:?}", self.now);
+            }
+            self.notices.extend(beat.heard.keys().copied().map(Notice::Renewed));
+            self.notices
+                .extend(beat.marked.iter().map(|it| Notice::Condemned(*it, table.view.clone())));
+        } else if self.trace && matches!(**entry, Entry::Roster(_) | Entry::Recovered { .. }) {
+            println!("{:.4?} {entry:?}", self.now);
+        }
+        if table.view.number != log.view.number {
+            for (node, member) in &table.view.members {
+                let Profile { address, token, .. } = &member.profile;
+                log.homes.insert(*node, (place_at(address), token >> REJOIN_BITS));
+            }
+            let before = std::mem::replace(&mut log.view, table.view.clone());
+            self.notices.push_back(Notice::ViewAfter(before));
+        }
+    }
+}
+
+fn place_at(address: &str) -> usize {
+    address.parse().expect("an address is a place")
+}
+
+fn digest(entry: &impl Hash) -> u64 {
+    FxBuildHasher.hash_one(entry)
+}

@@ -11,6 +11,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
@@ -31,6 +32,10 @@ pub struct Health {
     pub silent: BTreeSet<NodeId>,
     /// Most members don't answer this node, or say that it doesn't answer them.
     pub is_isolated: bool,
+    /// While it is, those of the unheard that the beats miss too. It adds a keeper beside them.
+    pub lapsed: BTreeSet<NodeId>,
+    /// The views that can have what it asked for when it was last isolated.
+    pub isolated_in: Range<u64>,
 }
 
 /// Of a link, at a look.
@@ -116,7 +121,14 @@ impl Reach {
             !is_isolated && (has_lapsed(node) || most_doubt(node)) || settings.has(Flaw::SeizeAlone)
         };
         let silent = unheard.iter().filter(|node| is_agreed(node)).copied().collect();
-        self.health = Health { unheard, silent, is_isolated };
+        let lapsed = unheard.iter().copied().filter(|it| is_isolated && has_lapsed(it)).collect();
+        let Range { start, end } = self.health.isolated_in;
+        let isolated_in = match (self.health.is_isolated, is_isolated) {
+            (false, true) => view.number + 1..u64::MAX,
+            (true, false) => start..view.number + 2,
+            _ => start..end,
+        };
+        self.health = Health { unheard, silent, is_isolated, lapsed, isolated_in };
     }
 }
 

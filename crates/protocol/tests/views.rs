@@ -225,7 +225,8 @@ fn a_group_is_down_while_its_keepers_are_absent_and_lost_once_they_are_dead() {
             repaired(before.after(group.keepers.iter().map(|keeper| Change::Expel(*keeper))));
         assert!(down.is_down(*id) && down.groups[id].keepers == group.keepers);
 
-        let restarted = down.after([Change::Join(Profile { store: 99, ..owner })]);
+        let successor = Change::Join(Profile { store: 99, ..owner });
+        let restarted = down.after([Change::Dead(group.keepers[0]), successor]);
         assert!(restarted.is_down(*id) && restarted.groups[id].keepers == group.keepers[1..]);
         let returned = restarted.after([Change::Join(backup.clone())]);
         assert_eq!(
@@ -334,11 +335,17 @@ fn a_step_from_a_later_view_is_void_although_its_epoch_matches() {
     }
 }
 
+/// What the leader makes of the join of a process that has restarted.
+fn succeed(view: &View, new: Profile) -> Vec<Change> {
+    let old = view.known().filter(|(_, old)| old.address == new.address);
+    old.map(|(node, _)| Change::Dead(node)).chain([Change::Join(new.clone())]).collect()
+}
+
 fn after_restarts_of_every_host(hosts: usize, rounds: usize) -> View {
     let restarted = |view: View, round: usize| {
         let new =
             |host| Profile { address: profile(host).address, ..profile(round * hosts + host) };
-        let view = view.after((0..hosts).map(|host| Change::Join(new(host))));
+        let view = view.after((0..hosts).flat_map(|host| succeed(&view, new(host))));
         let members = Vec::from_iter(view.members.keys().copied());
         let pairs = members.iter().flat_map(|a| members.iter().map(|b| vec![*a, *b]));
         view.after(pairs.filter(|pair| pair[0] != pair[1]).map(Change::OpenAimed))
@@ -358,7 +365,7 @@ fn restarting_every_host_adds_little_to_the_view() {
 #[test]
 fn a_group_in_use_is_not_called_lost_however_many_are_lost_around_it() {
     let join = |view: View, host, store| {
-        view.after([Change::Join(Profile { address: profile(host).address, ..profile(store) })])
+        view.after(succeed(&view, Profile { address: profile(host).address, ..profile(store) }))
     };
     let mut view = View::empty(ClusterId(1), &Settings { copies: 1, ..Settings::default() });
     for round in 1..200 {

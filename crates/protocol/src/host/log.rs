@@ -190,7 +190,7 @@ impl Host {
             Finding::Member(me) => {
                 self.install(me, &view);
                 self.note_lease(until);
-                if has_suspects || *self.reach.health() != Default::default() {
+                if has_suspects || self.reach.health().is_isolated {
                     self.next_look = Some(self.now);
                 }
             }

@@ -10,7 +10,7 @@
 //! Invariant: no step leaves a group short of keepers. One that may be alive loses its place only to
 //! a replacement that has everything, however long ticket calls must wait for that. Only a backup that is
 //! being drained does with less: its replacement may lack what it lacks too, and has agreed not to pull.
-//! A newcomer that is shut off replaces nobody, and joins beside a keeper that is silent or absent.
+//! A newcomer that is shut off, or that an isolated owner has named, joins beside a silent keeper.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -146,8 +146,9 @@ impl<'a> Repair<'a> {
             if group.newcomer.is_some() && fit.iter().any(is_untold) {
                 return None;
             }
-            let surplus = self.surplus_keeper(group, situation).map(Step::Drop);
-            return surplus.or_else(|| self.step_to_span_racks(group, situation));
+            let surplus = self.surplus_keeper(group, situation);
+            let surplus = surplus.filter(|keeper| self.may_drop(*keeper, group, situation));
+            return surplus.map(Step::Drop).or_else(|| self.step_to_span_racks(group, situation));
         }
 
         let newcomer = group.newcomer.filter(|node| self.is_fit(*node));
@@ -155,8 +156,10 @@ impl<'a> Repair<'a> {
         let may_replace = newcomer.is_some_and(|node| !self.cx.shut_off().contains(&node));
         let is_whole = situation.has_everything(newcomer);
         if newcomer.is_some() && (is_whole || self.cx.has(Flaw::PromoteEarly)) {
+            let is_addition = self.health.isolated_in.contains(&group.newcomer_since);
             let replacing = self
                 .least_fit(group, situation)
+                .filter(|keeper| !(is_addition && self.is_unheard_member(*keeper)))
                 .filter(|_| may_replace && group.keepers.len() >= view.copies);
             // The newcomer may have confirmed a copy that it had not read, and that is damaged too.
             let is_safe = replacing.is_none() || !situation.has_unreadable_values;
@@ -221,6 +224,25 @@ impl<'a> Repair<'a> {
         first.into_iter().chain(situation.leavers.keys().copied()).find(can_go)
     }
 
+    fn is_unheard_member(&self, node: NodeId) -> bool {
+        self.cx.is_member(node) && self.health.unheard.contains(&node)
+    }
+
+    /// An unheard member stays while this node is isolated, since it may be on the larger side. So it does
+    /// while it alone is in another rack, until a sound host of one has a copy.
+    fn may_drop(&self, surplus: NodeId, group: &Group, situation: &Situation) -> bool {
+        let is_elsewhere = |node: &NodeId| self.cx.view().racks_differ(self.cx.me(), *node);
+        let is_sound = |node: &NodeId| {
+            let is_sick = self.cx.slow().contains(node) || situation.full.contains_key(node);
+            self.is_fit(*node) && !is_sick
+        };
+        let is_last_elsewhere = || {
+            group.keepers.iter().copied().filter(is_elsewhere).eq([surplus])
+                && self.cx.view().members.keys().any(|node| is_elsewhere(node) && is_sound(node))
+        };
+        !(self.is_unheard_member(surplus) && (self.health.is_isolated || is_last_elsewhere()))
+    }
+
     /// For a group that has enough fit keepers. It has a newcomer only while that is of use.
     fn step_to_span_racks(&mut self, group: &Group, situation: &Situation) -> Option<Step> {
         let (view, me) = (self.cx.view(), self.cx.me());
@@ -229,7 +251,9 @@ impl<'a> Repair<'a> {
         let spanning = view.open_groups_of(me).filter(|(_, open)| view.spans_racks(&open.keepers));
         let is_in_reserve =
             || !situation.has_saved_values && spanning.count() >= MOST_GROUPS_PER_NODE / 2;
-        if backup.is_none() || view.spans_racks(&group.keepers) || is_in_reserve() {
+        let is_heard = |keeper: &NodeId| !self.health.unheard.contains(keeper);
+        let heard = Vec::from_iter(group.keepers.iter().copied().filter(is_heard));
+        if backup.is_none() || view.spans_racks(&heard) || is_in_reserve() {
             return group.newcomer.map(|_| Step::Recruit(None));
         }
         let is_elsewhere = |node: &NodeId| view.racks_differ(me, *node) && self.is_fit(*node);
@@ -291,14 +315,15 @@ impl<'a> Repair<'a> {
     }
 
     /// A node that hears few others is more likely at fault than they are, so it starts no repair, unless
-    /// it is the last keeper that is a member: nobody else could.
+    /// every other keeper has been expelled or is missed by the beats: nobody else could.
     fn candidate_where(
         &mut self,
         group: &Group,
         situation: &Situation,
         is_allowed: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        let present = group.keepers.iter().filter(|keeper| self.cx.is_member(**keeper));
+        let can_act = |k: &&NodeId| self.cx.is_member(**k) && !self.health.lapsed.contains(k);
+        let present = group.keepers.iter().filter(can_act);
         let is_last_keeper = present.count() == 1 && self.cx.view().copies > 1;
         if self.health.is_isolated && !is_last_keeper {
             return None;
@@ -381,12 +406,27 @@ mod tests {
     }
 
     #[test]
-    fn so_it_does_beside_a_keeper_that_has_been_expelled() {
+    fn an_isolated_owner_repairs_beside_a_keeper_that_has_been_expelled() {
         let health = Health { unheard: [C].into(), is_isolated: true, ..Health::default() };
         let mut cx = context(A);
         cx.change([Change::Expel(B)]);
         let step = Repair::new(&cx, &health).step_as_owner(&cx.group(), &Situation::default());
         assert_eq!(step, Some(Step::Recruit(Some(D))));
+    }
+
+    /// Bug 1611.
+    #[test]
+    fn a_repair_that_began_before_its_owner_was_isolated_replaces_the_silent_keeper() {
+        let mut cx = context(A);
+        cx.step(Step::Recruit(Some(D)));
+        let ready = Situation { is_newcomer_ready: true, ..Situation::default() };
+        let named_in = cx.view().number;
+        for (since, replacing) in [(named_in + 1, Some(B)), (named_in, None)] {
+            let (unheard, isolated_in) = ([B, C].into(), since..u64::MAX);
+            let health = Health { unheard, isolated_in, is_isolated: true, ..Health::default() };
+            let step = Repair::new(&cx, &health).step_as_owner(&cx.group(), &ready);
+            assert_eq!(step, Some(Step::Promote { replacing }));
+        }
     }
 
     #[test]

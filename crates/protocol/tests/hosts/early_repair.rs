@@ -38,7 +38,7 @@ fn a_keeper_that_is_a_member_is_dropped_only_once_its_replacement_has_everything
 #[cfg(debug_assertions)]
 #[should_panic(expected = "a member is dropped early")]
 fn dropping_it_sooner_is_noticed() {
-    replace_slowly(&flawed(moorings_protocol::Flaw::DropEarly), 1);
+    replace_slowly(&flawed(Flaw::DropEarly), 1);
 }
 
 #[test]
@@ -78,7 +78,7 @@ fn keepers_that_cannot_reach_each_other_do_not_depose_each_other() {
     }
 }
 
-/// Host 1 still has the registry.
+/// Host 1 still has the log.
 fn isolate_a_backup(settings: &Settings, count: usize) {
     let mut hosts = Hosts::with(count, settings);
     let mut values = put_everywhere(&mut hosts);
@@ -95,14 +95,14 @@ fn isolate_a_backup(settings: &Settings, count: usize) {
 fn an_isolated_backup_seizes_nothing() {
     (3..6).for_each(|count| isolate_a_backup(&Settings::default(), count));
     #[cfg(debug_assertions)]
-    (3..6).for_each(|n| isolate_a_backup(&flawed(moorings_protocol::Flaw::KeepStranded), n));
+    (3..6).for_each(|n| isolate_a_backup(&flawed(Flaw::KeepStranded), n));
 }
 
 #[test]
 #[cfg(debug_assertions)]
 #[should_panic(expected = "a healthy group is seized")]
 fn it_would_if_it_needed_nobodys_agreement() {
-    isolate_a_backup(&flawed(moorings_protocol::Flaw::SeizeAlone), 4);
+    isolate_a_backup(&flawed(Flaw::SeizeAlone), 4);
 }
 
 #[test]
@@ -120,7 +120,7 @@ fn a_promotion_is_not_starved_by_other_changes_to_the_view() {
             }
             None => Change::Open(vec![node(3), node(4)]),
         };
-        hosts.store.view = Some(hosts.view().after([change]).into());
+        hosts.log.change([change]);
     };
     hosts.are_pulls_held = true;
     hosts.run_watching(seconds(5), churn);
@@ -139,7 +139,7 @@ fn two_deaths_ten_seconds_apart_lose_nothing() {
         values
             .iter()
             .for_each(|v| hosts.send(index(hosts.group(*v).keepers[0]), 4, &[*v], Vec::new()));
-        // The cluster is idle, so only the leases show that anybody has gone.
+        // The cluster is idle, so only the beats show that anybody has gone.
         hosts.run(seconds(2));
         for dead in [first, second] {
             hosts.paused.insert(dead);
@@ -165,5 +165,45 @@ fn an_idle_cluster_replaces_a_silent_keeper_in_seconds_however_late_it_would_exp
         let keeper = hosts.group(v).keepers[silent];
         hosts.pause_for([index(keeper)], seconds(5));
         assert!(!hosts.group(v).names(keeper) && hosts.group(v).keepers.len() == 2);
+    }
+}
+
+/// Bug 912.
+#[test]
+fn an_owner_that_hears_few_hosts_adds_a_keeper_beside_one_that_the_beats_miss() {
+    let mut hosts = Hosts::new(7);
+    let v = hosts.put(0);
+    (3..7).for_each(|far| (0..3).for_each(|near| hosts.cut(near, far)));
+    hosts.run(seconds(4));
+    assert!(hosts.all[0].host.health().is_isolated);
+    assert_eq!(hosts.group(v).keepers, [node(0), node(1)]);
+    hosts.paused.insert(1);
+    hosts.run(seconds(5));
+    assert_eq!(hosts.group(v).keepers, [node(0), node(1), node(2)]);
+    assert!(hosts.has_copy(2, v.value));
+}
+
+/// Bug 1610.
+#[test]
+fn a_larger_rack_that_comes_back_host_by_host_never_lacks_a_copy() {
+    for (first, holds_pulls) in (2..5).flat_map(|first| [(first, false), (first, true)]) {
+        let racks = ["small", "small", "large", "large", "large"].map(Some);
+        let mut hosts = Hosts::in_racks(&racks, &Settings::default());
+        let values = Vec::from_iter((0..12).map(|n| hosts.put(n % 2)));
+        let has_far_copies = |hosts: &mut Hosts| {
+            for v in &values {
+                let mut keepers = hosts.group(*v).keepers.iter().map(|keeper| index(*keeper));
+                assert!(keepers.any(|k| k >= 2 && hosts.has_copy(k, v.value)), "{first}");
+            }
+        };
+        (hosts.paused, hosts.are_pulls_held) = ((2..5).collect(), holds_pulls);
+        hosts.run_watching(seconds(8), has_far_copies);
+        hosts.are_pulls_held = false;
+        for waking in [first].into_iter().chain(2..5) {
+            hosts.paused.remove(&waking);
+            hosts.run_watching(seconds(1), has_far_copies);
+        }
+        hosts.run_watching(seconds(3), has_far_copies);
+        assert!(values.iter().all(|v| hosts.group(*v).named().count() == 2));
     }
 }

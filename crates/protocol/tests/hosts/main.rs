@@ -4,13 +4,15 @@
 mod deaths;
 mod early_repair;
 mod inventories;
+mod joins;
 mod links;
-mod membership;
+mod log;
 mod newcomers;
-mod old_registry;
-mod replacements;
-mod retreats;
+mod recoveries;
 mod silent_backups;
+mod station;
+mod stranding;
+mod time;
 mod undone_drains;
 mod unreachable_owner;
 
@@ -19,12 +21,15 @@ use std::{
     time::Duration,
 };
 
-use moorings_model::{Station, Store, profile};
 use moorings_protocol::{
-    CallId, Change, Event, Group, Handle, LinkError, Message, Mismatch, NodeId, Objection, Outcome,
-    Profile, Reason, RegistryReply, Settings, Silence, Stall, Testimony, Ticket, TicketId,
-    TicketKind, Time, ValueId, View, WorkerId, wire,
+    CallId, Change, Event, Flaw, Group, Handle, LinkError, Message, Mismatch, NodeId, Objection,
+    Outcome, Profile, Reason, Settings, Silence, Ticket, TicketId, TicketKind, Time, ValueId, View,
+    WorkerId,
+    table::{FromLog, Request},
+    wire,
 };
+
+use crate::{log::Log, station::Station};
 
 const STEP: Duration = Duration::from_millis(25);
 
@@ -32,18 +37,21 @@ fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
+/// Evenly spread through a second, so that renewals and beats fall at any time in a scene.
+fn offsets(count: u32) -> impl Iterator<Item = Duration> + Clone {
+    (0..count).map(move |n| STEP * (40 * n / count))
+}
+
 /// Host 0 is node 1, and so on.
 struct Hosts {
     all: Vec<Station>,
-    store: Store,
+    settings: Settings,
+    log: Log,
     now: Time,
     paused: BTreeSet<usize>,
     /// Writers and readers between which no bytes move.
     stalled: BTreeSet<(usize, usize)>,
-    registry_is_down: bool,
-    cut_from_registry: BTreeSet<usize>,
-    /// Those that find nobody at their own address, each with the host that is really there.
-    namesakes: BTreeMap<usize, usize>,
+    cut_from_log: BTreeSet<usize>,
     /// The sources of each pull of each host.
     pulls: BTreeMap<(usize, ValueId), Vec<NodeId>>,
     are_pulls_held: bool,
@@ -55,35 +63,56 @@ impl Hosts {
     }
 
     fn with(count: usize, settings: &Settings) -> Self {
-        let (mut all, store) = Station::joined(count, settings);
-        all.iter_mut().for_each(|station| _ = station.node_mut().add_worker());
-        let (now, paused, stalled, registry_is_down, pulls, are_pulls_held) = Default::default();
-        let mut hosts = Self {
-            all,
-            store,
-            now,
-            paused,
-            stalled,
-            registry_is_down,
-            cut_from_registry: BTreeSet::new(),
-            namesakes: BTreeMap::new(),
-            pulls,
-            are_pulls_held,
-        };
+        Self::in_racks(&vec![None; count], settings)
+    }
+
+    fn in_racks(racks: &[Option<&str>], settings: &Settings) -> Self {
+        let (all, now, paused, stalled, cut_from_log, pulls, are_pulls_held) = Default::default();
+        let (log, settings) = (Log::new(settings), settings.clone());
+        let mut hosts =
+            Self { all, settings, log, now, paused, stalled, cut_from_log, pulls, are_pulls_held };
+        for (index, rack) in racks.iter().enumerate() {
+            hosts.start(Profile { rack: rack.map(str::to_owned), ..profile(index) });
+            hosts.run(STEP * 2);
+            hosts.all[index].node_mut().add_worker();
+        }
         hosts.run(seconds(1));
         hosts
+    }
+
+    /// Gives the index of the new process.
+    fn start(&mut self, profile: Profile) -> usize {
+        self.all.push(Station::new(profile, &self.settings));
+        self.all.len() - 1
+    }
+
+    /// There is no leader for so long, and then a new one.
+    fn elect(&mut self, after: Duration) {
+        self.log.is_down = true;
+        self.run(after);
+        self.log.begin_term(self.now);
+        let told = (0..self.all.len()).filter(|n| !self.cut_from_log.contains(n));
+        told.for_each(|index| self.all[index].hear(FromLog::Leader));
+    }
+
+    /// The leader is paused for so long, and then finds all that was sent to it.
+    fn pause_leader(&mut self, duration: Duration) {
+        self.log.waiting = Some(Vec::new());
+        self.run(duration);
+        self.log.resume(self.now);
     }
 
     fn run(&mut self, duration: Duration) {
         let awake: Vec<usize> = (0..self.all.len()).filter(|n| !self.paused.contains(n)).collect();
         for _ in 0..duration.as_millis() / STEP.as_millis() {
             self.now += STEP;
+            self.log.work(self.now);
             for &index in &awake {
                 self.work(index);
                 for &to in awake.iter().filter(|to| **to != index) {
                     if !self.stalled.contains(&(index, to)) {
                         let bytes = self.write(index, to);
-                        // A host that has been expelled is refused, and finds out from the registry.
+                        // A host that has been expelled is refused, and finds out from the log.
                         let result = self.read(index, to, &bytes);
                         assert!(matches!(result, Ok(()) | Err(LinkError::NotMember)));
                     }
@@ -101,17 +130,14 @@ impl Hosts {
     }
 
     fn work(&mut self, index: usize) {
-        let is_cut = |peer| self.stalled.contains(&(index, peer));
-        let is_stranded = (0..self.all.len()).filter(|peer| *peer != index).all(is_cut);
         let station = &mut self.all[index];
-        station.is_stranded = is_stranded;
         station.tick(self.now);
-        let lacks_registry = self.registry_is_down || self.cut_from_registry.contains(&index);
-        while lacks_registry && station.request.is_some() {
-            station.reply(RegistryReply::Failed);
+        if self.cut_from_log.contains(&index) {
+            while station.host.poll_log().is_some() {}
+        } else {
+            self.log.serve(self.now, station);
         }
-        station.use_registry(&mut self.store);
-        self.consult(index);
+        self.seek(index);
         let station = &mut self.all[index];
         for event in std::mem::take(&mut station.events) {
             match event {
@@ -134,16 +160,14 @@ impl Hosts {
         self.all[index].take_events();
     }
 
-    /// For a station that is `consulting`. Host 0 has the address of `profile(1)`, and so on.
-    fn consult(&mut self, index: usize) {
-        for address in self.all[index].consulting.as_mut().map(std::mem::take).unwrap_or_default() {
-            let testimony = match (0..self.all.len()).find(|n| profile(n + 1).address == address) {
-                Some(other) if self.namesakes.get(&index) == Some(&other) => Testimony::Nobody,
-                Some(other) if self.paused.contains(&other) => Testimony::Silent,
-                Some(other) => Testimony::Seen(self.all[other].host.testify()),
-                None => Testimony::Nobody,
-            };
-            self.all[index].host.on_testimony(&address, testimony);
+    fn seek(&mut self, index: usize) {
+        for (node, store) in std::mem::take(&mut self.all[index].sought) {
+            let other = self.all.iter().position(|station| station.store == store);
+            if other.is_some_and(|it| {
+                !self.paused.contains(&it) && !self.stalled.contains(&(index, it))
+            }) {
+                self.all[index].host.on_reached(node);
+            }
         }
     }
 
@@ -214,7 +238,7 @@ impl Hosts {
     }
 
     fn view(&self) -> &View {
-        self.store.view.as_ref().unwrap()
+        &self.log.table.view
     }
 
     fn group(&self, handle: Handle) -> &Group {
@@ -233,7 +257,11 @@ impl Hosts {
 
     /// Makes an open ticket for a container and its nest, and drops the handles.
     fn leave_in_ticket(&mut self, index: usize, handles: &[Handle]) -> Ticket {
-        let id = TicketId { maker: worker(index), serial: handles[0].value.serial() };
+        self.leave_in_ticket_as(index, worker(index), handles)
+    }
+
+    fn leave_in_ticket_as(&mut self, index: usize, maker: WorkerId, handles: &[Handle]) -> Ticket {
+        let id = TicketId { maker, serial: handles[0].value.serial() };
         let ticket = Ticket { id, kind: TicketKind::Open, handles: handles.to_vec() };
         self.all[index]
             .node_mut()
@@ -241,7 +269,7 @@ impl Hosts {
             .unwrap();
         self.run(seconds(1));
         assert_eq!(self.take_result(index), Some(Ok(Outcome::Nothing)));
-        handles.iter().for_each(|handle| self.drop(index, *handle));
+        handles.iter().for_each(|it| self.all[index].node_mut().drop_handle(maker, *it).unwrap());
         ticket
     }
 
@@ -260,8 +288,22 @@ impl Hosts {
         self.stalled.extend([(one, other), (other, one)]);
     }
 
+    /// From the other hosts, and from the log.
+    fn cut_off(&mut self, index: usize) {
+        (0..self.all.len()).for_each(|peer| self.cut(index, peer));
+        self.cut_from_log.insert(index);
+    }
+
+    fn heal(&mut self) {
+        (self.cut_from_log, self.stalled) = Default::default();
+    }
+
     fn members(&self) -> Vec<u32> {
-        self.store.members().into_iter().map(|node| node.0).collect()
+        self.view().members.keys().map(|node| node.0).collect()
+    }
+
+    fn expulsions(&self) -> Vec<u32> {
+        self.all.iter().map(|station| station.expulsions).collect()
     }
 
     fn has_lease(&self, index: usize) -> bool {
@@ -281,7 +323,27 @@ fn index(node: NodeId) -> usize {
     node.0 as usize - 1
 }
 
+/// It shares its address, token and store with no other index's.
+fn profile(index: usize) -> Profile {
+    let number = index as u64 + 1;
+    let (token, store) = (number << 32, number);
+    Profile { address: format!("host{number}"), rack: None, token, store, seat: 0 }
+}
+
+/// Demands that the scene passes, and that it fails with this message once the rule is left out.
+#[cfg_attr(not(debug_assertions), allow(unused_variables))]
+fn shows(flaw: Flaw, message: &str, scene: fn(&Settings)) {
+    scene(&Settings::default());
+    #[cfg(debug_assertions)]
+    {
+        let panic = std::panic::catch_unwind(|| scene(&flawed(flaw))).expect_err("no flaw showed");
+        let said = panic.downcast_ref::<String>().map(String::as_str);
+        let said = said.or(panic.downcast_ref::<&str>().copied()).unwrap();
+        assert!(said.contains(message), "{flaw:?} showed as: {said}");
+    }
+}
+
 #[cfg(debug_assertions)]
-fn flawed(flaw: moorings_protocol::Flaw) -> Settings {
-    moorings_model::settings(Some(flaw))
+fn flawed(flaw: Flaw) -> Settings {
+    Settings { flaw: Some(flaw), ..Settings::default() }
 }

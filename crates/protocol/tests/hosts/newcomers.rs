@@ -51,7 +51,7 @@ fn an_owner_that_nobody_hears_tries_no_host_twice() {
     leave_an_owner_unheard(&Settings::default(), seconds(26));
     // However long it stays a member.
     #[cfg(debug_assertions)]
-    leave_an_owner_unheard(&flawed(moorings_protocol::Flaw::KeepStranded), seconds(120));
+    leave_an_owner_unheard(&flawed(Flaw::KeepStranded), seconds(120));
 }
 
 fn leave_an_owner_unheard(settings: &Settings, duration: Duration) {

@@ -6,9 +6,9 @@ use super::*;
 fn a_late_retirement_wipes_no_group_that_has_taken_puts_again() {
     for is_drained_again in [false, true] {
         let mut hosts = Hosts::new(4);
-        hosts.store.view = Some(hosts.view().after([Change::Drain(node(1))]).into());
-        let view = hosts.store.view.clone().unwrap();
-        // The member that gathers requests would hold these for as long as it is paused.
+        hosts.log.change([Change::Drain(node(1))]);
+        let view = hosts.log.table.view.clone();
+        // The leader would hold these for as long as it is paused.
         let retire = |(group, open): (_, &Group)| Change::Step {
             group,
             epoch: open.epoch,
@@ -21,15 +21,48 @@ fn a_late_retirement_wipes_no_group_that_has_taken_puts_again() {
         let wanted = owner.wanted_changes(&Default::default());
         assert!(late.iter().all(|step| wanted.contains(step)));
 
-        hosts.store.view = Some(view.after([Change::Undrain(node(1))]).into());
+        hosts.log.change([Change::Undrain(node(1))]);
         hosts.run(seconds(2));
         let handle = hosts.put(1);
         if is_drained_again {
-            hosts.store.view = Some(hosts.view().after([Change::Drain(node(1))]).into());
+            hosts.log.change([Change::Drain(node(1))]);
         }
-        hosts.store.view = Some(hosts.view().after(late).into());
+        hosts.log.change(late);
         hosts.run(seconds(2));
         let group = hosts.view().group_of(handle.value).expect("the group was retired");
         assert!(group.keepers.iter().all(|keeper| hosts.has_copy(index(*keeper), handle.value)));
     }
+}
+
+#[test]
+fn a_drain_that_lands_after_it_was_called_off_is_undone() {
+    let mut hosts = Hosts::new(2);
+    hosts.put(1);
+    hosts.log.waiting = Some(Vec::new());
+    hosts.all[1].host.order(Change::Drain(node(1)));
+    hosts.run(seconds(1));
+    hosts.all[1].host.withdraw(&Change::Drain(node(1)));
+    hosts.all[1].host.order(Change::Undrain(node(1)));
+    hosts.run(seconds(1));
+    hosts.log.resume(hosts.now);
+    assert!(!hosts.view().is_staying(node(1)));
+    hosts.run(seconds(1));
+    assert!(hosts.view().is_staying(node(1)));
+}
+
+#[test]
+fn a_drain_is_not_carried_out_again_by_a_request_that_arrives_twice() {
+    shows(Flaw::RepeatChanges, "it is drained again", |settings| {
+        let mut hosts = Hosts::with(2, settings);
+        hosts.put(1);
+        for order in [Change::Drain, Change::Undrain] {
+            hosts.all[1].host.order(order(node(1)));
+            hosts.run(seconds(1));
+        }
+        for request in hosts.all[1].asked.clone() {
+            hosts.run(STEP);
+            hosts.log.ask(hosts.now, request);
+            assert!(hosts.view().is_staying(node(1)), "it is drained again");
+        }
+    });
 }

@@ -133,7 +133,7 @@ impl Membership {
     }
 
     /// Call it whenever the view or the liveness has changed.
-    pub fn review(&mut self, table: &Table) -> Finding {
+    pub fn review(&mut self, table: &Table, reach: &Reach) -> Finding {
         let Settings { expel_after, copies, encrypts_values, .. } = self.settings;
         let view = &table.view;
         if self.intent == Intent::Refuse {
@@ -156,7 +156,11 @@ impl Membership {
         let Some(me) = self.me else { return Finding::Outside };
         if let Some((member, standing)) = view.members.get(&me).zip(table.liveness.standing(me)) {
             self.is_draining = member.draining;
-            if self.lease.review(&table.liveness, standing, &self.settings).is_ok() {
+            // Members need some seconds to agree that it is stranded. It knows better when that began.
+            let is_stranded = table.liveness.opinions.stranded.contains(&me);
+            if !(is_stranded && reach.is_long_unanswered(&self.settings))
+                && self.lease.review(&table.liveness, standing, &self.settings).is_ok()
+            {
                 return Finding::Member(me);
             }
         }

@@ -7,9 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Body, CallId, GroupId, Handle, Handles, Holder, NodeId, TicketId, ValueId, WorkerId,
-};
+use crate::{Body, CallId, GroupId, Handle, Handles, Holder, NodeId, TicketId, ValueId, WorkerId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {

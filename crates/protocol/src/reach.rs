@@ -56,6 +56,8 @@ pub(crate) struct Reach {
     /// When each of those, or an absent keeper, last answered.
     answered_at: BTreeMap<NodeId, Time>,
     reaches: BTreeSet<NodeId>,
+    /// The sum of all members' acknowledgements, and how long that has stood still.
+    answers: (u64, Duration),
     health: Health,
 }
 
@@ -71,6 +73,11 @@ impl Reach {
     /// The nodes that are being tried, and have just answered.
     pub fn reaches(&self) -> &BTreeSet<NodeId> {
         &self.reaches
+    }
+
+    /// Whether nobody has answered for `expel_after`. The last probe may have gone a while before that began.
+    pub fn is_long_unanswered(&self, settings: &Settings) -> bool {
+        self.answers.1 >= settings.expel_after + patience(settings) / 2
     }
 
     /// The members to give something to acknowledge, as of the last look.
@@ -93,6 +100,9 @@ impl Reach {
         let step = now.saturating_sub(self.looked_at).min(LONGEST_STEP);
         self.looked_at = now;
         let peers = view.members.keys().filter(|peer| **peer != me);
+        let answers = peers.clone().map(|peer| progress(*peer).acknowledged).sum();
+        let still = if answers == self.answers.0 { self.answers.1 + step } else { Duration::ZERO };
+        self.answers = (answers, still);
         let awaited = peers.map(|peer| (*peer, progress(*peer))).filter(|(_, it)| it.is_awaited);
         let wait = |(peer, Progress { acknowledged, .. })| match self.waits.get(&peer) {
             Some(&(last, waited)) if last == acknowledged => (peer, (last, waited + step)),

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use moorings_protocol::{
-    CallId, Change, Content, GroupId, Handle, Holder, ListUpdate, Message, NodeId, Parcel, Step,
-    Term, TicketId, TicketOp, TicketPage, ValueId, WorkerId,
+    CallId, Content, GroupId, Handle, Holder, ListUpdate, Message, NodeId, Parcel, Term, TicketId,
+    TicketOp, TicketPage, ValueId, WorkerId,
     wire::{self, Frame, MAX_BODY_LEN, Malformed},
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
@@ -126,16 +126,11 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         },
         Message::Mirror { group, op: TicketOp::Prepare, values: Vec::new() },
         Message::Mirrored(group),
-        Message::AskView,
         Message::Expect(Handle { value: value(n), size: n, carried: false }),
         Message::Unexpect(value(n)),
-        Message::ChangeRequest(vec![Change::Step { group, epoch: n, step: Step::Retire }]),
-        Message::Settled,
         Message::ShutOff(true),
-        Message::CatchUp,
-        Message::Stalled,
         Message::Aside(n.to_le_bytes().into()),
-        Message::Doubts(list.iter().map(|n| NodeId(*n as u32)).collect()),
+        Message::Probe,
     ];
     messages.get(kind % (messages.len() + 1)).cloned()
 }

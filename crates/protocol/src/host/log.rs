@@ -186,7 +186,7 @@ impl Host {
         let Some(table) = &self.table else { return };
         let (view, until) = (table.view.clone(), self.membership.lease().until());
         let has_suspects = suspects(&view, &table.liveness).next().is_some();
-        match self.membership.review(table) {
+        match self.membership.review(table, &self.reach) {
             Finding::Member(me) => {
                 self.install(me, &view);
                 self.note_lease(until);

@@ -16,7 +16,7 @@ fn no_frame_of_a_repair_grows_with_the_tickets() {
     hosts.run(seconds(1));
     let backup = hosts.group(handle).keepers[1];
     let newcomer = 3 - index(backup);
-    hosts.all[0].host.order(Change::Dead(backup));
+    hosts.all[index(backup)].host.leave();
 
     let mut longest = 0;
     hosts.stalled.insert((0, newcomer));

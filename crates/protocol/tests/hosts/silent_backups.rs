@@ -14,7 +14,8 @@ fn a_put_whose_every_backup_is_silent_gets_another_long_before_they_are_expelled
     hosts.run(seconds(2));
     let events = &hosts.all[0].events;
     assert!(events.iter().any(|e| matches!(e, Event::Done { result: Ok(_), .. })), "{events:?}");
-    assert_eq!(hosts.all[0].node_mut().view().groups.len(), view.groups.len() + 1);
+    let opened = hosts.view().groups.iter().filter(|(id, _)| !view.knows_group(**id));
+    assert_eq!(Vec::from_iter(opened.map(|(_, group)| group.owner)), [Some(node(0))]);
 }
 
 #[test]

@@ -11,7 +11,8 @@ use moorings_protocol::{
 fn bytes(seed: u64, length: usize) -> Vec<u8> {
     let (mut state, mut bytes) = (seed, Vec::new());
     while bytes.len() < length {
-        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        state =
+            state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
         let (kind, number) = ((state >> 56) as u8, (state >> 32) as u8);
         match kind {
             0..150 => bytes.push(number % 3),
@@ -43,9 +44,14 @@ fn a_difference_or_a_beat_that_does_not_follow_the_last_changes_nothing() {
     let view = |table: &Table, store| {
         let profile = Profile { address: String::new(), rack: None, token: 0, store, seat: 0 };
         let next = table.view.after([Change::Join(profile)]);
-        Entry::View { difference: Difference::between(&table.view, &next), settled: vec![NodeId(1)] }
+        Entry::View {
+            difference: Difference::between(&table.view, &next),
+            settled: vec![NodeId(1)],
+        }
     };
-    let beat = |stamp| Entry::Beat(Beat { number: 1, heard: [(NodeId(1), stamp)].into(), ..Beat::default() });
+    let beat = |stamp| {
+        Entry::Beat(Beat { number: 1, heard: [(NodeId(1), stamp)].into(), ..Beat::default() })
+    };
     for (entry, stale) in [(view(&table, 1), view(&table, 2)), (beat(1), beat(2))] {
         table.apply(1, &entry);
         let before = table.clone();

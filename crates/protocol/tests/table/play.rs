@@ -45,7 +45,9 @@ pub fn play(mut bytes: &[u8]) -> Table {
             Move::Damage(place, byte) => damage = Some((usize::from(place), byte)),
             Move::Election => sequencer = Sequencer::new(now, &settings, &table),
             other => {
-                request(&table, other).into_iter().for_each(|it| sequencer.on_request(now, &table, it));
+                request(&table, other)
+                    .into_iter()
+                    .for_each(|it| sequencer.on_request(now, &table, it));
             }
         }
         now += Duration::from_millis(5);

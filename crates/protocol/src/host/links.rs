@@ -205,8 +205,9 @@ impl Host {
     /// These go ahead of the messages that are waiting for a view.
     fn handle_host_message(&mut self, from: NodeId) {
         let Some(link) = self.links.get_mut(&from) else { return };
-        let is_for_host = |(_, it): &mut _| matches!(it, Message::Probe | Message::Aside(_));
-        if let Some((_, Message::Aside(bytes))) = link.incoming.pop_back_if(is_for_host) {
+        let is_for_host =
+            matches!(link.incoming.back(), Some((_, Message::Probe | Message::Aside(_))));
+        if is_for_host && let Some((_, Message::Aside(bytes))) = link.incoming.pop_back() {
             self.events.push_back(HostEvent::Aside(from, bytes));
         }
     }

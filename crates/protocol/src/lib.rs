@@ -22,7 +22,7 @@
 //! | `withdrawals` | how an addressed ticket ends that its maker never got |
 //!
 //! [`published`] stands beside the node. It orders the steps of a change to a published name, some of
-//! which are in the registry.
+//! which are in the log. [`table`] is what applying that log gives.
 //!
 //! The bytes of values never pass through here. The protocol says when to pull or discard them.
 

@@ -1,7 +1,7 @@
 //! How soon a node replaces the groups that are taken from it.
 //!
 //! A node may hear its peers for a second or two before they hear it. They take over each group that it
-//! opens meanwhile, so without a rest the two sides would write views as fast as the registry allows.
+//! opens meanwhile, so without a rest the two sides would write views as fast as the leader allows.
 //!
 //! Invariant: it rests only after losing a group just after opening one, and never for longer than `REST`.
 

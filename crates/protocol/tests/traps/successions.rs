@@ -61,7 +61,7 @@ fn it_would_if_the_load_did_not_wait_for_an_absent_keeper() {
 }
 
 #[test]
-fn a_ticket_that_is_made_after_a_failover_waits_for_the_repair_and_then_needs_no_registry() {
+fn a_ticket_that_is_made_after_a_failover_waits_for_the_repair_and_then_needs_no_new_view() {
     let (mut k, [o, _b, _c, _d, holder]) = cluster();
     let v = k.put_for(o, holder);
     k.expel(o);

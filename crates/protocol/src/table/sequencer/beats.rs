@@ -15,7 +15,7 @@ use std::{
 use super::opinions::Poll;
 use crate::{
     Flaw, NodeId, Settings, Time,
-    table::{Beat, Renewal, Stamp, Table},
+    table::{Beat, Renewal, Stamp, Standing, Table},
     timing::Timing,
 };
 
@@ -94,7 +94,11 @@ impl Beats {
     }
 
     pub fn hear(&mut self, now: Time, table: &Table, renewal: Renewal) {
-        if table.view.profile_of(renewal.node).is_none() {
+        // One that a later has overtaken says nothing of the present.
+        let is_late = |it: &Standing| it.renewed > Some(renewal.sent);
+        if table.view.profile_of(renewal.node).is_none()
+            || table.liveness.standing(renewal.node).is_some_and(is_late)
+        {
             return;
         }
         self.call_for_one(now);

@@ -49,7 +49,7 @@ fn disturb(world: &mut World, machines: usize) {
     if world.random(2) == 0 && world.processes.contains_key(&other) {
         one = world.leader(other).unwrap_or(one);
     }
-    let (now, choice) = (world.now, world.random(20));
+    let (now, choice) = (world.now, world.random(21));
     if !world.processes.contains_key(&one) {
         return world.start(one);
     }
@@ -71,9 +71,15 @@ fn disturb(world: &mut World, machines: usize) {
                 dead.map(address).filter(|it| listed.iter().any(|voter| voter.address == *it));
             world.begin(one, Command::Recover { without: without.collect() });
         }
-        12..16 => world.cuts.clear(),
+        12..16 => mend(world),
+        20 => _ = world.walls.insert((one, other)),
         _ => wake(world),
     }
+}
+
+fn mend(world: &mut World) {
+    world.cuts.clear();
+    world.walls.clear();
 }
 
 fn wake(world: &mut World) {
@@ -82,7 +88,7 @@ fn wake(world: &mut World) {
 
 /// Every dead process has a successor, so a recovery needs no names.
 fn heal(world: &mut World, machines: usize) {
-    world.cuts.clear();
+    mend(world);
     wake(world);
     (world.loss, world.longest_delay_ms) = (0, 2);
     world.all_but(&[]).into_iter().for_each(|machine| world.at(machine).verdicts.clear());

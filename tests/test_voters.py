@@ -1,19 +1,14 @@
-"""Who votes, how a cluster is founded by hand, and how it is recovered."""
+"""Hosts that vote: their deaths, pauses and restarts, and recovery when most are lost."""
 
-import contextlib
-import json
 import os
 import signal
-import subprocess
-import time
-from types import SimpleNamespace
 
 import pytest
 
 import moorings
 from faults import Saved, Traffic, leader, paused
 from moorings._cluster import status_of
-from support import MB, MOORINGS, await_stats, command, eventually, free_port, is_gone, takes
+from support import MB, await_stats, command, eventually, is_gone, takes
 
 pytestmark = pytest.mark.slow
 
@@ -97,20 +92,6 @@ def test_a_leader_that_is_stopped_hands_over_without_an_election(start, connect)
     assert sorted(status["voters"]) == sorted(node.id for node in left)
 
 
-def test_one_of_two_hosts_goes_on_once_the_other_is_said_to_be_dead(start, connect):
-    cluster = start(2, voters=5)
-    lost, left = cluster.nodes
-    worker = connect(left)
-    worker.publish("kept", 7, timeout=10)
-    lost.kill()
-    eventually(lambda: status_of(left)["missing_voters"] == [lost.id])
-    with pytest.raises(moorings.Unavailable, match=lost.id):
-        worker.lookup("kept", timeout=1)
-    command("expel", "--dead", lost.id, node=left)
-    assert worker.lookup("kept", timeout=10) == 7
-    assert status_of(left)["voters"] == [left.id]
-
-
 def test_recover_brings_back_what_has_a_live_keeper_after_most_voters_are_lost(start, connect):
     cluster = start(6, voters=5, copies=4)
     lost = voters_of(cluster)[:3]
@@ -145,16 +126,6 @@ def test_recover_brings_back_what_has_a_live_keeper_after_most_voters_are_lost(s
     assert worker.recv(timeout=10).body == "hello"
 
 
-def test_recover_is_refused_while_the_log_has_a_leader(start):
-    cluster = start(3, voters=5)
-    before = status_of(cluster.nodes[0])
-    refused = command("recover", node=cluster.nodes[0], check=False)
-    assert refused.returncode != 0
-    assert "nothing to recover" in refused.stderr
-    after = status_of(cluster.nodes[0])
-    assert (after["voters"], after["leader"]) == (before["voters"], before["leader"])
-
-
 def test_a_cluster_whose_only_arbiter_is_lost_is_recovered_with_its_values(start, connect):
     cluster = start(3)
     worker = connect(cluster.nodes[0])
@@ -165,85 +136,3 @@ def test_a_cluster_whose_only_arbiter_is_lost_is_recovered_with_its_values(start
     command("recover", "--accept", node=cluster.nodes[0])
     saved.check()
     assert worker.lookup("kept", timeout=10) == 7
-
-
-@pytest.fixture
-def by_hand(tmp_path):
-    """Three addresses, and a way to start a node at one of them that waits for a cluster."""
-    (secret := tmp_path / "secret").touch(0o600)
-    secret.write_text(os.urandom(32).hex())
-    addresses = [f"127.0.0.1:{free_port()}" for _ in range(3)]
-    with contextlib.ExitStack() as stack:
-
-        def start(number, *flags, join=addresses):
-            socket = tmp_path / f"{number}.sock"
-            socket.unlink(missing_ok=True)
-            listen = addresses[number] if number < len(addresses) else "127.0.0.1:0"
-            words = [f"--listen={listen}", f"--socket={socket}", f"--secret-file={secret}"]
-            words += [f"--join={','.join(join)}", *(flags or ["--memory=64MiB"])]
-            pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
-            process = stack.enter_context(subprocess.Popen([MOORINGS, "node", *words], **pipes))
-            stack.callback(process.kill)
-            eventually(lambda: socket.exists() or process.poll() is not None)
-            return SimpleNamespace(address=str(socket), process=process)
-
-        yield SimpleNamespace(addresses=addresses, start=start)
-
-
-def await_ready(nodes):
-    for node in nodes:
-        assert (line := node.process.stdout.readline()), node.process.stderr.read()
-        node.id = json.loads(line)["node"]
-
-
-def refusal_of_init(node):
-    refused = command("init", node=node, check=False)
-    assert refused.returncode != 0
-    return refused.stderr
-
-
-def test_init_founds_one_cluster_only_when_every_join_address_answers(by_hand):
-    nodes = [by_hand.start(0), by_hand.start(1)]
-    assert f"no answer from {by_hand.addresses[2]}" in refusal_of_init(nodes[0])
-    nodes.append(by_hand.start(2))
-    assert f"first of the --join addresses, {by_hand.addresses[0]}" in refusal_of_init(nodes[1])
-    command("init", node=nodes[0])
-    await_ready(nodes)
-    await_voters(nodes[2], nodes)
-    for node in nodes:
-        assert "in a cluster already" in refusal_of_init(node)
-
-
-def test_init_is_refused_if_a_node_has_other_settings(by_hand):
-    nodes = [by_hand.start(0), by_hand.start(1), by_hand.start(2, "--memory=64MiB", "--copies=3")]
-    assert f"{by_hand.addresses[2]} has another" in refusal_of_init(nodes[0])
-
-
-def test_a_joiner_with_other_settings_exits_and_changes_nothing(by_hand):
-    join = by_hand.addresses[:1]
-    founder = by_hand.start(0, join=join)
-    command("init", node=founder)
-    await_ready([founder])
-    for flags in (["--arbiter", "--expel-after=5"], ["--memory=64MiB", "--copies=3"]):
-        joiner = by_hand.start(1, *flags, join=join).process
-        assert joiner.wait(10) != 0
-        assert "founded with another" in joiner.stderr.read()
-    status = status_of(founder)
-    assert (status["voters"], list(status["hosts"])) == ([founder.id], [founder.id])
-
-
-def test_arbiters_restarted_at_every_join_address_are_invited_back(by_hand):
-    join = by_hand.addresses[:1]
-    arbiter = by_hand.start(0, "--arbiter", join=join)
-    hosts = [by_hand.start(number, join=join) for number in (1, 2)]
-    command("init", "--voters=3", node=arbiter)
-    await_ready([arbiter, *hosts])
-    await_voters(hosts[0], [arbiter, *hosts])
-    arbiter.process.kill()
-    arbiter.process.wait()
-    time.sleep(2)
-    successor = by_hand.start(0, "--arbiter", join=join)
-    assert "in a cluster already" in refusal_of_init(successor)
-    await_ready([successor])
-    assert successor.id != arbiter.id
-    await_voters(hosts[0], [successor, *hosts])

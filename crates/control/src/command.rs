@@ -71,7 +71,7 @@ pub enum Refusal {
         .0.join(",")
     )]
     Silent(Vec<String>),
-    #[error("too many voters are gone to be sure that nothing is lost; see `moorings recover`")]
+    #[error("too many nodes are gone to be sure that nothing is lost; see `moorings recover`")]
     NotWhole,
     #[error("the recovery was begun, but not finished; run it again. The cause: {0}")]
     Unfinished(Box<Refusal>),

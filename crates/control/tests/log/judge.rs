@@ -1,7 +1,7 @@
 //! Checks the log's invariants against everything that any host is given.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hash, Hasher},
     sync::Arc,
 };
@@ -21,7 +21,7 @@ pub enum Violation {
     StaleRead,
     SharedVoterId,
     TwoClusters,
-    /// Two generations come from one.
+    /// A generation has a second child that is not in doubt, or while a node of the first lives.
     Split,
     /// A recovery that called itself whole lacks an entry that some node has applied.
     LostEntry,
@@ -32,8 +32,6 @@ pub enum Violation {
 #[derive(Default)]
 pub struct Judge {
     pub violation: Option<Violation>,
-    /// The operator has called live nodes dead, so the old generation may go on beside the new.
-    pub allows_split: bool,
     pub allows_other_clusters: bool,
     cluster: Option<ClusterId>,
     entries: BTreeMap<(u64, u64), Arc<Entry>>,
@@ -41,6 +39,8 @@ pub struct Judge {
     /// The last entry of each generation that any node has applied.
     latest: BTreeMap<u64, u64>,
     children: BTreeMap<u64, u64>,
+    /// The generations that have a younger sibling.
+    superseded: BTreeSet<u64>,
     /// Where each generation ended, if a whole recovery ended it.
     ends: BTreeMap<u64, u64>,
     voters: BTreeMap<(u64, u64), u64>,
@@ -65,7 +65,10 @@ impl Judge {
             }
             Entry::Roster(Change::Begin { generation: child, .. }) => {
                 let first = *self.children.entry(generation).or_insert(child.id);
-                self.require(first == child.id || self.allows_split, Violation::Split);
+                if first != child.id {
+                    self.require(table.is_in_doubt, Violation::Split);
+                    self.superseded.insert(first);
+                }
             }
             _ => {
                 let is_same =
@@ -90,6 +93,16 @@ impl Judge {
         let first =
             *self.tables.entry((generation_of(table), table.index)).or_insert(hasher.finish());
         self.require(first == hasher.finish(), Violation::Disagreement);
+    }
+
+    pub fn has_siblings(&self) -> bool {
+        !self.superseded.is_empty()
+    }
+
+    /// The table of a process that has not been killed.
+    pub fn on_living(&mut self, table: &Table) {
+        let mut line = table.roster.generations.iter();
+        self.require(!line.any(|it| self.superseded.contains(&it.id)), Violation::Split);
     }
 
     pub fn on_voter(&mut self, table: &Table, id: u64, store: u64) {

@@ -180,7 +180,7 @@ impl Process {
             }
         }
         for (_, generation, index) in self.reads.extract_if(.., |(read, ..)| host.has_read(*read)) {
-            let may_be_lost = generation != generation_of(table) || judge.allows_split;
+            let may_be_lost = generation != generation_of(table);
             judge.require(table.index >= index || may_be_lost, Violation::StaleRead);
         }
         self.unwritten.extend(std::iter::from_fn(|| host.poll_transmit()));

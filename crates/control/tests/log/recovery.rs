@@ -234,3 +234,21 @@ fn hosts_recover_from_the_loss_of_their_only_arbiter() {
     world.until(seconds(5), |world| world.is_settled() && world.leader(3) == Some(0));
     assert!(world.table(0).names.holder("before").is_some());
 }
+
+#[test]
+fn a_recovery_is_not_whole_if_a_dead_node_may_have_made_one_before() {
+    let mut world = World::new(1, None).launch(3, 2);
+    let voters = world.voters(0);
+    let (sealer, [left, dead]) = (world.all_but(&voters)[0], voters.try_into().unwrap());
+    world.kill(dead);
+    world.begin(sealer, recover(&[dead]));
+    world.until(seconds(4), |world| world.processes[&left].control.voter_id().is_none());
+    world.at(left).is_paused = true;
+    assert_eq!(world.verdict(sealer), WHOLE);
+    world.claim(sealer, "confirmed alone");
+    world.cut_off(&[sealer]);
+    world.kill(sealer);
+    world.at(left).inbox.clear();
+    world.at(left).is_paused = false;
+    assert_eq!(world.command(left, recover(&[dead, sealer])), IN_DOUBT);
+}

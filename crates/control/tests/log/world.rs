@@ -277,6 +277,10 @@ impl World {
             }
             self.carry_links(machine);
         }
+        if self.judge.has_siblings() {
+            let tables = self.processes.values().filter_map(|process| process.control.table());
+            tables.for_each(|table| self.judge.on_living(table));
+        }
     }
 
     fn send(&mut self, from: usize, store: u64, route: Route, packet: Vec<u8>) {

@@ -6,7 +6,6 @@ import time
 
 import pytest
 
-import moorings
 from faults import Saved, control_thread, loop_slowed, paused
 from network import Hosts, isolated, members
 from support import MB, MOORINGS, command, eventually
@@ -71,42 +70,34 @@ def test_an_absent_host_that_answers_cannot_be_called_dead(start, connect):
     saved.check()
 
 
+def is_unharmed(node, witness):
+    was_expelled = "this node was expelled" in node.log.read_text()
+    return node.running and not was_expelled and node.id in members(witness)
+
+
 def test_a_node_that_starts_with_a_live_hosts_address_does_not_replace_it(start, connect):
     cluster = start(2)
     worker = connect(cluster.nodes[0])
-    with pytest.raises(moorings.Error):
-        cluster.add_node(advertise=cluster.nodes[0].listen)
+    before = Saved.put(worker, MB)
+    namesake = cluster.add_node(advertise=cluster.nodes[0].listen)
     Saved.put(worker, MB).check()
+    before.check()
+    assert is_unharmed(cluster.nodes[0], worker)
+    refusal = command("expel", cluster.nodes[0].listen, node=cluster.nodes[1], check=False)
+    assert namesake.id in refusal.stderr and "give an id" in refusal.stderr
 
 
-def test_a_replaced_host_that_is_started_again_leaves_its_successor_alone(start):
+def test_a_replaced_host_that_is_started_again_leaves_its_successor_alone(start, connect):
     cluster = start(2, expel_after=120)
     old = cluster.nodes[1]
-    eventually(Path(f"{old.address}.members").exists)
     old.kill()
     successor = cluster.add_node(advertise=old.listen)
-    # The old host still takes the address for its own, so it finds only itself there.
-    with pytest.raises(moorings.Error, match="has this one's address"):
-        old.restart()
-    assert successor.running and "this node was expelled" not in successor.log.read_text()
+    worker = connect(successor)
+    # The old host still takes the address for its own.
+    old.restart()
+    assert is_unharmed(successor, worker)
     successor.kill()
     old.restart()
-
-
-@pytest.mark.parametrize("file", ["none", "from its image"])
-def test_a_namesake_that_finds_only_itself_at_a_members_address_leaves_it_alone(start, file):
-    cluster = start(2, expel_after=120)
-    clone = cluster.nodes[1]
-    clone.kill()
-    member = cluster.add_node(advertise=clone.listen)
-    own, members_own = (Path(f"{node.address}.members") for node in (clone, member))
-    own.unlink(missing_ok=True)
-    if file != "none":
-        eventually(members_own.exists)
-        own.write_bytes(members_own.read_bytes())
-    with pytest.raises(moorings.Error, match="has this one's address"):
-        clone.restart()
-    assert member.running and "this node was expelled" not in member.log.read_text()
 
 
 @isolated

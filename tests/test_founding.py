@@ -194,7 +194,9 @@ def test_an_arbiter_answers_commands_and_takes_no_workers(cluster, a):
 
 def test_status_warns_when_one_rack_can_stop_the_log(start):
     cluster = start(3, voters=5, rack="r1")
-    assert "the loss of rack r1 would stop the log" in command("status", node=cluster.nodes[0]).stdout
+    assert (
+        "the loss of rack r1 would stop the log" in command("status", node=cluster.nodes[0]).stdout
+    )
     for rack in ("r2", "r2", "r3"):
         cluster.add_node(rack=rack)
     eventually(lambda: "rack" not in (status(cluster.nodes[0])["log_stops_without"] or ""))

@@ -9,7 +9,16 @@ import pytest
 import moorings
 from faults import Saved, keepers, paused
 from network import isolated, shell
-from support import MB, MOORINGS, SETTLE_SECONDS, await_empty, await_stats, command, eventually, takes
+from support import (
+    MB,
+    MOORINGS,
+    SETTLE_SECONDS,
+    await_empty,
+    await_stats,
+    command,
+    eventually,
+    takes,
+)
 from toolchain import need
 
 pytestmark = pytest.mark.slow

@@ -1,16 +1,13 @@
 """Nodes and clients of different wire versions refuse each other at once, and say why."""
 
-import contextlib
-import re
 import socket
 import struct
 import sys
-import threading
 
 import pytest
 
 import moorings
-from moorings import _cluster
+from moorings import _cluster, _local_node
 from support import MOORINGS
 
 OTHER_VERSION = 127
@@ -53,26 +50,8 @@ def test_a_local_cluster_names_a_command_of_another_version(node, tmp_path, monk
     command = tmp_path / "moorings"
     command.write_text(node)
     command.chmod(0o700)
-    monkeypatch.setattr(_cluster, "executable", lambda: str(command))
+    for module in (_cluster, _local_node):
+        monkeypatch.setattr(module, "executable", lambda: str(command))
     with pytest.raises(moorings.Refused, match="install the same release") as raised:
         moorings.LocalCluster(1)
     assert str(command) in str(raised.value)
-
-
-def test_a_node_does_not_join_a_cluster_of_another_version(start, connect):
-    """It dials the arbiter through a proxy, which alters the version that it offers."""
-
-    def alter_offers():
-        with contextlib.suppress(OSError):
-            while True:
-                with proxy.accept()[0] as node, socket.create_connection((host, port)) as arbiter:
-                    arbiter.sendall(re.sub(rb"(?<=moorings-node/)\d", b"0", node.recv(4096)))
-                    node.sendall(arbiter.recv(4096))
-
-    cluster = start(1)
-    host, port = cluster.join.split(":")
-    with socket.create_server(("127.0.0.1", 0)) as proxy:
-        threading.Thread(target=alter_offers, daemon=True).start()
-        with pytest.raises(moorings.Refused, match="another version.*same release"):
-            cluster.add_node(join=f"127.0.0.1:{proxy.getsockname()[1]}")
-    assert list(connect(cluster.nodes[0]).stats()["hosts"]) == [cluster.nodes[0].id]

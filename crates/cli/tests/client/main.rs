@@ -3,6 +3,7 @@
 mod cluster;
 mod faults;
 mod garbage;
+mod joining;
 mod messages;
 mod repairs;
 mod room;

@@ -160,14 +160,14 @@ impl Trial {
             (Fault::Pause, _) => self.pause(machine, until),
             (Fault::Crash, _) if self.cluster.host(machine).is_some() => self.crash(machine, until),
             (Fault::SlowLog, _) => self.slow_the_log(machine, until),
-            (Fault::CrashAndTellLate, Some(node)) => {
+            (Fault::CrashAndTellLate, Some(node)) if self.cluster.can_spare(machine) => {
                 let until = until + Duration::from_secs(5);
                 self.crash(machine, until);
                 self.slow_the_log(self.first_members_machine(), until);
                 let at = self.cluster.now + seconds_between(&mut self.rng, 1.5, 4.0);
                 self.untold_deaths.push((at, node));
             }
-            (Fault::Reboot, Some(node)) => {
+            (Fault::Reboot, Some(node)) if self.cluster.can_spare(machine) => {
                 self.cluster.machines[machine].reboots += 1;
                 self.crash(machine, until);
                 self.untold_deaths.push((until, node));

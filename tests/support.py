@@ -8,6 +8,7 @@ import os
 import socket
 import subprocess
 import sys
+import tempfile
 import textwrap
 import time
 from pathlib import Path
@@ -101,9 +102,12 @@ FOUND = ["--found", "--voters=1"]
 @contextlib.contextmanager
 def arbiter(directory, *flags, listen="127.0.0.1:0", how=FOUND):
     """Founds a cluster for nodes that are started by hand. Its `listen` is their `--join`."""
-    address = f"{directory}/arbiter.sock"
+    # A socket's path must be short, and a test's directory may not be.
+    short = tempfile.TemporaryDirectory()
+    address = f"{short.name}/arbiter.sock"
     words = [MOORINGS, "node", "--arbiter", *how, f"--listen={listen}", f"--socket={address}"]
     with (
+        short,
         open(f"{directory}/arbiter.log", "a") as log,
         subprocess.Popen([*words, *flags], stdout=subprocess.PIPE, stderr=log) as process,
     ):

@@ -2,13 +2,14 @@
 
 import concurrent.futures
 import json
+import time
 
 import pytest
 
 import moorings
 from faults import paused
 from network import cut_off, heal, isolated
-from support import command, eventually
+from support import command, eventually, takes
 
 pytestmark = pytest.mark.slow
 
@@ -61,3 +62,15 @@ def test_a_host_that_restarts_behind_a_firewall_founds_no_second_cluster(
         heal()
         joined.result(30)
     assert cluster_of(node) == before
+
+
+@isolated
+def test_names_work_soon_after_a_long_silent_cut_has_healed(start, connect, tmp_path):
+    """By then TCP would try the old connections again only after 11 s more."""
+    cluster = start(2)
+    worker = connect(cluster.nodes[0])
+    cut_off([cluster.arbiter], cluster.nodes)
+    time.sleep(14)
+    heal()
+    with takes(at_most=3):
+        assert worker.published(timeout=20) == []

@@ -84,6 +84,7 @@ def test_nodes_wait_for_init_and_a_second_init_changes_nothing(launch):
     nodes = [launch(address, join).await_socket() for address in join]
     assert not nodes[0].is_ready_within(2)
     assert "run `moorings init`" in refusal("status", node=nodes[0])
+    eventually(lambda: "run `moorings init`" in nodes[0].log.read_text())
     assert join[0] in refusal("init", node=nodes[1])
     cluster = json.loads(command("init", "--json", node=nodes[0]).stdout)["cluster"]
     assert all(node.is_ready_within(20) for node in nodes)
@@ -103,6 +104,7 @@ def test_init_is_refused_until_every_join_address_answers(launch):
     first = launch(join[0], join).await_socket()
     assert f"no answer from {join[1]}" in refusal("init", node=first)
     assert not first.is_ready_within(1)
+    assert f"no node answers at {join[1]}" in first.log.read_text()
     second = launch(join[1], join).await_socket()
     command("init", node=first)
     assert first.is_ready_within(20) and second.is_ready_within(20)

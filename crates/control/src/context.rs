@@ -111,7 +111,7 @@ impl Context {
     pub fn apply(&mut self, record: Record) {
         let Some(replica) = self.replica.as_mut().filter(|_| self.halt.is_none()) else { return };
         let index = replica.table.index + 1;
-        match replica.apply(record) {
+        match replica.apply(record, &self.config.settings) {
             Some(entry) => self.outputs.push(Output::Host(FromLog::Entry(index, entry))),
             None => self.halt = Some(Halt::BadEntry(index)),
         }

@@ -6,7 +6,10 @@ use std::{
     sync::Arc,
 };
 
-use moorings_protocol::table::{Entry, Table};
+use moorings_protocol::{
+    Flaw, Settings,
+    table::{Entry, Table},
+};
 
 use crate::packet::Record;
 
@@ -26,10 +29,14 @@ impl Replica {
     }
 
     /// None if it could not be applied. The table is then of no more use.
-    pub fn apply(&mut self, record: Record) -> Option<Arc<Entry>> {
+    pub fn apply(&mut self, record: Record, settings: &Settings) -> Option<Arc<Entry>> {
         let entry = decode(&record.bytes)?;
         let index = self.table.index + 1;
-        catch_unwind(AssertUnwindSafe(|| self.table.apply(index, &entry))).ok()?;
+        let apply = || {
+            assert!(!(settings.has(Flaw::PanicOnNames) && matches!(entry, Entry::Batches(_))));
+            self.table.apply(index, &entry)
+        };
+        catch_unwind(AssertUnwindSafe(apply)).ok()?;
         self.term = record.term;
         self.kept_bytes += weight(&record);
         self.kept.push_back(record);

@@ -230,6 +230,8 @@ pub enum Flaw {
     AdoptAnyTail,
     /// A node follows a new generation although it has applied entries that this lacks.
     FollowAnyFork,
+    /// Applying a change to a name panics, as a bug there might.
+    PanicOnNames,
     /// The daemon reuses memory that a reader still has pinned.
     ReusePinned,
     /// The daemon never expels a silent worker.

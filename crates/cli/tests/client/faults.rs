@@ -104,6 +104,20 @@ fn as_many_new_nodes_expel_those_that_were_all_killed() {
     }
 }
 
+#[cfg(debug_assertions)]
+#[test]
+fn a_panic_in_applying_an_entry_stops_the_applying_and_not_the_nodes() {
+    let cluster = Cluster::start(3, &[("--flaw", "PanicOnNames")]);
+    let connect = |host, name, wait| Worker::connect(Some(&cluster.address(host)), name, wait);
+    let workers = [0, 1, 2].map(|host| connect(host, None, patient()).unwrap());
+    let handle = hand(put(&workers[0], &pattern(1, MB)), &workers[2]);
+    assert!(connect(1, Some("fatal"), within_ms(1000)).is_err());
+    for worker in &workers {
+        assert!(worker.stats(patient()).unwrap().contains("could not be applied"));
+    }
+    assert_holds(&handle, &pattern(1, MB));
+}
+
 /// Runs one of the ignored tests below as a worker in a process of its own.
 fn spawn(cluster: &Cluster, role: &str) -> Child {
     Command::new(env::current_exe().unwrap())

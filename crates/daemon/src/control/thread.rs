@@ -8,6 +8,7 @@ use std::{
     collections::{BTreeMap, HashMap},
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, Mutex, mpsc},
+    time::Duration,
 };
 
 use moorings_control::{Config, Control, Halt, Output, Route};
@@ -20,6 +21,8 @@ use crate::inbox::{Inbox, Input};
 
 /// Taken between two polls, so that a flood of packets holds up no timer.
 const MOST_ORDERS: usize = 256;
+
+const WARN_OF_NO_CLUSTER_AFTER: Duration = Duration::from_secs(3);
 
 thread_local! {
     static IS_CONTROL: Cell<bool> = const { Cell::new(false) };
@@ -41,8 +44,8 @@ pub struct Driver {
     last_command: u64,
 }
 
-/// The `--join` addresses but this node's own, each with why it has refused this node, if it has.
-pub struct Seeds(BTreeMap<String, Option<String>>);
+/// The `--join` addresses but this node's own, each with why its last dial failed, if it did.
+pub struct Seeds(BTreeMap<String, Option<DialFailure>>);
 
 impl Seeds {
     pub fn new(config: &Config) -> Self {
@@ -52,12 +55,15 @@ impl Seeds {
 
     /// Says why, once most of them refuse this node. Otherwise the fault may well be theirs.
     fn note(&mut self, address: &str, outcome: Result<(), DialFailure>) -> Option<String> {
-        let refusal = outcome.err().filter(|failure| failure.is_refusal).map(|it| it.cause);
-        self.0.get_mut(address)?.clone_from(&refusal);
-        let is_outvoted = self.0.values().flatten().count() * 2 > self.0.len();
-        refusal
-            .filter(|_| is_outvoted)
-            .map(|why| format!("can't join the node at {address}: {why}"))
+        let failure = outcome.err();
+        let last = std::mem::replace(self.0.get_mut(address)?, failure.clone());
+        let DialFailure { cause, is_refusal } = failure?;
+        if last.is_none() && !is_refusal {
+            info!("no node answers at {address} yet: {cause}");
+        }
+        let refusals = self.0.values().flatten().filter(|failure| failure.is_refusal).count();
+        (is_refusal && refusals * 2 > self.0.len())
+            .then(|| format!("can't join the node at {address}: {cause}"))
     }
 }
 
@@ -83,8 +89,12 @@ impl Driver {
 
     fn take_turns(&mut self, orders: &mpsc::Receiver<Order>) {
         self.note_status();
+        let mut warn_at = Some(boottime() + WARN_OF_NO_CLUSTER_AFTER);
         loop {
             self.poll();
+            if warn_at.take_if(|at| *at <= boottime()).is_some() && !self.last.status.has_cluster {
+                self.last.trouble().inspect(|trouble| warn!("{trouble}"));
+            }
             // The wait does not count a suspension of the machine, and the timer does.
             let rest = self.control.next_timer().saturating_sub(boottime());
             let first = match orders.recv_timeout(rest.min(READ_AWAKE_TIME_EVERY)) {

@@ -247,3 +247,23 @@ fn a_seek_is_answered_only_by_the_store_that_is_sought_whoever_that_now_is() {
         assert!(matches!(seeker.event(), Event::Reached { peer } if peer == sought.id));
     }
 }
+
+#[test]
+fn no_detour_is_looked_for_while_a_peer_has_lapsed() {
+    let [seeker, third] = [1, 2].map(Host::new);
+    let mute = TcpListener::bind("127.0.0.1:0").unwrap();
+    let peer = Peer { node: NodeId(3), address: mute.local_addr().unwrap().to_string() };
+    let to_third = Proxy::new(third.peer(), Lane::default(), Lane::default());
+    seeker.transport.warm(peer.clone());
+    seeker.transport.warm(to_third.peer.clone());
+    let dials_after_doubting = |has_lapsed| {
+        seeker.transport.set_lapsed(peer.node, has_lapsed);
+        for _ in 0..40 {
+            seeker.transport.doubt_path(peer.node);
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        to_third.connections.load(std::sync::atomic::Ordering::SeqCst)
+    };
+    assert_eq!(dials_after_doubting(true), 1);
+    assert!(dials_after_doubting(false) > 1);
+}

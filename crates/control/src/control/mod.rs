@@ -1,5 +1,9 @@
 //! One node's part in the log. It passes each input to the part that decides on it.
 
+mod questions;
+mod standing;
+mod tasks;
+
 use std::{collections::BTreeSet, time::Duration};
 
 use moorings_protocol::{
@@ -7,28 +11,19 @@ use moorings_protocol::{
     table::{FromLog, ReadId, Table, ToLog},
 };
 
+use self::tasks::Task;
 use crate::{
-    Command, Config, Halt, MOST_VOTERS, Outcome, Output, Party, Refusal, Route, Status, choice,
+    Config, Halt, MOST_VOTERS, Output, Refusal, Route,
     context::Context,
     feed::Feed,
     follower::Follower,
-    founding::{self, Init},
+    founding,
     leader::Leader,
     office::Office,
-    packet::{Answer, Body, Kin, Packet, Question, Report, Up},
-    recovery::Recovery,
+    packet::{Body, Kin, Packet, Question, Report},
 };
 
-/// A little longer than between a host's renewals, which serve as well.
-const PRESENT_AFTER: Duration = Duration::from_millis(600);
-/// A question goes from a follower to a member, to its voter, and to the leader, at most.
-const LONGEST_PATH: usize = 3;
 const INVITE_EVERY: Duration = Duration::from_secs(1);
-/// A voter with no leader for this long looks whether a whole recovery is possible.
-const RECOVER_AFTER: Duration = Duration::from_secs(1);
-/// It leaves this long for an attempt that has sealed it.
-const YIELD_FOR: Duration = Duration::from_secs(2);
-const ACCEPT_WITHIN: Duration = Duration::from_secs(10);
 
 /// Call [`Self::poll`] after any inputs, and at [`Self::next_timer`]. Time counts pauses.
 pub struct Control {
@@ -52,12 +47,6 @@ pub struct Control {
     stranger: Option<String>,
     /// What the status was last made from.
     shown: Vec<u64>,
-}
-
-enum Task {
-    Init(Init),
-    Recovery(Recovery),
-    Accept { command: u64, ends: Time },
 }
 
 impl Control {
@@ -121,16 +110,7 @@ impl Control {
         }
     }
 
-    /// It ends with an [`Output::Done`] that has this number.
-    pub fn command(&mut self, now: Time, number: u64, command: Command) {
-        self.advance(now);
-        match self.task_for(number, command) {
-            Ok(task) => (self.task, self.present_at) = (Some(task), now),
-            Err(refusal) => self.cx.outputs.push(Output::Done(number, Err(refusal))),
-        }
-    }
-
-    /// Gives up this node's vote for good, because it is about to stop. See [`Status::may_stop`].
+    /// Gives up this node's vote for good, because it is about to stop. See [`crate::Status::may_stop`].
     pub fn resign(&mut self, now: Time) {
         (self.has_resigned, self.present_at) = (true, now);
         self.leader.iter_mut().for_each(|leader| leader.staffing.review_soon());
@@ -177,11 +157,7 @@ impl Control {
             self.feed.next_timer(&self.cx),
             self.follower.next_timer(&self.cx),
             self.cx.replica.is_some().then_some(self.present_at),
-            self.task.as_ref().map(|task| match task {
-                Task::Init(init) => init.next_timer(),
-                Task::Recovery(recovery) => recovery.next_timer(),
-                Task::Accept { ends, .. } => *ends,
-            }),
+            self.task.as_ref().map(Task::next_timer),
         ];
         timers.into_iter().flatten().min().unwrap_or(idle)
     }
@@ -194,59 +170,6 @@ impl Control {
     /// The id under which this node takes part in Raft.
     pub fn voter_id(&self) -> Option<u64> {
         self.office.voter.as_ref().map(|voter| voter.id)
-    }
-
-    pub fn status(&self) -> Status {
-        let (cx, stranger) = (&self.cx, self.stranger.clone());
-        let mut status = Status { halt: cx.halt.clone(), stranger, ..Status::default() };
-        status.may_stop = self.may_stop();
-        let Some(table) = cx.table() else { return status };
-        let roster = &table.roster;
-        let voters: Vec<Party> = roster.voting().map(|(_, it)| Party::new(table, it)).collect();
-        let leader = voters.iter().find(|it| cx.lead.is_some_and(|lead| lead.leader == it.store));
-        Status {
-            has_cluster: true,
-            arbiter_id: roster.arbiter_id(cx.me()),
-            is_settled: self.is_settled,
-            leader: leader.cloned(),
-            missing: voters.iter().filter(|voter| self.misses(voter.store)).cloned().collect(),
-            voters,
-            arbiters: roster.arbiters.values().map(|it| Party::new(table, it)).collect(),
-            weak_spot: choice::weak_spot(roster),
-            recoveries: self.office.recoveries,
-            ..status
-        }
-    }
-
-    /// A digest that is cheap enough to compare at every poll.
-    fn status_inputs(&self) -> Vec<u64> {
-        let cx = &self.cx;
-        let flags = [cx.halt.is_some(), self.stranger.is_some(), self.is_settled, self.may_stop()];
-        let mut inputs: Vec<u64> = flags.map(u64::from).into();
-        if let Some(table) = cx.table() {
-            let leader = cx.lead.map_or(0, |lead| lead.leader);
-            inputs.extend([table.view.number, self.office.recoveries, leader]);
-            inputs.extend(table.roster.arbiters.values().map(|arbiter| arbiter.store));
-            let voters = table.roster.voting();
-            inputs.extend(voters.flat_map(|(id, it)| [id, self.misses(it.store).into()]));
-        }
-        inputs
-    }
-
-    fn misses(&self, store: u64) -> bool {
-        store != self.cx.me() && self.follower.misses(self.cx.now, store)
-    }
-
-    fn may_stop(&self) -> bool {
-        let (me, has_leader) = (self.cx.me(), self.cx.lead.is_some());
-        let is_needed = self.cx.roster().is_some_and(|roster| {
-            let is_irreplaceable = roster.voters.len() == 1
-                && self.leader.as_ref().is_some_and(|leader| leader.staffing.is_settled());
-            let is_listed =
-                roster.voter_id(me).is_some() || (has_leader && roster.arbiter_id(me).is_some());
-            is_listed && !is_irreplaceable
-        });
-        self.has_resigned && (!is_needed || self.cx.halt.is_some())
     }
 
     /// False if this node has halted.
@@ -380,111 +303,6 @@ impl Control {
         }
     }
 
-    fn on_up(&mut self, from: u64, route: Route, mut up: Up) {
-        let now = self.cx.now;
-        if let Some(applied) = up.applied {
-            self.feed.on_heard(now, from, &route, applied);
-        }
-        let is_awaited = match &up.question {
-            Question::Request(request) => request.is_awaited(),
-            Question::Read(_) | Question::Accept => true,
-            Question::Present { .. } => false,
-        };
-        if is_awaited {
-            self.feed.hurry(now, from);
-        }
-        if let (Some(leader), Some(voter)) = (&mut self.leader, &self.office.voter) {
-            leader.on_question(&self.cx, voter, Some(route), up);
-        } else if up.path.len() < LONGEST_PATH && self.cx.lead.is_some() {
-            up.path.push(self.cx.me());
-            self.pass_up(up);
-        }
-    }
-
-    fn ask(&mut self, question: Question) {
-        // An arbiter must keep saying that it is one, and a joiner that it waits.
-        if self.is_settled && !self.cx.config.is_arbiter && self.task.is_none() {
-            self.present_at = self.cx.now + PRESENT_AFTER;
-        }
-        let is_leaving = self.has_resigned || self.office.is_sealed();
-        let up = Up { path: vec![self.cx.me()], applied: None, is_leaving, question };
-        match (&mut self.leader, &self.office.voter) {
-            (Some(leader), Some(voter)) => leader.on_question(&self.cx, voter, None, up),
-            _ => self.pass_up(up),
-        }
-    }
-
-    fn pass_up(&mut self, mut up: Up) {
-        let voter = self.office.voter.as_ref().filter(|_| self.hears_leader());
-        let route = match voter {
-            Some(voter) => voter.route_to_leader(&self.cx),
-            None => self.follower.source().map(|(_, route)| route.clone()),
-        };
-        up.applied = self.cx.applied().filter(|_| voter.is_none());
-        if let Some(route) = route {
-            self.cx.send(route, Body::Up(up));
-        }
-    }
-
-    fn pass_down(&mut self, mut path: Vec<u64>, answer: Answer) {
-        // A successor at the asker's address has reads of its own, with the same numbers.
-        if path.pop() != Some(self.cx.me()) {
-            return;
-        }
-        match (path.last(), answer) {
-            (None, Answer::Read { read, index }) => self.reads.push((read, index)),
-            (None, Answer::Settled) => self.is_settled = true,
-            (Some(next), answer) => {
-                if let Some(route) = self.feed.route_to(*next) {
-                    self.cx.send(route, Body::Down { path, answer });
-                }
-            }
-        }
-    }
-
-    /// Tells the host of a new way to the leader, and the leader that this node is here.
-    fn speak_up(&mut self) {
-        let (now, me) = (self.cx.now, self.cx.me());
-        let source = self.follower.source().filter(|_| !self.hears_leader());
-        let way = self.cx.lead.map(|lead| (lead.term, source.map(|(store, _)| store)));
-        if std::mem::replace(&mut self.way, way) != way && way.is_some() {
-            self.cx.outputs.push(Output::Host(FromLog::Leader));
-            self.present_at = now;
-        }
-        let Some(table) = self.cx.table() else { return };
-        if !self.is_listed && is_listed(table, me) {
-            (self.is_listed, self.present_at) = (true, now);
-        }
-        if now >= self.present_at {
-            self.present_at = now + PRESENT_AFTER;
-            let config = &self.cx.config;
-            let arbiter = (config.is_arbiter && !self.has_resigned).then(|| config.profile.clone());
-            self.ask(Question::Present {
-                arbiter,
-                wants_settled: self.is_listed && !self.is_settled,
-            });
-            if matches!(self.task, Some(Task::Accept { .. })) {
-                self.ask(Question::Accept);
-            }
-        }
-    }
-
-    fn poll_leader(&mut self) {
-        let (Some(leader), Some(voter)) = (&mut self.leader, &mut self.office.voter) else {
-            return;
-        };
-        for (asker, answer) in leader.poll(&mut self.cx, voter) {
-            match asker.route {
-                Some(route) => self.cx.send(route, Body::Down { path: asker.path, answer }),
-                None => self.pass_down(asker.path, answer),
-            }
-        }
-        self.settle();
-        if !self.is_listed && self.cx.table().is_some_and(|table| is_listed(table, self.cx.me())) {
-            self.present_at = self.cx.now;
-        }
-    }
-
     /// Answers those that asked. A voter also invites whoever waits at a join address.
     fn greet(&mut self) {
         if self.hears_leader() && self.cx.now >= self.invite_at {
@@ -497,69 +315,4 @@ impl Control {
             self.cx.send_here(route, false);
         }
     }
-
-    fn task_for(&mut self, number: u64, command: Command) -> Result<Task, Refusal> {
-        let cx = &mut self.cx;
-        if let Some(halt) = &cx.halt {
-            return Err(Refusal::Halted(halt.clone()));
-        }
-        match &self.task {
-            None => {}
-            Some(Task::Recovery(it)) if it.command.is_none() && !it.has_sealed() => {}
-            Some(_) => return Err(Refusal::Busy),
-        }
-        let may_lose = matches!(command, Command::Recover { .. });
-        match command {
-            Command::Init { .. } if cx.replica.is_some() => Err(Refusal::InCluster),
-            Command::Init { voters: voters @ 1..=MOST_VOTERS } => {
-                Ok(Task::Init(Init::new(cx, number, voters)))
-            }
-            Command::Init { .. } => Err(Refusal::VoterCount),
-            _ if cx.replica.is_none() => Err(Refusal::NoCluster),
-            Command::Recover { without } | Command::RecoverWhole { without } => {
-                Ok(Task::Recovery(Recovery::new(cx, Some(number), without, may_lose)))
-            }
-            Command::Accept => Ok(Task::Accept { command: number, ends: cx.now + ACCEPT_WITHIN }),
-        }
-    }
-
-    fn poll_task(&mut self) {
-        let cx = &mut self.cx;
-        let votes =
-            cx.roster().is_some_and(|it| it.voting().any(|(_, voter)| voter.store == cx.me()));
-        let is_lost =
-            self.follower.lost_since().is_some_and(|since| cx.now >= since + RECOVER_AFTER);
-        let must_yield = self.office.seal.is_some() && cx.now < self.office.sealed_at + YIELD_FOR;
-        if self.task.is_none() && votes && is_lost && !must_yield {
-            self.task = Some(Task::Recovery(Recovery::new(cx, None, Vec::new(), false)));
-        }
-        let result = match &mut self.task {
-            None => return,
-            Some(Task::Init(init)) => init.poll(cx),
-            Some(Task::Recovery(recovery)) => recovery.poll(cx, &mut self.office),
-            Some(Task::Accept { ends, .. }) => match cx.table().is_some_and(|it| it.is_in_doubt) {
-                true => (cx.now >= *ends).then_some(Err(Refusal::NoLeader)),
-                false => Some(Ok(Outcome::Accepted)),
-            },
-        };
-        if let Some(result) = result {
-            self.end_task(result);
-        }
-        self.settle();
-    }
-
-    fn end_task(&mut self, result: Result<Outcome, Refusal>) {
-        let command = match self.task.take() {
-            Some(Task::Init(init)) => Some(init.command),
-            Some(Task::Recovery(recovery)) => recovery.command,
-            Some(Task::Accept { command, .. }) => Some(command),
-            None => None,
-        };
-        self.cx.outputs.extend(command.map(|command| Output::Done(command, result)));
-    }
-}
-
-fn is_listed(table: &Table, store: u64) -> bool {
-    table.roster.arbiter_id(store).is_some()
-        || table.view.members.values().any(|member| member.profile.store == store)
 }

@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //!
-//! - A learner votes only once it has caught up, and every voter that answers has dialled it.
+//! - A learner votes only once it has caught up and dialled the leader, and every voter that
+//!   answers has dialled it.
 //! - A leader that is on its way out hands over first, so the log is not left without one.
 //! - Time is counted in the voter's ticks, so a leader that was paused calls nobody silent.
 

@@ -291,8 +291,10 @@ impl Voter {
         }
     }
 
+    /// It dials, because a learner that can't would be unable to take over from this leader.
     fn tell_of_knocks(&self, cx: &mut Context) {
-        if let Some(route) = self.route_to_leader(cx) {
+        let leader = cx.roster().and_then(|roster| roster.voters.get(&self.raw.raft.leader_id));
+        if let Some(route) = leader.map(|leader| Route::to(&leader.profile)) {
             let by = self.knocked_by.iter().copied().collect();
             cx.send(route, Body::Knocked { learner: self.id, by });
         }

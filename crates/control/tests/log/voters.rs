@@ -194,6 +194,18 @@ fn a_host_that_some_voter_cannot_dial_gets_no_vote() {
 }
 
 #[test]
+fn a_host_that_cannot_dial_the_leader_gets_no_vote() {
+    let mut world = World::with_arbiter(1, 2);
+    let now = world.now;
+    let first = (1..3).min_by_key(|machine| world.processes[machine].id()).unwrap();
+    world.walls.insert((first, 0));
+    world.run(seconds(5));
+    world.at(0).resign(now);
+    world.run(seconds(3));
+    assert_eq!((world.voters(first), world.leader(first)), (vec![3 - first], Some(3 - first)));
+}
+
+#[test]
 fn a_leader_that_resigns_hands_over_with_no_election_timeout() {
     for hosts in [2, 3, 8] {
         let mut world = World::with_voters(1, hosts);

@@ -71,6 +71,7 @@ caught! {
     expel_under_lease: ExpelUnderLease breaks Cause with steady;
     no_probes: NoProbes breaks Progress with steady;
     rejoin_stranded: RejoinStranded breaks SilentExpelled with steady;
+    strike_the_living: StrikeTheLiving breaks Cause;
     leader_clock: LeaderClock breaks Cause with laggards;
     apply_uncommitted: ApplyUncommitted breaks OneLog with voters;
     expel_in_minority: ExpelInMinority breaks Cause;

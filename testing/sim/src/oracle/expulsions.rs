@@ -11,6 +11,9 @@ const SURVIVED: Duration = Duration::from_secs(29);
 const CUT_SURVIVED: Duration = Duration::from_secs(27);
 const FATAL: Duration = Duration::from_secs(33);
 
+/// An operator's word that a node is dead counts only if it has not been heard for this long.
+const SILENT_IF_DEAD: Duration = Duration::from_millis(1500);
+
 /// After an outage of the log, a node has at least this long to renew.
 const GRACE: Duration = Duration::from_secs(9);
 
@@ -183,7 +186,12 @@ impl Oracle {
             // A process can ask to join and crash before it hears, so it never was anybody.
             let machine = cluster.registry.machine_of(node);
             let never_ran = cluster.node(machine).is_none_or(|running| running.id() != node);
-            let caused = self.is_lost(node) || self.dismissed.contains(&node) || never_ran;
+            let is_silent = cluster.now >= self.renewed_at[&node] + SILENT_IF_DEAD;
+            let is_taken_for_dead = self.called_dead.contains(&node) && is_silent;
+            let caused = self.is_lost(node)
+                || self.dismissed.contains(&node)
+                || is_taken_for_dead
+                || never_ran;
             ensure!(caused, Cause, "{node} was expelled while it may answer its workers");
             // An operator does not wait for its lease to run out.
             self.must_stop_at.entry(node).or_insert(cluster.now + cluster.settings.expel_after);

@@ -161,7 +161,8 @@ impl Oracle {
     }
 
     pub(super) fn is_dead(&self, cluster: &Cluster, keeper: NodeId) -> bool {
-        !cluster.is_alive(keeper) || self.called_dead.contains(&keeper)
+        let is_struck = cluster.registry.view.profile_of(keeper).is_none();
+        !cluster.is_alive(keeper) || self.called_dead.contains(&keeper) && is_struck
     }
 }
 

@@ -287,7 +287,9 @@ impl Trial {
 
     pub(super) fn call_dead(&mut self, from_machine: usize, node: NodeId) {
         self.log(format_args!("machine {from_machine} is told that {node} is dead"));
-        self.oracle.dismissed.insert(node);
+        if self.cluster.node(from_machine).is_some_and(|it| it.id() == node) {
+            self.oracle.dismissed.insert(node);
+        }
         self.oracle.called_dead.insert(node);
         self.cluster.order(from_machine, Change::Dead(node));
         self.accusations.push((from_machine, node, self.cluster.now + COMMAND_LASTS));

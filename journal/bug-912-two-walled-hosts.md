@@ -27,6 +27,10 @@ It now starts one as soon as that keeper has been expelled. `so_it_does_beside_a
 **Given up: lost data.** Until that expulsion, 30 s after the death, such an owner's own death **loses values**. We built a rule by which it added a keeper, and replaced none, once the silent one's lease had lapsed.
 That mended the case. But it lost values after a short outage of a rack, held up ticket calls, and failed the model's checks ([bug 1610](bug-1610-a-rack-comes-back-host-by-host.md)), so it was undone. `test_so_does_one_whose_backup_is_not_known_to_be_dead` is expected to fail.
 
+**Fourth fix.** That rule is back, with the log's silences as its evidence, and an answer to each of its faults. Only a newcomer that was named while the owner was isolated joins without replacing, so a repair that was under way ends as before (1611).
+The rule about racks applies only to a surplus keeper, so ordinary repairs are unchanged (1621). `a_larger_rack_that_comes_back_host_by_host_never_lacks_a_copy` replays bug 1610, which no test had, and fails without that rule.
+`an_owner_that_hears_few_hosts_adds_a_keeper_beside_one_that_the_beats_miss` shows the fix.
+
 **Cost.** One more kind of request, in wire version 33. Each report of a crawl costs two handshakes and 10 kB. A survey costs a handshake with every member, at most once in 5 s, and each that is walled off is tried again every few seconds.
 A host that is paused, or too busy to answer a survey in 1 s, counts as slow until it does, so a repair may leave it.
 

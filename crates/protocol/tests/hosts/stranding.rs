@@ -230,3 +230,14 @@ fn two_racks_that_are_cut_apart_strand_nobody_on_the_larger_side() {
     hosts.run(seconds(90));
     assert_eq!((hosts.members(), &hosts.expulsions()[..4]), (vec![1, 2, 3, 4], &[0; 4][..]));
 }
+
+#[test]
+fn a_joiner_that_has_yet_to_try_a_stranded_member_does_not_renew_its_lease() {
+    let mut hosts = strand(4);
+    hosts.run(seconds(10));
+    let lease = hosts.all[1].lease_until;
+    hosts.start(profile(4));
+    hosts.cut(1, 4);
+    hosts.run(seconds(10));
+    assert_eq!(hosts.all[1].lease_until, lease);
+}

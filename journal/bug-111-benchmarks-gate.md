@@ -15,3 +15,5 @@
 **Checks replaced.** The limit is still 15 s, and a value that can't be followed still fails the gate.
 
 **Attacked.** A second reader read the change and ran its test. The limit is the same. A value that some holder never lets go of is still followed from the others' drops, and fails the gate.
+
+**That cost was larger than we guessed.** Each of a followed value's 100 holders started a thread that asked `why`, and each `why` calls every host. On a full machine the questions overlapped, and showed as CPU of the busiest node. Now a value has one follower, with one question in flight. A later drop restarts its clock and wakes it. The load, the gaps between questions and the gate are the same. `test_a_value_with_many_holders_is_asked_about_one_question_at_a_time` fails without it.

@@ -4,13 +4,15 @@ import json
 import shutil
 import subprocess
 import sys
+import threading
+import time
 from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from moorings_bench import ensemble, handoffs, payload, plan, timing
+from moorings_bench import ensemble, frees, handoffs, payload, plan, timing
 from support import free_port, script
 
 pytestmark = pytest.mark.slow
@@ -198,3 +200,32 @@ def test_the_gate_times_a_value_from_its_real_last_drop_when_a_worker_is_late():
         result = json.loads(process.stdout.read())
     assert result["gate"]["passed"]
     assert sum(row["count"] for row in result["drop_to_free_ms"].values()) >= 10
+
+
+def test_a_value_with_many_holders_is_asked_about_one_question_at_a_time(a, cluster, monkeypatch):
+    asking, overlaps, ask = threading.Lock(), [], frees._is_gone
+
+    def ask_slowly(*arguments):
+        overlaps.append(asking.locked())
+        with asking:
+            time.sleep(0.2)
+            return ask(*arguments)
+
+    monkeypatch.setattr(frees, "_is_gone", ask_slowly)
+    watcher, origin, answers = frees.Frees(), time.monotonic(), []
+    parent = SimpleNamespace(recv=lambda: origin, send=answers.extend)
+    following = threading.Thread(target=watcher.follow, args=(cluster.nodes[0].address, parent))
+    following.start()
+    with a.put(bytes(1000)) as handle:
+        value = handle.id
+        for _ in range(20):
+            watcher.watch(value, 1000, last_drop_s := time.monotonic() - origin)
+            time.sleep(0.05)
+        watcher.watch(value, 1000, 0)
+        time.sleep(1)
+    watcher.close()
+    following.join()
+    ((_, drop_s, _, wait_s),) = answers
+    assert overlaps and not any(overlaps)
+    assert drop_s == last_drop_s
+    assert 1 < wait_s < 15

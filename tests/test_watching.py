@@ -234,17 +234,22 @@ def test_status_says_when_open_tickets_may_hold_more_than_it_counts(cluster, con
     assert seen() == (True, True)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 54")
-def test_what_only_an_open_ticket_holds_is_counted_when_unavailable(cluster, connect):
+def test_status_says_at_least_while_the_keepers_of_an_open_ticket_are_silent(cluster, connect):
+    def says_at_least():
+        status = json.loads(command("status", "--json", node=node).stdout)
+        words = f"at least {status['unavailable']} unavailable"
+        return status["unavailable_is_at_least"], words in command("status", node=node).stdout
+
     node, doomed = cluster.nodes[0], [cluster.add_node(), cluster.nodes[1]]
     writer, maker = connect(doomed[0]), connect(node)
     tries = (Saved.put(writer, MB).hand(writer, maker) for _ in range(20))
     with next(saved for saved in tries if keepers(saved.handle, cluster) == doomed).handle as field:
         maker.dumps(field)
     eventually(lambda: maker.stats()["handles"] == 0)
+    assert says_at_least() == (False, False)
     for keeper in doomed:
         keeper.kill()
-    assert json.loads(command("status", "--json", node=node).stdout)["unavailable"] > 0
+    assert says_at_least() == (True, True)
 
 
 class TestABrokenPair:

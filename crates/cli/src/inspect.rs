@@ -103,10 +103,11 @@ pub fn status(target: &Target) -> Result<()> {
 
         let Counts { under_replicated, expelled, .. } = status.counts;
         let Status { unavailable, lost, .. } = status;
+        let at_least = if status.unavailable_is_at_least { "at least " } else { "" };
         writeln!(
             out,
-            "{under_replicated} values short of a backup, {unavailable} unavailable, {lost} lost, \
-             {expelled} workers expelled"
+            "{under_replicated} values short of a backup, {at_least}{unavailable} unavailable, \
+             {lost} lost, {expelled} workers expelled"
         )?;
         if status.unavailable_groups > 0 {
             writeln!(

@@ -406,6 +406,7 @@ impl<'a> Cluster<'a> {
         let hosts = hosts.collect();
         let is_unavailable =
             |id: &&_| Reach::of(**id, view, &surveyed.missing) == Some(Reach::Unavailable);
+        let unavailable_groups = view.groups.keys().filter(is_unavailable).count() as u64;
         let status = Status {
             cluster: view.cluster.to_string(),
             view: view.number,
@@ -414,7 +415,8 @@ impl<'a> Cluster<'a> {
             counts,
             undescribed: surveyed.undescribed.count(),
             unavailable: surveyed.unavailable.count(),
-            unavailable_groups: view.groups.keys().filter(is_unavailable).count() as u64,
+            unavailable_is_at_least: unavailable_groups > 0,
+            unavailable_groups,
             lost: surveyed.lost.count(),
             unavailable_names: surveyed.unavailable.names.len() as u64,
             lost_names: surveyed.lost.names.len() as u64,

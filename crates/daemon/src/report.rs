@@ -18,6 +18,8 @@ pub struct Status {
     pub undescribed: u64,
     /// Values that are held, and whose keepers are all silent or absent. Each is counted once.
     pub unavailable: u64,
+    /// Whether `unavailable` is only the least that there can be, as it is while any group is unavailable.
+    pub unavailable_is_at_least: bool,
     /// Groups whose keepers are all silent or absent. What only open tickets, or workers on such hosts,
     /// hold in them is not counted.
     pub unavailable_groups: u64,

@@ -1,7 +1,10 @@
 """NumPy takes a handle for its array, and a put does not mind NumPy being half imported."""
 
-import contextlib
+import datetime
+import fractions
 import json
+import operator
+import queue
 
 import numpy as np
 import pandas as pd
@@ -181,14 +184,7 @@ def test_a_pickled_array_keeps_its_byte_order_and_its_hard_mask(a, array):
             assert got.hardmask and got.fill_value == array.fill_value
 
 
-not_taken = pytest.mark.xfail(strict=True, reason="bug 421", raises=(TypeError, ValueError))
-REALS = 2.5, np.float32(0.1), -7, np.uint64(2**64 - 1)
-
-
-@pytest.mark.parametrize(
-    "element",
-    [False, True, "årctic", b"sea", 3j, *(pytest.param(each, marks=not_taken) for each in REALS)],
-)
+@pytest.mark.parametrize("element", [False, True, "årctic", b"sea", 3j])
 def test_a_list_of_handles_to_single_elements_is_their_data(a, element):
     arrays = [np.array(element)] * 2
     handles = list(map(a.put, arrays))
@@ -211,12 +207,14 @@ def test_a_single_element_that_numpy_would_misread_in_a_list_is_refused(a, eleme
         np.array([handle])
 
 
-@not_taken
 @pytest.mark.parametrize(
-    "element", [np.longdouble(1) / 3, b"\xff", np.zeros((), "?,?"), np.datetime64(5, "D")], ids=repr
+    "element", [2.5, np.float32(0.1), -7, np.uint64(2**64 - 1), np.datetime64(5, "D")], ids=repr
 )
-def test_a_list_of_handles_to_rarer_single_elements_is_their_data(a, element):
-    assert np.array([a.put(np.array(element))])[0] == element
+def test_a_list_of_handles_to_single_numbers_or_times_is_an_error(a, element):
+    handle = a.put(np.array(element))
+    with pytest.raises((TypeError, ValueError)):
+        np.array([handle])
+    assert np.array([handle.fetch()])[0] == element
 
 
 def test_a_handle_that_is_assigned_to_one_element_is_its_data(a):
@@ -240,38 +238,94 @@ def test_every_way_to_set_one_element_takes_a_handle_for_its_data(a, element, dt
     assert got.tolist() == [array.astype(dtype).item()] * 3
 
 
-misread = pytest.mark.xfail(strict=True, reason="bug 856", raises=AssertionError)
+SINGLES = [
+    *(np.True_, np.False_, np.float32(0), np.str_(""), False, 0, 1.5, fractions.Fraction(0)),
+    *(np.ones((1, 1)), np.zeros(1, bool), np.ma.zeros(1), np.array([None])),
+]
+
+
+@pytest.mark.parametrize("value", SINGLES, ids=repr)
+def test_a_handle_to_any_other_single_element_is_neither_true_nor_false(a, b, value):
+    a.send(b, handle := a.put(value))
+    flags = np.zeros(1, bool)
+    for each in handle, b.recv(timeout=10).body:
+        for use in bool, flags.fill, lambda each: operator.setitem(flags, 0, each):
+            with pytest.raises((TypeError, ValueError)) as raised:
+                use(each)
+            # NumPy puts an error of its own around what looks like a sequence's.
+            assert "handle.fetch()" in str(raised.value.__cause__ or raised.value)
+        assert type(each.fetch()) is type(value) and each.fetch() == value
+        assert str(each) == repr(each)
+    assert not flags[0]
+
+
+def test_numpy_stores_any_object_in_an_array_of_text_as_it_prints(a):
+    for each in object(), a.put(np.str_("sea")):
+        names = np.zeros(1, "U99")
+        names[0] = each
+        assert names[0] == repr(each)
+
+
+def test_masking_land_by_comparing_a_handle_is_refused(a):
+    handle = a.put(np.array([10.0, -999.0, 20.0]))
+    with pytest.raises(TypeError, match=r"compare handle\.fetch\(\)"):
+        np.nanmean(np.where(handle == -999, np.nan, handle))
+    for land in handle.fetch() == -999, handle == np.float64(-999), ~(handle != np.array(-999)):
+        assert np.nanmean(np.where(land, np.nan, handle)) == 15
+
+
+def with_its_stand_ins(worker, value):
+    """A handle, and what pools and Dask give in its place during a fault."""
+    from moorings._pools import UnloadedHandle, UnsentHandle
+    from moorings.dask._pickles import LateHandle
+
+    handle, fault = worker.put(value), moorings.Unavailable("away")
+    ticket = worker.dumps(handle, reusable=True)
+    yield handle
+    yield UnloadedHandle((ticket, handle.id.partition("-")[0], worker.address))
+    yield UnsentHandle(handle.id, hash(handle), handle._meta, fault)
+    yield LateHandle(fault, ticket, None)
 
 
 @pytest.mark.parametrize(
-    "value",
+    "value, others",
     [
-        np.True_,
-        np.ones((1, 1)),
-        pytest.param(np.False_, marks=misread),
-        pytest.param(np.float32(0), marks=misread),
-        pytest.param(np.zeros(1, bool), marks=misread),
-        pytest.param(np.ma.zeros(1), marks=misread),
+        (GRID, [-999, 0.5, True, 3j, fractions.Fraction(1, 2), [0, 1], ((0.5,),), range(20)]),
+        (5, [5]),
+        (b"tide", [0]),
+        (np.array(["sea", "land"]), ["sea", np.str_("sea"), ["sea", "land"]]),
+        (np.array([b"sea"]), [b"sea"]),
+        (np.array(["sea", None]), ["sea"]),
+        (np.ma.array(["sea", "land"]), ["sea"]),
+        (np.zeros(2, "M8[D]"), [datetime.date(1970, 1, 1)]),
     ],
-    ids=repr,
+    ids=["reals", "number", "bytes", "text", "ASCII", "objects", "masked text", "dates"],
 )
-def test_a_handle_to_a_numpy_scalar_or_one_element_sets_a_flag_as_that_does(a, value):
-    flags, handle = np.full(1, not value), a.put(value)
-    flags[0] = handle
-    assert flags[0] == bool(value) and type(handle.fetch()) is type(value)
-    handle.drop()
-    assert str(handle) == repr(handle)
+def test_a_handle_is_not_compared_with_what_could_be_its_elements(a, value, others):
+    for handle in with_its_stand_ins(a, value):
+        for other in others:
+            for compare in operator.eq, operator.ne:
+                for operands in (handle, other), (other, handle):
+                    with pytest.raises(TypeError, match="fetch"):
+                        compare(*operands)
 
 
-@misread
-@pytest.mark.parametrize("value", [False, np.str_("sea")], ids=repr)
-def test_no_other_handle_is_misread_as_one_element(a, value):
-    elements = np.array([value])
-    try:
-        elements[0] = a.put(value)
-    except moorings.Refused:
-        return
-    assert elements[0] == value
+@pytest.mark.parametrize("value", [GRID, 5, b"STOP", {}], ids=lambda value: type(value).__name__)
+def test_a_handle_is_unequal_to_a_sentinel(a, value):
+    for handle in with_its_stand_ins(a, value):
+        for sentinel in None, "STOP", b"", (), ("stop", 1), object():
+            assert (handle == sentinel, handle != sentinel) == (False, True)
+        (items := queue.SimpleQueue()).put(handle)
+        items.put("STOP")
+        assert list(iter(items.get, "STOP")) == [handle]
+
+
+def test_handles_are_equal_only_if_they_are_to_the_same_stored_value(a):
+    handle, *stand_ins = with_its_stand_ins(a, GRID)
+    alike = a.put(GRID)
+    for each in handle, *stand_ins:
+        assert (each == handle, handle == each, each != handle) == (True, True, False)
+        assert (each == alike, alike == each, alike != each) == (False, False, True)
 
 
 def test_a_masked_element_is_refused(a):
@@ -287,7 +341,7 @@ def test_what_a_handle_answers_does_not_depend_on_who_has_asked_for_its_array(a)
 
 
 @pytest.mark.parametrize(
-    "value", [np.zeros(1), np.zeros(0), np.ma.zeros(1), b"", 0, None], ids=repr
+    "value", [np.zeros(2), np.zeros(0), np.ma.zeros(2), b"", "", [], None], ids=repr
 )
 def test_any_other_handle_is_true_and_prints_as_a_handle_without_a_fetch(a, value):
     (handle := a.put(value)).drop()
@@ -344,11 +398,22 @@ def test_a_comparison_does_not_call_a_value_different_that_it_could_not_read(a, 
         compare([listed, listed], [[1, 2], [1, 2]])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1552")
-@pytest.mark.parametrize("value", [np.array(2.5), np.float64(2.5)], ids=["0d", "scalar"])
-def test_nor_does_it_if_the_error_is_not_raised_by_a_handle(a, value):
-    with contextlib.suppress(moorings.Error, TypeError):
-        assert np.array_equal([a.put(value)], [2.5])
+def test_a_comparison_of_a_list_of_handles_to_numbers_is_refused(a):
+    with pytest.raises(TypeError, match="fetch"):
+        np.array_equal([a.put(np.float64(2.5))], [2.5])
+
+
+def test_numpy_calls_anything_unequal_that_it_cannot_make_an_array_of(a):
+    class Lazy:
+        def __array__(self, dtype=None, copy=None):
+            return np.array(2.5)
+
+    class Unreadable:
+        def __array__(self, dtype=None, copy=None):
+            raise OSError("the file is gone")
+
+    for unread in [Lazy()], [Unreadable()], [a.put(np.array(2.5))]:
+        assert not np.array_equal(unread, [2.5])
 
 
 class Stations(np.ma.MaskedArray):
@@ -410,8 +475,10 @@ def test_one_that_only_unpickling_makes_has_its_numbers(a):
     assert a.put(np.arange(4, dtype=">f8").view(Halo)).fetch().interior.tolist() == [1, 2]
 
 
-def test_a_list_keeps_its_handles_when_its_empty_places_are_filtered_out(a):
-    handles = [a.put(np.float64(0)), None, a.put([])]
+def test_filtering_out_a_lists_empty_places_never_throws_a_handle_away(a):
+    with pytest.raises(TypeError, match="is not None"):
+        list(filter(None, [a.put(np.float64(0)), None]))
+    handles = [a.put(np.zeros(2)), None, a.put([])]
     handles[:] = filter(None, handles)
     assert len(handles) == 2
 

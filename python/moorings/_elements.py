@@ -1,16 +1,39 @@
-"""A handle to an array of no dimensions stands for its element in `bool`, `str` and `complex`.
+"""A handle never silently passes for its elements.
 
-Where NumPy wants one element, as in a list or in `flags[i] = handle`, it calls those on the handle
-itself. A handle has no `__int__` or `__float__`, since pandas would then take it for a scalar.
+Where NumPy wants one element, as in a list or in `flags[i] = handle`, it calls `bool`, `str` or
+`complex` on the handle itself. A handle to an array of no dimensions then gives its element, and
+one to any other single element has no truth. A handle has no `__int__` or `__float__`, since pandas
+would then take it for a scalar.
 """
 
+import datetime
+import math
+import numbers
 from typing import Any
 
 from ._native import Handle
+from ._pickling import pickling_module
+from ._values import is_scalar, layout
 from .errors import Refused
 
 
-def convert(handle: Handle, kind: type) -> Any:
+def convert(handle: Handle, meta: bytes, kind: type) -> Any:
+    """None if the handle answers for itself."""
+    if kind is str and pickling_module() == "distributed.utils":
+        # Dask measures the text of a task's exception, where nobody would catch an error.
+        return None
+    shape = layout(meta).shape
+    if shape == ():
+        return _only_element(handle, kind)
+    if kind is bool and (is_scalar(meta) if shape is None else math.prod(shape) == 1):
+        raise TypeError(
+            f"{handle.id} is a single element, so its handle is neither true nor false; "
+            "test handle.fetch(), or write `handle is not None`"
+        )
+    return None
+
+
+def _only_element(handle: Handle, kind: type) -> Any:
     import numpy
 
     array = numpy.asarray(handle)
@@ -26,3 +49,31 @@ def convert(handle: Handle, kind: type) -> Any:
     raise Refused(
         f"no {kind.__name__} can stand for the {dtype} in {handle.id}; use handle.fetch()"
     )
+
+
+def compare(meta: bytes, other: object) -> Any:
+    """`==` or `!=` of a handle and something that is no handle."""
+    if isinstance(other, str | bytes) or not type(other).__module__.startswith("numpy"):
+        if _may_mean_elements(meta, other):
+            raise TypeError(
+                f"a handle can't be compared with this {type(other).__name__}, since it does not "
+                "stand for its elements; compare handle.fetch()"
+            )
+    return NotImplemented  # NumPy's own arrays and numbers go on to fetch it.
+
+
+def _may_mean_elements(meta: bytes, other: object) -> bool:
+    if isinstance(other, numbers.Number):
+        return True
+    if isinstance(other, str | bytes):
+        return _kind(meta) in ("U", "S", "T", "O")
+    if isinstance(other, datetime.date | datetime.timedelta):
+        return _kind(meta) in ("M", "m", "O")
+    if isinstance(other, list | tuple | range) and other and _kind(meta):
+        return all(_may_mean_elements(meta, each) for each in other)
+    return False
+
+
+def _kind(meta: bytes) -> str | None:
+    dtype = layout(meta).dtype
+    return None if dtype is None else dtype.kind

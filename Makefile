@@ -124,6 +124,7 @@ test-rust: .tools/etcd
 		set -x; $(TEST_RUST) -- --skip etcd; fi
 
 test-package test-python test-heavy: build library .tools/etcd .venv/requirements-test.txt
+prepare test-python: .tools/other-python/requirements.txt
 
 test-package:
 	$(PYTEST) -m builds
@@ -137,6 +138,10 @@ test-heavy:
 # Without etcd, the tests that need it say that they were left out. With CI=true they fail.
 .tools/etcd:
 	-scripts/install-etcd
+
+# The same goes for a second version of Python.
+.tools/other-python/requirements.txt: pyproject.toml | $(BIN)/python
+	-scripts/install-other-python
 
 clean:
 	rm -rf .venv .tools build python/moorings/*.so python/*.egg-info

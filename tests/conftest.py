@@ -1,6 +1,7 @@
 import contextlib
 import os
 import subprocess
+import sys
 import urllib.request
 import uuid
 
@@ -10,7 +11,15 @@ import moorings
 
 pytest.register_assert_rewrite("support", "toolchain")
 
-from support import CORES, ROOT, etcd_command, eventually, free_port, note_left_out  # noqa: E402
+from support import (  # noqa: E402
+    CORES,
+    ROOT,
+    etcd_command,
+    eventually,
+    free_port,
+    note_left_out,
+    other_python,
+)
 from toolchain import Toolchain  # noqa: E402
 
 
@@ -119,6 +128,11 @@ def b(cluster, connect):
 @pytest.fixture
 def c(cluster, connect):
     return connect(cluster.nodes[2], "c")
+
+
+@pytest.fixture(params=["this Python", "the other Python"])
+def python(request):
+    return sys.executable if request.param == "this Python" else other_python()
 
 
 @pytest.fixture(scope="session")

@@ -89,6 +89,13 @@ def etcd_program():
     return program
 
 
+def other_python():
+    """One of another minor version, with Moorings. Either it or this one is 3.14."""
+    if not ((folder := ROOT / ".tools" / "other-python") / "requirements.txt").exists():
+        leave_out("needs a second Python: run scripts/install-other-python")
+    return folder / "bin" / "python"
+
+
 def etcd_command(data, clients, peers, name="default", everyone=None):
     """Starts one member of etcd, which is alone unless `everyone` lists them all."""
     flags = {

@@ -62,7 +62,7 @@ def all_samples():
         yield from samples(str(page.relative_to(ROOT)), page.read_text(encoding="utf-8"))
 
 
-def run(sample, start, directory):
+def run(sample, start, directory, python=sys.executable):
     kind, *launcher = shlex.split(sample.marker)
     assert kind in ("alone", "launch", "fragment"), f"no test marker is called {kind!r}"
     ast.parse(sample.source, sample.name)
@@ -81,7 +81,7 @@ def run(sample, start, directory):
         "OMPI_MCA_rmaps_base_oversubscribe": "1",
         "PRTE_MCA_rmaps_default_mapping_policy": ":oversubscribe",
     }
-    words = [*launcher, sys.executable, "script.py"]
+    words = [*launcher, python, "script.py"]
     with subprocess.Popen(words, cwd=directory, env=environment, process_group=0) as process:
         try:
             assert process.wait(SECONDS) == 0, f"the sample in {sample.name} failed"
@@ -91,17 +91,17 @@ def run(sample, start, directory):
 
 
 @pytest.mark.parametrize("sample", list(all_samples()), ids=lambda sample: sample.name)
-def test_sample(sample, start, tmp_path):
-    run(sample, start, tmp_path)
+def test_sample(sample, start, tmp_path, python):
+    run(sample, start, tmp_path, python)
 
 
-def test_the_first_samples_can_be_pasted_at_pythons_prompt(cluster):
+def test_the_first_samples_can_be_pasted_at_pythons_prompt(cluster, python):
     """There a blank line ends a block, and nothing else does."""
     page = (ROOT / "docs" / "start.md").read_text(encoding="utf-8")
     pasted = "".join(block["code"] + "\n" for block in BLOCK.finditer(page))
     environment = os.environ | {"MOORINGS_NODE": cluster.nodes[0].address}
     options = {"capture_output": True, "text": True, "timeout": SECONDS}
-    done = subprocess.run([sys.executable, "-iq"], input=pasted, env=environment, **options)
+    done = subprocess.run([python, "-iq"], input=pasted, env=environment, **options)
     assert set(done.stderr.split()) == {">>>", "..."}, done.stderr
     assert done.stdout == "(720, 1440) float64 8294400\n999999.0\n"
 

@@ -151,12 +151,12 @@ def test_a_fortran_broadcast_in_place(tools, cluster, tmp_path):
 
 
 @pytest.mark.parametrize("kill", [[], ["--kill"]], ids=["calm", "kill"])
-def test_the_ensemble_matches_a_serial_run(tools, tmp_path, kill):
+def test_the_ensemble_matches_a_serial_run(tools, tmp_path, kill, python):
     need("cmake", "gfortran", "mpifort")
     example = ROOT / "examples" / "ensemble"
     tools.run("cmake", "-S", example, "-B", tmp_path / "build")
     tools.run("cmake", "--build", tmp_path / "build")
-    output = tools.run(sys.executable, example / "run.py", tmp_path / "build" / "member", *kill)
+    output = tools.run(python, example / "run.py", tmp_path / "build" / "member", *kill)
     assert ("its tasks go to the others" in output) == bool(kill)
     assert "matches the serial run" in output
     assert "every value has been freed" in output

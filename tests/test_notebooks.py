@@ -200,7 +200,7 @@ def test_an_instance_never_becomes_another_class_of_the_same_name(cluster, is_in
         assert child.stdout.read().split() == ["60"] * 8
 
 
-def test_a_class_that_left_by_another_route_is_not_rewound_either(a):
+def test_a_class_that_left_by_another_route_is_not_rewound(a):
     class Clock:
         day = 1
 
@@ -284,7 +284,7 @@ def test_an_enumeration_is_known_again_though_its_values_print_differently(
 
 
 @pytest.mark.parametrize("value", ["Own(cells)", "np.where(np.arange(5000) == 2500, cells, 0),"])
-def test_nor_is_it_taken_for_another_whose_values_only_print_alike(cluster, value):
+def test_an_enumeration_is_not_taken_for_another_whose_values_only_print_alike(cluster, value):
     program = f"""
         import enum, sys, moorings, numpy as np
 
@@ -415,7 +415,7 @@ def test_connecting_to_nothing_beside_a_local_cluster_says_to_name_its_node(
     assert "moorings up" not in str(raised.value)
 
 
-def test_receiving_an_instance_does_not_change_what_an_older_one_computes(cluster, a):
+def test_each_fetch_fills_the_class_in_as_it_was_put(cluster, a):
     program = """
         import sys, moorings
 
@@ -434,10 +434,11 @@ def test_receiving_an_instance_does_not_change_what_an_older_one_computes(cluste
     with script(program, cluster.nodes[1].address):
         handles = [a.recv(timeout=60).body for _ in range(4)]
     expected = [(1, 60, b"a"), (2, 60, b"a"), (2, 600, b"a"), (2, 600, b"b")]
-    assert [model() for model in a.fetch_many(handles + handles[::-1])] == expected + expected[::-1]
+    assert [each.fetch()() for each in handles + handles[::-1]] == expected + expected[::-1]
+    assert len(set(map(type, a.fetch_many(handles)))) == 1
 
 
-def test_a_class_that_has_not_changed_is_one_class_by_whatever_way_it_comes(cluster, a):
+def test_a_class_is_one_class_by_whatever_way_it_comes(cluster, a):
     notebook = """
         import abc, dataclasses, enum, sys, typing, numpy as np, moorings
 
@@ -491,7 +492,7 @@ RELAYED = {
 
 
 @pytest.mark.parametrize("name", RELAYED)
-def test_nor_does_it_matter_what_a_copy_shares_or_how_its_sets_lie(cluster, a, name):
+def test_a_relayed_instance_is_equal_to_one_that_came_straight(cluster, a, name):
     notebook = f"""
         import enum, sys, moorings
         from dataclasses import dataclass
@@ -548,7 +549,7 @@ def carried_both_ways(cluster, a):
         return a.recv(timeout=60).body
 
 
-def test_a_stored_object_does_not_take_the_edition_that_cloudpickle_has_brought(cluster, a):
+def test_a_fetch_fills_in_the_class_that_cloudpickle_has_brought(cluster, a):
     pickles, handles = carried_both_ways(cluster, a)
     for brought in 60, 600, 60:
         plain = cloudpickle.loads(pickles[brought])
@@ -557,7 +558,7 @@ def test_a_stored_object_does_not_take_the_edition_that_cloudpickle_has_brought(
             assert handles[brought].fetch() == plain
 
 
-def test_nor_one_that_cloudpickle_has_written_over_its_own(cluster, a):
+def test_a_fetch_fills_its_class_in_again_after_cloudpickle_has(cluster, a):
     pickles, handles = carried_both_ways(cluster, a)
     first = handles[60].fetch()
     assert first == cloudpickle.loads(pickles[60]) == handles[60].fetch()
@@ -566,12 +567,11 @@ def test_nor_one_that_cloudpickle_has_written_over_its_own(cluster, a):
     assert handles[600].fetch() == plain
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1023")
-def test_cloudpickle_does_not_change_an_object_that_was_fetched_before(cluster, a):
+def test_an_object_that_was_fetched_follows_cloudpickles_latest_load(cluster, a):
     pickles, handles = carried_both_ways(cluster, a)
-    first = handles[60].fetch()
+    fetched, plain = handles[60].fetch(), cloudpickle.loads(pickles[60])
     cloudpickle.loads(pickles[600])
-    assert first.step() == 60
+    assert fetched.step() == plain.step() == 600
 
 
 def test_a_class_does_not_depend_on_a_worker_that_received_it_before(cluster, connect, a):
@@ -637,7 +637,7 @@ def test_a_definition_that_uses_a_worker_is_never_taken_for_a_later_one(cluster)
     ],
     ids=["decorated", "cached", "helper", "constant"],
 )
-def test_nor_is_a_function_of_which_only_something_that_it_uses_has_changed(cluster, definition):
+def test_a_function_by_name_is_refused_if_something_that_it_uses_has_changed(cluster, definition):
     program = f"""
         import functools, pickle, sys, pytest, moorings
 
@@ -669,7 +669,7 @@ def test_nor_is_a_function_of_which_only_something_that_it_uses_has_changed(clus
     ],
     ids=["default", "partial", "tuple", "built-in", "attribute", "dispatched"],
 )
-def test_nor_one_that_reaches_what_has_changed_in_a_roundabout_way(cluster, definition):
+def test_a_function_by_name_is_refused_if_it_reaches_a_change_indirectly(cluster, definition):
     program = f"""
         import functools, pickle, sys, pytest, moorings
 
@@ -728,11 +728,10 @@ def test_what_functools_caches_travels_with_its_definition(cluster, a):
                 Model().week, Model.__annotations__
     """
     with script(program, cluster.nodes[1].address):
-        bodies = [a.recv(timeout=20).body for _ in range(3)]
-    for (steps, model), dt in zip(bodies, (60, 60, 600), strict=True):
-        assert (steps(2), model.week, model.day()) == (2 * dt, 7 * dt, dt)
-        assert steps.cache_info().maxsize == 7 and "week" in vars(model)
-    assert type(bodies[0][1]) is type(bodies[1][1])
+        for dt in 60, 60, 600:
+            steps, model = a.recv(timeout=20).body
+            assert (steps(2), model.week, model.day()) == (2 * dt, 7 * dt, dt)
+            assert steps.cache_info().maxsize == 7 and "week" in vars(model)
 
 
 def test_an_enumeration_with_a_long_chain_beside_many_numbers_is_sent_in_good_time(cluster):
@@ -800,7 +799,7 @@ def test_a_scripts_function_goes_by_name_whatever_goes_with_it(a, tmp_path, when
     assert run(RANKS.replace("  return RANK", "  return -RANK"), 3)[0] == "2 1 3 1"
 
 
-def test_and_so_does_that_of_a_spawned_child(a, tmp_path):
+def test_a_spawned_childs_function_goes_by_name(a, tmp_path):
     program = """
         import functools, multiprocessing, sys, moorings
 
@@ -824,7 +823,7 @@ def test_and_so_does_that_of_a_spawned_child(a, tmp_path):
     assert subprocess.check_output([sys.executable, path, a.address], timeout=60) == b"0 0 2\n"
 
 
-def test_and_so_does_a_class_method(a, tmp_path):
+def test_a_scripts_class_method_goes_by_name(a, tmp_path):
     program = """
         import sys, moorings
 
@@ -855,7 +854,7 @@ def test_and_so_does_a_class_method(a, tmp_path):
     assert [each() for each in a.lookup("job")] == [1, 1, 1]
 
 
-def test_and_so_does_a_private_method(a, tmp_path):
+def test_a_scripts_private_method_goes_by_name(a, tmp_path):
     program = """
         import sys, moorings
 

@@ -4,7 +4,6 @@ import contextlib
 import json
 import random
 import subprocess
-import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -492,8 +491,10 @@ def test_restores_under_a_publisher_take_back_nothing_that_it_was_told(
 
 
 @pytest.mark.slow
-def test_an_ensemble_that_loses_a_member_a_host_and_its_coordinator_matches_an_undisturbed_one():
-    words = [sys.executable, ROOT / "examples" / "restarts" / "run.py"]
+def test_an_ensemble_that_loses_a_member_a_host_and_its_coordinator_matches_an_undisturbed_one(
+    python,
+):
+    words = [python, ROOT / "examples" / "restarts" / "run.py"]
     output = subprocess.run(words, stdout=subprocess.PIPE, text=True, check=True).stdout
     for name, cycle in [("member-2", 2), ("member-0", 4), ("member-4", ""), ("coordinator", 6)]:
         assert f"{name} is gone; restarting it from cycle {cycle}" in output

@@ -15,6 +15,12 @@ jobs:
     timeout-minutes: 120
     steps:
       - uses: actions/checkout@v4
+      # The last is the default. The tests need both.
+      - uses: actions/setup-python@v5
+        with:
+          python-version: |
+            3.14
+            3.11
       # As root, since it installs packages and makes network namespaces.
       - run: sudo --preserve-env env "PATH=$PATH" "HOME=$HOME" .ci/run
 

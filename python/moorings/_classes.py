@@ -15,7 +15,6 @@ import types
 from typing import Any, NamedTuple
 
 from . import _notebook
-from ._signals import handlers, is_from_handler
 
 # The ways in which a class or an instance can change how it is taken apart.
 HOOKS = (
@@ -89,16 +88,13 @@ def plan_for(value: Any) -> Plan | None:
     cls = type(value)
     if cls.__module__ == "__main__" and _notebook.is_interactive():
         return None  # Its definition has to go too.
-    earlier = handlers()
     try:
         if type(cls) is enum.EnumType:
             return _plan_for_member(cls)
         if type(cls) not in (type, abc.ABCMeta):
             return None
         return _plan(cls, [], is_called=True) if cls in CALLED else _plan_for_instance(value)
-    except (pickle.PicklingError, TypeError, AttributeError) as error:
-        if is_from_handler(error, earlier):
-            raise
+    except (pickle.PicklingError, TypeError, AttributeError):
         return None  # Pickle will say what is wrong.
 
 

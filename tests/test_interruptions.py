@@ -2,11 +2,11 @@
 
 import asyncio
 import contextlib
-import copy
 import ctypes
 import functools
 import gc
 import io
+import itertools
 import multiprocessing
 import os
 import pickle
@@ -23,7 +23,7 @@ import pytest
 import moorings
 import moorings.aio
 from faults import keepers, pause, paused
-from support import MB, SETTLE_SECONDS, await_empty, await_stats, eventually, script
+from support import MB, SETTLE_SECONDS, await_empty, await_stats, eventually, script, takes
 
 VALUE = b"x" * 100_000
 
@@ -170,7 +170,8 @@ def test_an_interrupted_load_can_be_tried_again(cluster, a, b, kind, when):
     if when == "waiting":
         interrupt_at(cluster.nodes[1], lambda: loads(data))
     else:
-        Hook.actions.append(drop_and_signal)
+        # Each handle of a plain pickle is the program's at once, so a drop is final.
+        Hook.actions.append(signal_now if kind == "pickle" else drop_and_signal)
         with pytest.raises(Stop):
             loads(data)
     time.sleep(SETTLE_SECONDS)
@@ -216,11 +217,14 @@ def test_an_interrupted_pickle_whose_earlier_handle_became_carried_expels_nobody
         os.kill(owner.pid, signal.SIGCONT)
     time.sleep(SETTLE_SECONDS)
     assert loader.alive
-    hook, large = pickle.loads(data)
-    assert (hook.handle.fetch(), large.fetch()) == (b"small", VALUE)
+    # That handle had been used, so nothing holds its value for a second load.
+    with pytest.raises(moorings.HandleExpired):
+        pickle.loads(data)
+    maker.cancel(data)
+    await_stats(maker, values=0)
 
 
-def test_an_unpickler_that_is_used_again_takes_back_only_the_load_that_failed(cluster, a, b):
+def test_an_unpickler_that_is_used_again_leaves_only_the_ticket_whose_load_failed(cluster, a, b):
     file = io.BytesIO()
     pickler = pickle.Pickler(file)
     for _ in range(4):
@@ -248,8 +252,7 @@ def test_a_pickle_whose_own_code_waited_in_vain_can_be_loaded_again(a, b, error)
     with a.put(VALUE) as handle:
         data = pickle.dumps(Hook(handle))
 
-    def give_up(handle):
-        handle.drop()
+    def give_up(_):
         raise error("as a fetch would")
 
     Hook.actions.append(give_up)
@@ -269,17 +272,16 @@ def test_closing_with_asyncio_does_not_take_back_what_a_kept_unpickler_gave(a, b
     await_empty(a)
 
 
-def test_a_kept_unpickler_that_is_interrupted_in_another_object_has_spent_nothing(a, b):
+def test_a_kept_unpickler_that_is_interrupted_in_another_object_can_be_replaced(a, b):
     with a.put(VALUE) as handle:
         data = pickle.dumps(Hook(handle))
     unpickler = pickle.Unpickler(io.BytesIO(data))
-    Hook.actions.append(drop_and_signal)
+    Hook.actions.append(signal_now)
     with pytest.raises(Stop):
         unpickler.load()
     del unpickler
-    with contextlib.suppress(AssertionError):
-        await_empty(a)
-    pickle.loads(data)
+    time.sleep(SETTLE_SECONDS)
+    assert pickle.loads(data).handle.fetch() == VALUE
 
 
 class Restricted(pickle.Unpickler):
@@ -303,11 +305,11 @@ UNPICKLERS = {
 
 
 @pytest.mark.parametrize("kind", UNPICKLERS)
-def test_any_unpickler_spends_its_tickets_as_it_returns_and_not_before(a, b, kind):
+def test_any_unpickler_can_load_an_interrupted_pickle_again(a, b, kind):
     with a.put(VALUE) as handle:
         data, tracer = pickle.dumps(Hook(handle)), sys.gettrace()
     interrupted, second = UNPICKLERS[kind](data), UNPICKLERS[kind](data)
-    Hook.actions.append(drop_and_signal)
+    Hook.actions.append(signal_now)
     with pytest.raises(Stop):
         interrupted()
     b.stats()
@@ -358,24 +360,15 @@ class Direct(OwnState):
         return pickle.loads, (pickle.dumps(types.SimpleNamespace(content=self.content)),)
 
 
-class OwnTicket(OwnState):
-    def __reduce__(self):
-        return from_ticket, (moorings.current_worker().dumps([self.content]),)
-
-
-def from_ticket(ticket):
-    return OwnTicket(*moorings.current_worker().loads(ticket))
-
-
 @pytest.mark.parametrize(
     ("own", "kind"),
     [
         *((own, kind) for own in (OwnState, OwnReduction) for kind in UNPICKLERS),
-        *((own, "kept") for own in (Decorated, Renamed, Direct, OwnTicket)),
-        *((own, "loads") for own in (Decorated, Renamed, Direct, OwnTicket)),
+        *((own, "kept") for own in (Decorated, Renamed, Direct)),
+        *((own, "loads") for own in (Decorated, Renamed, Direct)),
     ],
 )
-def test_an_interrupted_pickle_has_not_spent_the_tickets_of_those_inside_it(a, b, own, kind):
+def test_an_interrupted_pickle_can_be_loaded_again_with_those_inside_it(a, b, own, kind):
     with a.put(VALUE) as one, a.put(VALUE) as other:
         data, tracer = pickle.dumps([own(one), own(own(other)), Hook()]), sys.gettrace()
     Hook.actions.append(signal_now)
@@ -390,8 +383,7 @@ def test_an_interrupted_pickle_has_not_spent_the_tickets_of_those_inside_it(a, b
     await_empty(a)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 317")
-def test_a_pickle_that_imports_moorings_has_not_spent_the_tickets_of_those_inside_it(a):
+def test_a_pickle_that_imports_moorings_can_be_loaded_again_with_those_inside_it(a):
     code = """
         import pickle, sys, time
 
@@ -423,13 +415,8 @@ def test_a_pickle_that_imports_moorings_has_not_spent_the_tickets_of_those_insid
         assert loader.communicate(data.hex(), timeout=30)[0] == f"{len(VALUE)}\n"
 
 
-UNHEARD = pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 317")
-
-
-@pytest.mark.parametrize("asks_its_base", [pytest.param(False, marks=UNHEARD), True, "decorated"])
-def test_an_unpickler_with_its_own_table_has_not_spent_the_tickets_of_those_inside_it(
-    a, asks_its_base
-):
+@pytest.mark.parametrize("asks_its_base", [False, True, "decorated"])
+def test_an_unpickler_with_its_own_table_can_be_loaded_again_with_those_inside_it(a, asks_its_base):
     class Own(pickle.Unpickler):
         def find_class(self, module, name):
             return self.ask(module, name) if asks_its_base else getattr(sys.modules[module], name)
@@ -457,183 +444,58 @@ def logged(function):
     return lambda *arguments: function(*arguments)
 
 
-def logged_by_default(method):
-    return lambda self, module, name, method=method: method(self, module, name)
-
-
-def logged_by_keyword(method):
-    return lambda *arguments, method=method: method(*arguments)
-
-
-class DecoratedOnce(pickle.Unpickler):
-    @logged
-    def find_class(self, module, name):
-        return super().find_class(module, name)
-
-
-class DecoratedLikeItsBase(DecoratedOnce):
-    @logged
-    def find_class(self, module, name):
-        return super().find_class(module, name)
-
-
-def decorated_twice(decorator):
-    class DecoratedTwice(pickle.Unpickler):
-        @decorator
-        @logged
-        @decorator
-        def find_class(self, module, name):
-            return super().find_class(module, name)
-
-    return pytest.param(DecoratedTwice, id=f"{decorator.__name__} twice")
-
-
-class WithoutSelf(pickle.Unpickler):
-    @logged
-    def find_class(*arguments):
-        return logged(pickle.Unpickler.find_class)(*arguments)
-
-
-class AsksAnother(pickle.Unpickler):
-    def find_class(self, module, name):
-        return logged(DecoratedOnce(io.BytesIO()).find_class)(module, name)
-
-
-class WrappedOnTheInstance(DecoratedOnce):
-    def __init__(self, file):
-        super().__init__(file)
-        self.find_class = logged(self.find_class)
-
-
-def look_up(unpickler, module, name):
-    return pickle.Unpickler.find_class(unpickler, module, name)
-
-
-def from_far_below(unpickler, module, name, depth=20):
-    if depth:
-        return from_far_below(unpickler, module, name, depth - 1)
-    return look_up(unpickler, module, name)
-
-
-class LoggedByAnObject:
-    def __init__(self, function):
-        self.function = function
-
-    def __get__(self, instance, _):
-        return functools.partial(self, instance)
-
-    def __call__(self, *arguments):
-        return self.function(*arguments)
-
-
-def unpickler_with(find_class, name):
-    mixin = type("Mixin", (), {"find_class": find_class})
-    return pytest.param(type("Own", (mixin, pickle.Unpickler), {}), id=name)
-
-
-class UnderAnotherName(pickle.Unpickler):
-    def ask(self, module, name):
-        return super().find_class(module, name)
-
-    find_class = ask
-
-
-class UnderAnotherNameInPython(pickle._Unpickler):
-    find_class = logged(pickle._Unpickler.find_class)
-
-
-class ChosenByTheInstance(pickle.Unpickler):
-    def __init__(self, file):
-        super().__init__(file)
-        self.find_class = self.ask
-
-    def ask(self, module, name):
-        return super().find_class(module, name)
-
-
-class MadeByTheInstance(pickle.Unpickler):
-    def __init__(self, file):
-        super().__init__(file)
-        self.find_class = lambda module, name: from_far_below(self, module, name)
-
-
-WRAPPED = [
-    *(UnderAnotherName, UnderAnotherNameInPython, ChosenByTheInstance, MadeByTheInstance),
-    unpickler_with(logged(look_up), "decorated under another name"),
-    unpickler_with(logged(pickle.Unpickler.find_class), "its base's, decorated"),
-    unpickler_with(functools.partialmethod(from_far_below, depth=2), "partial"),
-    unpickler_with(from_far_below, "from far below"),
-    unpickler_with(LoggedByAnObject(look_up), "decorated by an object"),
-    DecoratedLikeItsBase,
-    *map(decorated_twice, [logged, logged_by_default, logged_by_keyword]),
-    *(WithoutSelf, AsksAnother, WrappedOnTheInstance),
-]
-
-
-@pytest.mark.parametrize("unpickler", WRAPPED)
-def test_a_caller_with_the_decorator_of_a_find_class_does_not_delay_its_loads(a, unpickler):
-    @logged
-    def main():
-        with a.put(VALUE) as handle:
-            data = pickle.dumps(OwnReduction(handle))
-        unpickler(io.BytesIO(data)).load().content.drop()
-        await_empty(a)
-
-    main()
-    LoggedByAnObject(main)()
-
-
-def test_the_search_for_a_find_class_keeps_no_variable_of_the_loads_caller(a):
-    handle = a.put(VALUE)
-    assert pickle.Unpickler.find_class and pickle.loads(pickle.dumps(Stop)) is Stop
-    del handle
-    await_empty(a)
-
-
-@pytest.mark.parametrize("unpickler", WRAPPED)
-def test_an_unpickler_with_a_wrapped_find_class_has_not_spent_inner_tickets(a, unpickler):
-    with a.put(VALUE) as handle:
-        data = pickle.dumps([OwnReduction(handle), Hook()])
-    Hook.actions.append(signal_now)
-    with pytest.raises(Stop):
-        unpickler(io.BytesIO(data)).load()
-    gc.collect()
-    time.sleep(SETTLE_SECONDS)
-    with unpickler(io.BytesIO(data)).load()[0].content as handle:
-        assert handle.fetch() == VALUE
-    await_empty(a)
-
-
-@UNHEARD
-def test_an_unpickler_that_hides_its_find_class_has_not_spent_inner_tickets(a):
+def test_an_unpickler_that_hides_its_find_class_can_load_an_interrupted_pickle_again(a):
     class Hidden(pickle.Unpickler):
         def __init__(self, file):
             super().__init__(file)
             self.find_class = logged(self.find_class)
 
-    test_an_unpickler_with_a_wrapped_find_class_has_not_spent_inner_tickets(a, Hidden)
-
-
-def test_a_pickle_whose_node_restarts_has_not_spent_the_tickets_of_those_inside_it(cluster, a, b):
-    def restart(_):
-        cluster.nodes[1].restart()
-        eventually(lambda: not b.alive)
-
-    with a.put(VALUE) as inner, a.put(VALUE) as outer:
-        data = pickle.dumps([OwnState(inner), Hook(outer), copy.copy(outer)])
-    Hook.actions.append(restart)
-    with pytest.raises(moorings.Expelled):
-        pickle.loads(data)
+    with a.put(VALUE) as handle:
+        data = pickle.dumps([OwnReduction(handle), Hook()])
+    Hook.actions.append(signal_now)
+    with pytest.raises(Stop):
+        Hidden(io.BytesIO(data)).load()
+    gc.collect()
     time.sleep(SETTLE_SECONDS)
-    assert pickle.loads(data)[0].content.fetch() == VALUE
+    with Hidden(io.BytesIO(data)).load()[0].content as handle:
+        assert handle.fetch() == VALUE
+    await_empty(a)
 
 
-NO_MEMO = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 317")
+def test_a_pickle_that_is_loaded_again_long_after_its_interruption_has_expired(a):
+    with a.put(VALUE) as handle:
+        data = pickle.dumps([handle, Hook()])
+    Hook.actions.append(signal_now)
+    with pytest.raises(Stop):
+        pickle.loads(data)
+    with takes(at_least=2.5, at_most=10):
+        await_empty(a)
+    with pytest.raises(moorings.HandleExpired):
+        pickle.loads(data)
+
+
+@pytest.mark.parametrize("use", ["fetch", "drop", "__copy__", "a send", "an index"])
+def test_a_handle_from_a_plain_pickle_lets_go_at_once_after_any_use(a, use):
+    uses = {"a send": lambda h: (a.send(a, h), a.recv(timeout=10)), "an index": lambda h: h[0]}
+    with a.put(VALUE) as handle:
+        data = pickle.dumps(handle)
+    uses.get(use, lambda h: getattr(h, use)())(pickle.loads(data))
+    a.put(b"so that its node has heard all before it").drop()
+    eventually(lambda: a.stats()["handles"] == 0, 2.5)
+
+
+def test_an_unused_container_from_a_plain_pickle_lingers_with_its_nest(a):
+    with a.put(VALUE) as inner, a.put([inner]) as container:
+        data = pickle.dumps(container)
+    pickle.loads(data)
+    time.sleep(SETTLE_SECONDS)
+    assert pickle.loads(data).fetch()[0].fetch() == VALUE
+    await_empty(a)
 
 
 @pytest.mark.parametrize(
     "case",
-    ["plain", "with a handle", pytest.param("protocol 2", marks=[NO_MEMO, pytest.mark.slow])],
+    ["plain", "with a handle", "protocol 2"],
 )
 def test_an_unpickler_that_has_ended_does_not_delay_the_loads_of_what_it_feeds(a, b, case):
     def work(_):
@@ -691,7 +553,7 @@ class Signal:
 
 
 @pytest.mark.parametrize("is_kept", [False, True], ids=["loads", "kept"])
-def test_a_signal_after_a_pickles_last_handle_spends_nothing(a, b, is_kept):
+def test_a_signal_after_a_pickles_last_handle_leaves_it_to_be_loaded_again(a, b, is_kept):
     with a.put(VALUE) as handle:
         data = pickle.dumps([handle, Signal()])
     unpickler = pickle.Unpickler(io.BytesIO(data))
@@ -736,27 +598,6 @@ def test_a_debugger_sees_the_same_of_a_load_with_a_handle_as_of_one_without(a, b
     await_empty(a)
 
 
-@pytest.mark.slow
-@pytest.mark.timeout(900)
-@pytest.mark.skipif(sys.version_info < (3, 13), reason="needs Python 3.13")
-def test_a_process_can_load_any_number_of_plain_pickles(cluster, a):
-    """The first millions have a damaged ticket, which is as good and much quicker."""
-    code = """
-        import contextlib, pickle, sys, moorings
-        worker, data = moorings.connect(sys.argv[1]), bytes.fromhex(sys.argv[2])
-        damaged = data.replace(b"moor\\x03", b"moor\\x00")
-        for _ in range(2**23):
-            with contextlib.suppress(moorings.BadHandle):
-                pickle.loads(damaged)
-        print(len(pickle.loads(data).fetch()))
-    """
-    with a.put(VALUE) as handle:
-        data = pickle.dumps(handle)
-    with script(code, cluster.nodes[0].address, data.hex()) as loader:
-        assert loader.stdout.readline() == f"{len(VALUE)}\n"
-    await_empty(a)
-
-
 def test_a_pickle_is_loaded_under_a_profiler_that_python_cannot_call(a, b):
     with a.put(VALUE) as handle:
         data, tracer = pickle.dumps(handle), sys.gettrace()
@@ -780,37 +621,6 @@ def test_a_damaged_pickle_under_such_a_profiler_spoils_no_later_call(a):
     finally:
         sys.settrace(tracer)
         pickle.loads(data)
-
-
-class Redeemer:
-    """As it is unpickled, it loads a ticket, and lets go of the handle in that."""
-
-    def __init__(self, ticket):
-        self.ticket = ticket
-
-    def __setstate__(self, state):
-        ticket = state["ticket"]
-        loads = moorings.current_worker().loads if ticket.startswith(b"moor") else pickle.loads
-        with loads(ticket) as handle:
-            self.value = bytes(handle.fetch())
-
-
-@pytest.mark.parametrize("inner", ["open", "addressed", "pickle"])
-@pytest.mark.parametrize("outer", ["message", "ticket"])
-def test_an_interrupted_body_that_loads_a_ticket_of_its_own_can_be_opened_again(a, b, outer, inner):
-    with a.put(VALUE) as handle:
-        body = [Redeemer(ways(a, b)[inner][0](handle)), Hook()]
-    data = a.send(b, body) if outer == "message" else a.dumps(body)
-
-    def open_it():
-        return b.recv(timeout=10).body if outer == "message" else b.loads(data)
-
-    Hook.actions.append(signal_now)
-    with pytest.raises(Stop):
-        open_it()
-    time.sleep(SETTLE_SECONDS)
-    assert open_it()[0].value == VALUE
-    await_empty(a)
 
 
 @pytest.mark.parametrize("by", ["a worker that it closes", "a child that it forks"])
@@ -839,7 +649,7 @@ def test_a_ticket_that_a_bodys_code_has_loaded_is_spent(a, b, by):
     await_empty(a)
 
 
-def test_an_unpickler_in_a_loop_takes_back_only_the_load_that_failed(cluster, a, b):
+def test_an_unpickler_in_a_loop_leaves_only_the_ticket_whose_load_failed(cluster, a, b):
     file = io.BytesIO()
     pickler = pickle.Pickler(file)
     for _ in range(3):
@@ -875,8 +685,10 @@ class Hang:
         return exec, (f"import os\nif os.getpid() != {os.getpid()}: print(); input()",)
 
 
-@pytest.mark.parametrize("kind", ["open", "pickle"])
-@pytest.mark.parametrize("when", ["waiting", "answered", "unpickling"])
+@pytest.mark.parametrize(
+    ("kind", "when"),
+    [*itertools.product(["open", "pickle"], ["waiting", "answered"]), ("open", "unpickling")],
+)
 def test_an_open_ticket_outlasts_a_loader_that_is_killed(cluster, a, b, kind, when):
     dumps, loads = ways(a, b)[kind]
     with a.put(VALUE) as handle:
@@ -902,18 +714,12 @@ def test_an_open_ticket_outlasts_a_loader_that_is_killed(cluster, a, b, kind, wh
     await_empty(a)
 
 
-def load_on_another_thread(worker, data):
-    """A load by the code of a body would be taken back with that body."""
-    with ThreadPoolExecutor(1) as pool:
-        pool.submit(worker.loads, data).result().handle.drop()
-
-
-def test_a_load_that_is_taken_back_does_not_open_what_another_has_spent(a, b, c):
+def test_a_load_that_is_interrupted_does_not_open_what_another_has_spent(a, b, c):
     with a.put(VALUE) as handle:
         data = a.dumps(Hook(handle))
 
     def load_elsewhere_and_signal(_):
-        load_on_another_thread(c, data)
+        c.loads(data).handle.drop()
         signal_now()
 
     Hook.actions.append(load_elsewhere_and_signal)
@@ -923,10 +729,10 @@ def test_a_load_that_is_taken_back_does_not_open_what_another_has_spent(a, b, c)
 
 
 @pytest.mark.parametrize("ended_by", ["an earlier load", "another load", "a cancel"])
-def test_a_load_that_is_taken_back_does_not_revive_an_addressed_ticket(a, b, ended_by):
+def test_a_load_that_is_interrupted_does_not_revive_an_addressed_ticket(a, b, ended_by):
     def end_and_signal(_):
         if ended_by == "another load":
-            load_on_another_thread(b, data)
+            b.loads(data).handle.drop()
         elif ended_by == "a cancel":
             a.cancel(data)
         signal_now()

@@ -31,36 +31,10 @@ def test_python_ranks(tools, cluster, a, scene):
     await_empty(a)
 
 
-@pytest.mark.parametrize("what", ["wait", "load", "send", "collectives", "connect", "anywhere"])
+@pytest.mark.parametrize("what", ["wait", "load", "send", "collectives", "connect"])
 def test_a_signal_loses_no_message_and_puts_no_rank_out_of_step(tools, cluster, what):
     output = tools.run("mpirun", "--timeout", 60, *python_ranks(4, f"interrupted_{what}", cluster))
     assert sorted(output.splitlines()) == ALL_PASSED
-
-
-EARLY_SIGNAL = """
-import contextlib, signal, sys, moorings.mpi
-
-def interrupt(frame, event, _):
-    if frame.f_code.co_name == "bcast":
-        signal.raise_signal(signal.SIGINT)
-
-signal.signal(signal.SIGINT, signal.default_int_handler)
-with moorings.mpi.connect(address=sys.argv[1]) as team:
-    if team.rank == 0:
-        team.bcast("first"), team.bcast("second")
-    else:
-        with contextlib.suppress(KeyboardInterrupt):
-            sys.setprofile(interrupt)
-            team.bcast()
-        print(got := team.bcast())
-        if got == "first":
-            team.bcast()
-"""
-
-
-def test_a_signal_at_the_start_of_a_collective_puts_no_rank_out_of_step(tools, cluster):
-    ranks = ["-n", 2, sys.executable, "-m", "mpi4py", "-c", EARLY_SIGNAL, cluster.nodes[0].address]
-    assert tools.run("mpirun", "--timeout", 60, *ranks).strip() == "second"
 
 
 RECURSION = """

@@ -2,18 +2,16 @@
 
 A native call pauses wherever the blocking one would sleep. It advances only within a step of the
 task that awaits it, so a cancellation comes either before it has taken anything or after its
-result has been returned. The same goes for a signal: see `_signals.py`.
+result has been returned.
 """
 
 from __future__ import annotations
 
 import asyncio
 import weakref
-from collections.abc import Callable
 from typing import Any, TypeVar
 
 from . import _native
-from ._signals import last_call
 from .errors import Refused
 
 Result = TypeVar("Result")
@@ -34,10 +32,7 @@ class Driver:
         self._running: dict[_native.Call[Any], None] = {}
         self._paused: dict[_native.Call[Any], asyncio.Future[None]] = {}
 
-    async def run(
-        self, call: _native.Call[Result], before_each_step: Callable[[], None] | None = None
-    ) -> Result:
-        """Nothing looks for a signal between the call's last step and the return."""
+    async def run(self, call: _native.Call[Result]) -> Result:
         loop = asyncio.get_running_loop()
         if loop is not self._loop:
             self._move_to(loop)
@@ -45,11 +40,7 @@ class Driver:
         running[call] = None
         try:
             try:
-                while True:
-                    if before_each_step:
-                        before_each_step()
-                    if (seconds := last_call(call.resume)) is None:
-                        break
+                while (seconds := call.resume()) is not None:
                     await self._pause(loop, call, seconds)
             finally:
                 del running[call]

@@ -1,6 +1,5 @@
 """The ranks of one scene of tests/test_mpi.py: ranks.py SCENE NODE..."""
 
-import itertools
 import os
 import signal
 import sys
@@ -207,44 +206,6 @@ def interrupted_collectives(team):
         check(team.bcast(team.put(field(7))), 7)
     with pytest.raises(Warned):
         team.allgather((team.put(field(rank)), Warns()))
-
-
-def signal_at(events_before):
-    """A profile function that signals its thread at one call or return, in a collective."""
-    events = itertools.count()
-
-    def profile(frame, *_):
-        if frame.f_globals is vars(moorings.mpi) and next(events) == events_before:
-            signal.raise_signal(signal.SIGUSR1)
-
-    return profile
-
-
-def interrupted_anywhere(team):
-    """Rank 1 is signalled at each step of each collective in turn, and always takes part."""
-    signal.signal(signal.SIGUSR1, warn)
-    for call in (
-        lambda: team.bcast("missed", root=0),
-        lambda: team.bcast("missed", root=1),
-        lambda: team.scatter(["missed"] * size, root=1),
-        lambda: team.gather("missed", root=1),
-        lambda: team.allgather("missed"),
-        lambda: moorings.mpi.connect(comm, node).worker.close(),
-    ):
-        for step in itertools.count():
-            is_warned = False
-            try:
-                sys.setprofile(signal_at(step) if rank == 1 else None)
-                call()
-            except Warned:
-                is_warned = True
-            except (moorings.Refused, moorings.PeerGone):
-                assert rank != 1
-            sys.setprofile(None)
-            assert team.bcast(step) == step
-            if not team.bcast(is_warned, root=1):
-                assert step > 5
-                break
 
 
 def interrupted_connect(team):

@@ -34,6 +34,8 @@ pub struct Handle {
     // These change only under the outbox's lock.
     carried: AtomicBool,
     dropped: AtomicBool,
+    /// See [`Self::linger_unless_used`].
+    lingers: AtomicBool,
 }
 
 // Millions are live at once.
@@ -52,6 +54,7 @@ impl Handle {
             is_container: false,
             carried: AtomicBool::new(held.carried),
             dropped: AtomicBool::new(false),
+            lingers: AtomicBool::new(false),
         }
     }
 
@@ -200,6 +203,12 @@ impl Handle {
         });
     }
 
+    /// If this goes out of scope before any use or release, its value is held for 3 s more. That is for a
+    /// handle whose ticket is spent, though its caller may yet fail and load that again.
+    pub fn linger_unless_used(&self) {
+        self.lingers.store(true, Relaxed);
+    }
+
     /// Another handle to the same value, to be dropped by itself.
     pub fn duplicate(&self) -> Result<Self> {
         self.check(&self.worker)?;
@@ -216,6 +225,7 @@ impl Handle {
 
     /// Fails as any use of this handle through `worker` would, without waiting.
     pub fn check(&self, worker: &Worker) -> Result<()> {
+        self.lingers.store(false, Relaxed);
         let kind = match self.session().ended() {
             None if self.is_dropped() => return Err(self.dropped_error()),
             None if self.worker == *worker => return Ok(()),
@@ -283,6 +293,11 @@ impl Handle {
 
 impl Drop for Handle {
     fn drop(&mut self) {
+        if *self.lingers.get_mut()
+            && let Ok(spare) = self.duplicate()
+        {
+            self.session().linger(Box::new(spare));
+        }
         self.release();
     }
 }

@@ -72,7 +72,7 @@ impl Call {
         None
     }
 
-    /// Closes a call that has ended. It is no method, as Python looks for signals after each of those.
+    /// Closes a call that has ended.
     #[getter]
     fn result(&mut self, py: Python) -> PyResult<Py<PyAny>> {
         let ending = self.0.take().and_then(|open| open.take().ending);

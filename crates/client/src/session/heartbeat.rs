@@ -38,7 +38,8 @@ fn run(session: &Session) {
         }
         session.leave_mark_to_children();
         tend_withdrawals(session);
-        let sleep = if drain(session) { session.welcome.heartbeat } else { Duration::ZERO };
+        let longest = session.end_lingering().min(session.welcome.heartbeat);
+        let sleep = if drain(session) { longest } else { Duration::ZERO };
         if session.is_disconnected() {
             // Again and again, since other workers let go in their own time.
             let began = Instant::now();
@@ -51,6 +52,7 @@ fn run(session: &Session) {
         }
     }
     tend_withdrawals(session);
+    session.end_lingering();
     // Letting go frees what nobody has locked, and a dying node's lock can outlast its socket.
     if dead_nodes_arena.is_some() {
         session.connection.close();

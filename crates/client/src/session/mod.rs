@@ -10,6 +10,7 @@ mod background;
 mod call;
 mod heartbeat;
 mod inbox;
+mod lingering;
 mod notices;
 mod orphans;
 mod outbox;
@@ -48,7 +49,7 @@ pub(crate) use self::{
     peers::Peers,
     peers::Rank,
 };
-use self::{notices::Notices, pins::Pins};
+use self::{lingering::Lingering, notices::Notices, pins::Pins};
 use crate::{Error, ErrorKind, Result, Wait, task};
 
 /// The node renews a lease without waking anyone, so a lapsed one is polled.
@@ -80,6 +81,7 @@ pub(crate) struct Session {
     notices: Mutex<Notices>,
     outbox: Mutex<Outbox>,
     pins: Mutex<Pins>,
+    lingering: Mutex<Lingering>,
 }
 
 /// One look at whatever a thread is waiting for.
@@ -118,6 +120,7 @@ impl Session {
                 notices: Mutex::new(Notices::new(ends.notices)),
                 outbox: Mutex::new(Outbox::new(ends.requests)),
                 pins: Mutex::new(Pins::new(arena, mark)),
+                lingering: Mutex::default(),
             })
         })?;
         // The process may be paused before that thread has run.

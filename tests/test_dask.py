@@ -18,6 +18,7 @@ from dataclasses import dataclass
 from queue import Queue
 from types import SimpleNamespace
 
+import cloudpickle
 import dask
 import dask.array
 import dask.dataframe
@@ -41,6 +42,7 @@ from distributed.protocol import dask_deserialize, dask_serialize
 
 import moorings
 import moorings.dask
+import moorings.dask._plugins
 from faults import keepers, pause, paused
 from support import (
     MB,
@@ -249,10 +251,10 @@ def test_hashing_and_copying_are_steady_and_hold_nothing(client, a):
 @pytest.mark.parametrize("attached", [False, True])
 def test_a_token_leaves_the_handles_of_a_scripts_class_as_they_were(start, attached):
     program = f"""
-        import sys, dask.tokenize, moorings, moorings.dask
+        import sys, dask.tokenize, moorings, moorings.dask._plugins
         worker = moorings.connect(sys.argv[1])
         if {attached}:
-            moorings.dask.install(worker.address)
+            moorings.dask._plugins.install(worker.address)
         class Owner:
             def __init__(self, handle):
                 self.handle = handle
@@ -653,23 +655,26 @@ def test_dropping_the_handle_of_a_scripts_class_leaves_it_to_a_task(start, conne
             process.communicate("\n", SECONDS)
 
 
-class ValueStays(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=ValueStays, reason="bug 1120")
-def test_the_dropped_handle_of_a_scripts_class_lets_go_once_its_task_has(start, connect):
-    user, running = with_a_class_of_its_own(start, connect, "client.restart()")
+def test_a_scripts_class_keeps_the_schedulers_handle_until_that_is_deleted(start, connect):
+    ending = "client.restart(); print(Model.depth.dropped); input(); del Model.depth"
+    user, running = with_a_class_of_its_own(start, connect, ending)
     with running as process:
-        answer = process.stdout.readline()
         try:
-            assert answer == "4000\n"
-            try:
-                await_empty(user)
-            except AssertionError:
-                raise ValueStays from None
+            assert [process.stdout.readline() for _ in range(2)] == ["4000\n", "False\n"]
+            assert user.stats()["values"] == 1
+            print(file=process.stdin, flush=True)
+            await_empty(user)
         finally:
-            process.communicate("\n", SECONDS)
+            process.communicate("\n\n", SECONDS)
+
+
+def test_plain_cloudpickle_replaces_the_attributes_of_a_class_in_the_process_that_defined_it():
+    class Model:
+        depths = [4000]
+
+    own = Model.depths
+    pickle.loads(cloudpickle.dumps(Model))
+    assert Model.depths == own and Model.depths is not own
 
 
 def test_closing_a_worker_of_ones_own_takes_no_handle_from_dask(client, a):
@@ -716,21 +721,11 @@ def in_a_closure(handle):
     return lambda: handle, lambda result: result()
 
 
-ENDS_WITH_ITS_WORKER = pytest.mark.xfail(
-    strict=True, reason="bug 1425", raises=moorings.HandleDropped
-)
-
-
 @pytest.mark.parametrize(
-    "pack",
-    [
-        as_it_is,
-        after_a_lock,
-        pytest.param(in_an_object, marks=ENDS_WITH_ITS_WORKER),
-        pytest.param(in_a_closure, marks=ENDS_WITH_ITS_WORKER),
-    ],
+    ("pack", "lasts"),
+    [(as_it_is, True), (after_a_lock, True), (in_an_object, False), (in_a_closure, False)],
 )
-def test_a_result_outlives_the_worker_that_put_it(cluster, a, pack):
+def test_a_result_outlives_the_worker_that_put_it_or_raises(cluster, a, pack, lasts):
     def connect_and_make():
         get_worker().users = moorings.connect()
         return pack(pass_on(make(1)))[0]
@@ -741,9 +736,27 @@ def test_a_result_outlives_the_worker_that_put_it(cluster, a, pack):
 
     with dask_on(cluster) as client:
         made = client.submit(connect_and_make, workers=["left"])
-        assert client.submit(close_and_check, made, workers=["left"]).result(SECONDS)
-        del made
+        checked = client.submit(close_and_check, made, workers=["left"])
+        if lasts:
+            assert checked.result(SECONDS)
+        else:
+            assert type(checked.exception(SECONDS)) is moorings.HandleDropped
+        del made, checked
         await_empty(a)
+
+
+def test_plain_dask_gives_a_task_the_very_object_that_another_made_and_may_close(tmp_path):
+    def open_log():
+        get_worker().log = open(tmp_path / "log", "w")
+        return [get_worker().log]
+
+    def close_and_write(result):
+        get_worker().log.close()
+        result[0].write("day 1")
+
+    with Client(n_workers=1, dashboard_address=":0") as client:
+        with pytest.raises(ValueError, match="closed file"):
+            client.submit(close_and_write, client.submit(open_log)).result(SECONDS)
 
 
 @pytest.mark.parametrize("way", ["scatter", "gather"])
@@ -799,7 +812,7 @@ def test_a_result_is_not_finalized_while_dask_has_it(client):
 
 
 @pytest.mark.parametrize("way", ["scatter", "gather"])
-def test_nor_is_what_a_task_has_scattered_or_gathered(client, way):
+def test_what_a_task_has_scattered_or_gathered_is_not_finalized(client, way):
     def is_stored(key):
         return key in get_worker().data
 
@@ -1049,15 +1062,21 @@ def test_in_threads_a_handle_can_have_two_owners_after_dask_has_let_go(a, other_
             assert client.submit(lambda: is_right(get_worker().kept.handle[1], 1)).result(SECONDS)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 56", raises=pytest.fail.Exception)
-def test_in_threads_a_handle_that_both_ends_had_is_dropped_like_any_other(a):
+def test_in_threads_a_handle_that_both_ends_had_stays_right_until_it_is_collected(a):
     with Client(processes=False, n_workers=1, dashboard_address=":0") as client:
         moorings.dask.attach(client)
         made = client.submit(lambda: Opaque((threading.Lock(), make(1))))
         handle = made.result(SECONDS).handle[1]
     handle.drop()
-    with pytest.raises(moorings.HandleDropped):
-        handle.fetch()
+    assert is_right(handle, 1)
+    del handle, made
+    eventually(lambda: gc.collect() >= 0 and a.stats()["values"] == 0)
+
+
+def test_plain_dask_in_threads_gives_every_reader_the_same_object():
+    with Client(processes=False, n_workers=1, dashboard_address=":0") as client:
+        made = client.submit(lambda: Opaque(threading.Lock()))
+        assert made.result(SECONDS) is made.result(SECONDS)
 
 
 class SelfPickling(Opaque):
@@ -1068,14 +1087,64 @@ class SelfPickling(Opaque):
         self.handle = pickle.loads(state)
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="bug 228", raises=AssertionError)
 def test_a_result_that_pickles_its_own_handle_leaves_no_ticket(start, connect):
     cluster = start(3)
     worker = connect(cluster.nodes[0])
     with dask_on(cluster) as client:
         wait(client.submit(lambda: SelfPickling(make(1))), SECONDS)
     await_empty(worker)
+
+
+def is_right_inside(box, seed):
+    return is_right(box.handle, seed)
+
+
+def test_an_object_that_pickles_its_own_handle_is_held_as_any_other(client, a):
+    stall_the_scheduler(client)
+    with make(1) as handle:
+        checks = [client.submit(is_right_inside, SelfPickling(handle), 1) for _ in range(2)]
+    wait(made := client.submit(lambda: SelfPickling(pass_on(make(2))), workers=["left"]))
+    scattered = client.scatter(SelfPickling(make(3)), broadcast=True)
+    for name in "left", "right", "left":
+        client.run(spill)
+        time.sleep(SETTLE_SECONDS)
+        checks += client.map(is_right_inside, [made, scattered], [2, 3], workers=[name], pure=False)
+        assert all(client.gather(checks))
+    assert is_right_inside(made.result(SECONDS), 2) and is_right_inside(made.result(SECONDS), 2)
+
+
+def test_a_put_still_refuses_an_object_that_pickles_its_own_handle(client, a):
+    class PutsItsPart:
+        def __reduce__(self):
+            return tuple, ([a.put(SelfPickling(handle))],)
+
+    with make(1) as handle:
+        with pytest.raises(moorings.Refused, match="return the handle itself"):
+            a.put(SelfPickling(handle))
+        with pytest.raises(moorings.Refused, match="return the handle itself"):
+            distributed.protocol.pickle.dumps(PutsItsPart())
+
+
+class PicklesOnce(SelfPickling):
+    def __getstate__(self):
+        if "state" not in vars(self):
+            self.state = super().__getstate__()
+        return self.state
+
+
+def test_a_result_may_keep_the_pickle_that_it_made_when_it_was_searched(client, a):
+    made = client.submit(lambda: PicklesOnce(pass_on(make(1))), workers=["left"])
+    assert client.submit(is_right_inside, made, 1, workers=["right"]).result(SECONDS)
+    assert is_right_inside(made.result(SECONDS), 1)
+
+
+def test_a_shuffle_holds_the_handles_that_its_elements_pickle_themselves(client, a):
+    def tile(seed):
+        return np.array([[SelfPickling(make(seed)), SelfPickling(make(seed + 1))]])
+
+    blocks = [dask.array.from_delayed(dask.delayed(tile)(i), (1, 2), object) for i in (0, 2)]
+    columns = dask.array.concatenate(blocks).rechunk((2, 1), method="p2p")
+    assert all(map(is_right_inside, columns.compute().flat, range(4)))
 
 
 class Slow:
@@ -1328,6 +1397,65 @@ def test_a_dask_cluster_is_not_attached_to_a_second_cluster(start, connect):
         assert client.submit(is_right, first.put(noise(SIZE, 1)), 1).result(SECONDS)
 
 
+def test_an_asynchronous_client_awaits_attach(start, connect):
+    async def use():
+        async with Client(n_workers=1, asynchronous=True, dashboard_address=":0") as client:
+            await moorings.dask.attach(client)
+            with make(1) as handle:
+                passed = client.submit(pass_on, handle)
+            assert is_right(await passed, 1) and is_right(await passed, 1)
+
+    user = connect(start(2).nodes[0])
+    asyncio.run(use())
+    await_empty(user)
+
+
+def test_attach_refuses_what_is_not_a_running_client(start, connect):
+    connect(start(2).nodes[0])
+    with Client(processes=False, n_workers=0, dashboard_address=":0") as client:
+        for other in client.cluster, client.get_executor(), None:
+            with pytest.raises(moorings.Refused, match=f"Client.*{type(other).__name__}"):
+                moorings.dask.attach(other)
+    with pytest.raises(moorings.Refused, match="closed"):
+        moorings.dask.attach(client)
+
+
+def test_attach_refuses_a_worker_whose_dask_is_too_old(start, connect):
+    connect(start(2).nodes[0])
+    with Client(n_workers=1, dashboard_address=":0") as client:
+        [address] = client.run(exec, "import distributed; distributed.__version__ = '2026.1.1'")
+        with pytest.raises(moorings.Refused, match=f"{address} has distributed 2026.1.1.*2026.11"):
+            moorings.dask.attach(client)
+        assert "moorings" not in client.cluster.scheduler.plugins
+
+
+@pytest.mark.parametrize(
+    ("change", "cause"),
+    [
+        ("dask.__version__ = '2026.1.1'", "dask 2026.1.1, and Moorings needs 2026.11"),
+        ("del distributed.shuffle._core._mean_shard_size", "_mean_shard_size"),
+    ],
+    ids=["older", "newer"],
+)
+def test_attach_refuses_a_dask_that_it_does_not_support_and_leaves_it_working(start, change, cause):
+    program = f"""
+        import sys, dask, distributed
+        {change}
+        import moorings, moorings.dask
+        worker = moorings.connect(sys.argv[1])
+        with distributed.Client(n_workers=1, processes=False, dashboard_address=":0") as client:
+            try:
+                moorings.dask.attach(client)
+            except moorings.Refused as error:
+                print(error)
+            client.publish_dataset(depths=[1, 2])
+            print(client.get_dataset("depths"))
+    """
+    with script(program, start(2).nodes[0].address) as process:
+        refusal, dataset = process.communicate(timeout=SECONDS)[0].splitlines()
+    assert cause in refusal and dataset == "[1, 2]"
+
+
 def has_asked(dask_worker):
     return any(event[0] in ("receive-dep", "gather-dep-failed") for event in dask_worker.state.log)
 
@@ -1482,7 +1610,7 @@ def test_dask_in_threads_passes_on_a_handle_that_cannot_be_saved(start, connect)
 
 
 def test_a_late_handle_cannot_be_iterated_over(a):
-    moorings.dask.install(a.address)
+    moorings.dask._plugins.install(a.address)
     ticket = a.dumps(a.put(np.array(3.5)), reusable=True)
     late = moorings.dask._pickles.LateHandle(moorings.Unavailable("away"), ticket, None)
     assert str(late) == "3.5"
@@ -1491,10 +1619,10 @@ def test_a_late_handle_cannot_be_iterated_over(a):
     late.drop()
 
 
-def scatter_while_away(cluster, client, user, backup, seeds):
+def scatter_while_away(cluster, client, user, backup, seeds, direct=None):
     cluster.nodes[2].kill()
     handles = [user.put(noise(SIZE, seed), to=backup) for seed in seeds]
-    return client.scatter(handles, workers=["left"])
+    return client.scatter(handles, workers=["left"], direct=direct)
 
 
 def test_asking_again_for_several_results_leaves_nothing(start, connect):
@@ -1513,16 +1641,33 @@ def test_asking_again_for_several_results_leaves_nothing(start, connect):
         await_empty(user)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 890", raises=AssertionError)
-def test_a_worker_that_is_killed_while_its_node_is_away_leaves_nothing(start, connect):
+@pytest.mark.parametrize("direct", [False, True], ids=["by the scheduler", "direct"])
+def test_a_worker_that_is_killed_while_its_node_is_away_leaves_nothing(start, connect, direct):
     cluster = start(4)
     backup, user = connect(cluster.nodes[1]), connect(cluster.nodes[0])
     with dask_on(cluster, hosts=(2, 3)) as client:
-        data = scatter_while_away(cluster, client, user, backup, [1])
+        data = scatter_while_away(cluster, client, user, backup, [1], direct)
         left = address_of(client, "left")
         os.kill(client.run(os.getpid, workers=[left])[left], signal.SIGKILL)
         cluster.nodes[2].restart()
         del data
+        await_empty(user)
+
+
+@pytest.mark.parametrize("direct", [False, True], ids=["by the scheduler", "direct"])
+def test_scattered_data_outlasts_the_rest_of_its_batch_while_its_node_is_away(
+    start, connect, direct
+):
+    cluster = start(4, carry_limit=1)
+    backup, user = connect(cluster.nodes[1]), connect(cluster.nodes[0])
+    with dask_on(cluster, hosts=(2, 3)) as client:
+        unwanted, wanted = scatter_while_away(cluster, client, user, backup, [1, 2], direct)
+        del unwanted
+        eventually(lambda: len(client.cluster.scheduler.tasks) == 1)
+        time.sleep(SETTLE_SECONDS)
+        cluster.nodes[2].restart()
+        assert client.submit(is_right, wanted, 2, workers=["left"]).result(SECONDS)
+        del wanted
         await_empty(user)
 
 
@@ -1748,6 +1893,24 @@ def test_a_shuffle_goes_on_without_the_schedulers_node(start, connect):
         ]
 
 
+def test_a_shuffle_outlives_its_workers_node_once_the_schedulers_is_back(start, connect):
+    cluster = start(4, carry_limit=1, expel_after=2)
+    connect(cluster.nodes[0])
+    with dask_on(cluster) as client:
+        user = connect(cluster.nodes[3])
+        cluster.nodes[0].kill()
+        future = half_done_shuffle(client, go := Event())
+        cluster.nodes[0].restart()
+        eventually(lambda: client.cluster.scheduler.plugins["moorings"].tickets.wanted, SECONDS)
+        time.sleep(2 * SETTLE_SECONDS)
+        cluster.nodes[1].restart()
+        time.sleep(SETTLE_SECONDS)
+        go.set()
+        assert all(map(is_right, future.result(SECONDS).flat, range(8)))
+        del future
+        await_empty(user)
+
+
 def test_a_cancelled_shuffle_in_memory_leaves_nothing(cluster, a):
     with dask.config.set({"distributed.p2p.storage.disk": False}), dask_on(cluster) as client:
         half_done_shuffle(client, go := Event()).cancel()
@@ -1863,14 +2026,11 @@ def test_a_worker_that_is_killed_as_it_pickles_a_shard_leaves_nothing(start, con
         await_empty(user)
 
 
-class TicketStays(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=TicketStays, reason="bug 1104")
-def test_nor_does_one_that_is_killed_while_the_schedulers_node_is_down(start, connect, tmp_path):
-    def die_before_telling(frame, _event, _argument):
-        if frame.f_code.co_name == "__getattr__" and frame.f_locals.get("key") == "moorings_shards":
+def test_a_shuffles_worker_that_is_killed_while_the_schedulers_node_is_down_leaves_nothing(
+    start, connect, tmp_path
+):
+    def die_once_it_has_a_ticket(frame, _event, _argument):
+        if frame.f_code.co_name == "hold" and frame.f_locals.get("ticket"):
             with contextlib.suppress(FileExistsError):
                 (tmp_path / "died").touch(exist_ok=False)
                 os.kill(os.getpid(), signal.SIGKILL)
@@ -1880,17 +2040,14 @@ def test_nor_does_one_that_is_killed_while_the_schedulers_node_is_down(start, co
     with dask_on(cluster) as client:
         user = connect(cluster.nodes[1])
         cluster.nodes[0].kill()
-        client.run(sys.setprofile, die_before_telling)
+        client.run(sys.setprofile, die_once_it_has_a_ticket)
         blocks = [dask.array.from_delayed(dask.delayed(tiles)(i), (2, 2), object) for i in (0, 4)]
         columns = dask.array.concatenate(blocks).rechunk((4, 1), method="p2p")
         zeros = columns.map_blocks(lambda cells: np.zeros(cells.shape), dtype=float)
         client.compute(zeros).result(SECONDS)
         (tmp_path / "died").stat()
         cluster.nodes[0].restart()
-        try:
-            await_empty(user)
-        except AssertionError as error:
-            raise TicketStays from error
+        await_empty(user)
 
 
 def test_an_answer_to_run_outlives_its_worker(client, a):

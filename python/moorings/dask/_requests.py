@@ -11,6 +11,7 @@ from __future__ import annotations
 import contextlib
 import inspect
 import time
+from contextvars import ContextVar
 from typing import Any
 
 import dask.config
@@ -34,6 +35,9 @@ SWEEP_MS = 1000
 
 # Dask records no code of these as that of the user who has submitted a graph.
 LIBRARIES = "distributed.diagnostics.computations.ignore-modules"
+
+# While this task scatters: the keys and the open tickets of each batch that a worker has taken.
+sent_to_workers: ContextVar[list[Any] | None] = ContextVar("sent_to_workers", default=None)
 
 _plain_send: Any = Client._send_to_scheduler
 _plain_submit: Any = Client._graph_to_futures
@@ -88,6 +92,9 @@ async def send_recv(comm: Any, **request: Any) -> Any:
             if asking.op == "queue_get":
                 await plain_send_recv(comm, op=HAS_READ, data={PUT_BACK: request["name"]})
             raise reason
+        if asking.op == "update_data" and asking.tickets:
+            if (sent := sent_to_workers.get()) is not None:
+                sent.append((list(request["data"]), asking.tickets))
         return answer
     except Exception as error:
         # It was never sent, or has been refused. If its connection broke, it may yet take effect,

@@ -19,3 +19,6 @@ The documents promise that ticket calls in a full cluster go on once the keeper 
 The script that first showed it passes, but for its case with no room. There `publish` now times out, yet the old checkpoint's body is on the very two hosts that die. With that body on the third, the old checkpoint is read.
 
 **Attacked.** A tester reran the first script: `publish` and the ticket each waited about 0.45 s and outlived the owner, and the case with no room still ends in `ValueLost`, as this page says. The new Python test fails on the old code; the Rust tests and the simulator's seeds were only read, and no existing test was changed. Eight runs, with a lone host, three copies, full hosts, rival publishers, `unpublish` and `cancel` during a waiting publish, gave no wrong answer. The fix brought one new wait (bug 1260): in a full cluster, a paused host that keeps nothing of the value stops open tickets until it is expelled (3 of 3), and with 14 full hosts the first ticket took 7 s and over a quarter of the rest about 0.4 s.
+
+**Closed.** An open ticket whose value has one copy, with every other host found full, now raises `StoreFull` and is withdrawn. Waiting had failed because the call never ended, and a refusal ends it.
+The test is `an_open_ticket_with_one_copy_is_refused_when_every_other_host_is_full`. With `--copies 3` and two keepers left, the ticket is still made.

@@ -14,6 +14,7 @@ import moorings
 import moorings.aio
 from faults import paused
 from support import await_stats, command, eventually, script
+from test_put_again import all_carried
 
 
 def loop_seconds(node):
@@ -29,9 +30,8 @@ def cost(node, work):
 
 
 def many_values(worker, count):
-    """A ticket saves each carried handle again, which is the quickest way to many values."""
-    worker.fetch_many(read := [worker.put(bytes(8)) for _ in range(1000)])
-    return [handle for _ in range(count // 1000) for handle in worker.loads(worker.dumps(read))]
+    batches = ([worker.put_async(bytes(8)) for _ in range(1000)] for _ in range(count // 1000))
+    return [put.result() for batch in batches for put in batch]
 
 
 def test_those_who_ask_for_stats_together_share_one_look(start, connect):
@@ -133,10 +133,10 @@ def test_a_list_can_be_longer_than_a_frame(start, connect):
     assert text.count('"under_replicated"') == 100_000
 
 
-def test_carried_values_are_saved_again_a_thousand_at_a_time(start, connect):
+def test_carried_values_are_put_again_a_thousand_at_a_time(start, connect):
     nodes = start(2).nodes
     worker = connect(nodes[0])
-    worker.fetch_many(read := [worker.put(bytes(8)) for _ in range(3000)])
+    read = all_carried(worker, 3000)
     await_stats(worker, values=0)
     with ThreadPoolExecutor() as pool:
         with paused(nodes[1].pid):

@@ -1,5 +1,7 @@
 """A fetched value travels with its handle."""
 
+import copy
+import ctypes
 import json
 import os
 import pickle
@@ -8,10 +10,10 @@ import subprocess
 import time
 
 import numpy as np
-import psutil
 import pytest
 
-from faults import fill, paused
+import moorings
+from faults import paused
 from support import (
     MB,
     MOORINGS,
@@ -31,9 +33,9 @@ def why(node, handle):
 
 
 @pytest.mark.both_registries
-@pytest.mark.parametrize("size", [100, pytest.param(100 * MB, marks=pytest.mark.slow)])
+@pytest.mark.parametrize("size", [100, MB])
 def test_the_owner_forgets_a_holder_who_has_fetched(start, connect, size):
-    nodes = start(3, **({"carry_limit": size + MB} if size > MB else {})).nodes
+    nodes = start(3, carry_limit=max(size, 16 << 10)).nodes
     a, b, c = map(connect, nodes)
     array = noise(size)
     original = a.put(array)
@@ -107,7 +109,7 @@ def test_a_carried_value_that_has_reached_a_host_outlives_its_senders(start, con
         sender.send(receiver, "the next")
         # A node writes to its links at the end of a turn, and these calls take a turn each.
         for _ in range(3):
-            handle.fetch()
+            sender.create(1, "u1")
         with paused(nodes[0].pid):
             os.kill(nodes[1].pid, signal.SIGCONT)
             assert np.array_equal(receiver.recv(timeout=30).body.fetch(), array)
@@ -139,51 +141,76 @@ def carried(worker, count, byte=0):
     return handles
 
 
-def test_carried_values_that_find_a_host_full_wait_with_their_senders(start, connect):
-    """All but the first 32 MiB, that is. The rest would be in the receiving node's own memory."""
-    cluster = start(1, copies=1, memory="16MiB")
-    full, roomy = cluster.nodes[0], cluster.add_node(memory="256MiB")
-    receiver, sender, witness = connect(full), connect(roomy), connect(full)
-    held = fill(receiver)
-    for number in range(40):
-        sender.send(receiver, carried(sender, 250, number))
-        sender.send(witness, number)
-        assert witness.recv(timeout=30).body == number
-    memory = psutil.Process(full.pid).memory_info()
-    assert memory.rss - memory.shared < 96 * MB
-    held.clear()
-    for number in range(40):
-        handles = receiver.recv(timeout=30).body
-        assert [bytes(h.fetch()) for h in handles] == [bytes([number]) * 16_000] * 250
-        del handles
+def test_fetches_carry_one_mebibyte_and_a_drop_makes_room_for_more(start, connect):
+    worker = connect(start(2).nodes[0])
+    handles = [worker.put(noise(16 << 10, seed)) for seed in range(70)]
+    worker.fetch_many(handles)
+    assert [handle.carried for handle in handles] == [True] * 64 + [False] * 6
+    await_stats(worker, values=6)
+    another = copy.copy(handles[0])
+    handles[0].drop()
+    handles[-1].fetch()
+    assert not handles[-1].carried
+    another.drop()
+    handles[-1].fetch()
+    assert handles[-1].carried
 
 
-def test_a_value_that_is_being_pulled_keeps_its_room_when_a_message_brings_it(start, connect):
-    """Its first message holds back later ones, which would take all the room that comes."""
-    cluster = start(1, copies=1, memory="16MiB")
-    full, slow, other = cluster.nodes[0], *(cluster.add_node(memory="256MiB") for _ in range(2))
-    receiver, filler, witness = (connect(full) for _ in range(3))
-    sender, second = connect(slow), connect(other)
+def test_a_value_of_over_a_mebibyte_is_never_carried(start, connect):
+    handle = connect(start(2, carry_limit=4 * MB).nodes[0]).put(noise(MB + 8))
+    handle.fetch()
+    assert not handle.carried
 
-    def send(worker, to, body):
-        worker.send(to, body)
-        worker.send(witness, None)
-        witness.recv(timeout=30)
 
-    (first,) = carried(sender, 1)
-    sender.send(second, first)
-    again = second.recv(timeout=10).body
-    _held = fill(filler)
-    # So many wait for room that the sender's have to be pulled.
-    for _ in range(16):
-        send(sender, filler, carried(sender, 250))
-    send(sender, receiver, first)
-    for _ in range(8):
-        send(sender, receiver, carried(sender, 250))
-    with paused(slow.pid):
-        filler.close()
-        time.sleep(SETTLE_SECONDS)
-        send(second, receiver, again)
-    assert bytes(receiver.recv(sender=sender, timeout=20).body.fetch()) == bytes(16_000)
-    for _ in range(8):
-        assert len(receiver.recv(sender=sender, timeout=20).body) == 250
+def test_a_carried_handle_is_fetched_in_every_way_and_each_array_is_its_own(start, connect):
+    worker, array = connect(start(2).nodes[0]), np.arange(600.0).reshape(20, 30)
+    handle = worker.put(array)
+    handle.fetch()
+    await_empty(worker)
+    wholes = [handle.fetch(), *worker.fetch_many([handle]), handle.fetch_async().result(10)]
+    assert all(np.array_equal(whole, array) and not whole.flags.writeable for whole in wholes)
+    assert np.array_equal(handle[3:9, ::7], array[3:9, ::7])
+    assert np.array_equal(handle.fetch_rows(18, 20), array[18:])
+    ctypes.memset(wholes[0].ctypes.data, 255, array.nbytes)
+    assert np.array_equal(handle.fetch(), array)
+    handle.drop()
+    assert np.array_equal(wholes[1], array)
+    with pytest.raises(moorings.HandleDropped):
+        handle.fetch()
+
+
+def test_a_carried_fetch_needs_the_lease_and_never_revives(start, connect):
+    nodes = start(3, expel_after=2).nodes
+    worker, witness = connect(nodes[0]), connect(nodes[1])
+    (handle,) = carried(worker, 1)
+    ticket = worker.dumps(handle)
+    with paused(nodes[0].pid):
+        eventually(lambda: nodes[0].id not in witness.stats()["hosts"], 20)
+        with pytest.raises((moorings.Unavailable, moorings.Expelled)):
+            handle.fetch(timeout=0.2)
+    eventually(lambda: not worker.alive)
+    assert connect(nodes[0]).loads(ticket).fetch() == bytes(16_000)
+    for use in (handle.fetch, lambda: copy.copy(handle), lambda: pickle.dumps(handle)):
+        with pytest.raises(moorings.Expelled):
+            use()
+
+
+@pytest.mark.parametrize("route", ROUTES)
+def test_a_container_carries_containers_and_holds_their_nests(start, connect, route):
+    a, b = map(connect, start(2).nodes)
+    handle = a.put(noise(MB, 1))
+    for depth in range(3):
+        handle = a.put([handle, depth])
+        handle.fetch()
+    await_stats(a, values=1)
+    hand_over, collect = ROUTES[route]
+    data = hand_over(a, b.id, a.put([handle, None]))
+    del handle
+    time.sleep(SETTLE_SECONDS)
+    handle = collect(b, data)
+    for expected in (None, 2, 1, 0):
+        handle, depth = handle.fetch()
+        assert (depth, handle.carried) == (expected, expected != 0)
+    assert np.array_equal(handle.fetch(), noise(MB, 1))
+    handle.drop()
+    await_empty(b)

@@ -228,7 +228,7 @@ NO_REPAIR = Fault("cut-registry", 35, 58)
     ("ticket", "excusing"),
     [
         ({}, {0, 1}),
-        ({"read": True}, {0, 1, 2}),
+        ({"read": True}, {0, 1}),
         ({"kind": "addressed", "read": True}, {0, 1}),
         ({"kind": "addressed", "read": True, "call": "dumps"}, {0, 1, 3}),
         ({"kind": "addressed", "inner_keepers": "n0 n1", "call": "dumps"}, {0, 1, 3}),

@@ -287,7 +287,7 @@ def test_status_counts_whole_pages_and_no_disk_for_small_values(
 
 
 @pytest.mark.parametrize("size", [20_000, 16_000])
-def test_status_needs_no_second_room_for_what_a_host_carries(start, connect, size):
+def test_status_needs_no_second_room_for_small_values_that_a_host_has_read(start, connect, size):
     """Bug 1300. The larger values are just over the carry limit."""
     cluster, worker, held = two_keepers_and_a_third(start, connect, 600, size, memory=16 * MB)
     reader = connect(cluster.nodes[2])
@@ -301,22 +301,14 @@ def test_status_needs_no_second_room_for_what_a_host_carries(start, connect, siz
     assert not warned, "the repair found room"
 
 
-@pytest.mark.parametrize(("freed", "fits"), [(300, True), (500, False)])
-def test_status_counts_the_room_of_carried_values_that_have_left_their_group(
-    start, connect, freed, fits
-):
-    """The third host has room for 1,024. It carries 300 of the 600, and the freed ones."""
-    cluster, worker, held = two_keepers_and_a_third(
-        start, connect, 600 + freed, 16_000, memory=16 * MB
-    )
+def test_status_counts_no_room_for_carried_values(start, connect):
+    """The third host has room for 1,024, and fetches 600 of the 900."""
+    cluster, worker, held = two_keepers_and_a_third(start, connect, 900, 16_000, memory=16 * MB)
     reader = connect(cluster.nodes[2])
-    theirs = reader.loads(worker.dumps(held[300:], to=reader.id))
+    theirs = reader.loads(worker.dumps(held[600:] + held[300:600], to=reader.id))
     for handle in theirs:
         handle.fetch()
     for handle in held[600:]:
         handle.drop()
-    await_stats(reader, values=600)
-    if fits:
-        assert_is_replaceable(cluster, reader)
-    else:
-        assert set(reader.stats()["irreplaceable"]) == {node.id for node in cluster.nodes[:2]}
+    await_stats(reader, values=900 - sum(handle.carried for handle in theirs))
+    assert_is_replaceable(cluster, reader)

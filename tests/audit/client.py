@@ -25,7 +25,7 @@ import moorings
 import moorings.aio
 
 from .record import Recorder, now
-from .values import KB, MB, carried, contents, digest, ids, log_uniform, new_label, random_index
+from .values import KB, MB, contents, digest, ids, log_uniform, new_label, random_index
 
 TIMEOUT = 10
 LONG_BODY = 40 * KB
@@ -154,7 +154,6 @@ class Life:
         to = [random.choice([id, f"slot-{slot}"]) for slot, id in aim] or None
         sent = {"digest": digest(value if label.kind == "nest" else array), "inner": ids(inner)}
         how = random.choice(["put", "put", "async", "draft" if array.ndim > 1 else "put"])
-        sent["carrying"] = carried(inner)
         with self.call("put", how=how, aim=[id for _, id in aim], size=array.nbytes, **sent) as got:
             if how == "put":
                 handle = self.either_way("put", value, to=to, timeout=TIMEOUT)
@@ -252,7 +251,7 @@ class Life:
 
     def publish(self, items):
         name, version = random.choice(NAMES), uuid.uuid4().hex[:12]
-        sent = {"version": version, "values": ids(items), "carrying": carried(items)}
+        sent = {"version": version, "values": ids(items)}
         with self.call("publish", name=name, **sent):
             self.worker.publish(name, (version, items), timeout=TIMEOUT)
         self.drop(items)
@@ -350,7 +349,7 @@ class Life:
         if kind == "addressed":
             options["to"] = [id for _, id in readers]
         ticket = uuid.uuid4().hex[:12]
-        sent = {"kind": kind, "values": ids(items), "carrying": carried(items)}
+        sent = {"kind": kind, "values": ids(items)}
         with self.call("dumps", ticket=ticket, **sent, **options):
             if kind == "pickle":
                 data = pickle.dumps(items)

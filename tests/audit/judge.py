@@ -127,12 +127,9 @@ class Judge:
                 key = values[0], history.node(call.worker)
                 lost[key] = min(lost[key], call.end)
         values = {value for value, _ in lost}
-        saving = (call for call in self.calls[::-1] if call.kind != "addressed")
-        saved_again = {v: call.start for call in saving for v in call.carrying or ()}
         for fetch in (each for each in self.of["fetch"] if each.value in values):
-            has_own_bytes = fetch.carried or saved_again.get(fetch.value, inf) < fetch.start
             is_after = fetch.start > lost[fetch.value, history.node(fetch.worker)]
-            if fetch.has_raised or (is_after and not has_own_bytes):
+            if fetch.has_raised or (is_after and not fetch.carried):
                 self.demand("lost is final", not fetch.ok, fetch)
 
     def values_of(self, call):

@@ -57,7 +57,3 @@ def digest(value):
 
 def ids(items):
     return [handle.id for handle, _ in items]
-
-
-def carried(items):
-    return [handle.id for handle, _ in items if handle.carried]

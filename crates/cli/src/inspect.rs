@@ -258,10 +258,7 @@ pub fn list(target: &Target, limit: usize) -> Result<()> {
             let (id, owner) = (&value.id, keeper(value, &value.owner));
             let (backups, holder_count) = (backups(value), holder_count(value));
             let (size, age) = (size(value.nbytes), value.age_s.map(age).unwrap_or_default());
-            let first =
-                value.first_id.as_ref().map(|id| format!(", from {id}")).unwrap_or_default();
-            let site = format!("{}{first}", value.site.as_deref().unwrap_or_default());
-            let site = site.trim_start_matches(", ");
+            let site = value.site.as_deref().unwrap_or_default();
             writeln!(out, "{id}\t{size}\t{owner}\t{backups}\t{holder_count}\t{age}\t{site}")?;
         }
         for (ids, state) in [
@@ -311,17 +308,14 @@ pub fn list(target: &Target, limit: usize) -> Result<()> {
 pub fn why(target: &Target, value: String) -> Result<()> {
     target.print(Operation::Why { value }, |out, why: Why| {
         let may_have_more_holders =
-            why.value.iter().chain(&why.saved_again).any(|value| value.holder_count.is_none())
+            why.value.iter().any(|value| value.holder_count.is_none())
                 || why.out_of_reach.as_ref().is_some_and(|it| it.may_have_more_holders);
-        let mut holders = match (why.value, why.out_of_reach) {
+        let holders = match (why.value, why.out_of_reach) {
             (Some(value), out_of_reach) => {
                 let site = value.site.map(|site| format!(", put at {site}")).unwrap_or_default();
                 writeln!(out, "{}: {}, owned by {}{site}", why.id, size(value.nbytes), value.owner)?;
                 if out_of_reach.is_some_and(|it| it.lost) {
                     writeln!(out, "it is lost: no host that keeps it has a good copy")?;
-                }
-                if value.id != why.id {
-                    writeln!(out, "it has been saved again as {}", value.id)?;
                 }
                 if !value.silent_keepers.is_empty() {
                     let keepers = value.silent_keepers.join(", ");
@@ -347,13 +341,10 @@ pub fn why(target: &Target, value: String) -> Result<()> {
                 // Nothing is remembered of a freed value, so the two can't be told apart.
                 let either = "either it has been freed, or there never was one";
                 writeln!(out, "no stored value has the id {}: {either}", why.id)?;
-                return Ok(writeln!(out, "`moorings ls` lists the stored values")?);
+                return Ok(writeln!(out, "handles may still carry its bytes; `moorings ls` lists the stored values, and names it \
+                     beside any that was put again from it")?);
             }
         };
-        for value in why.saved_again {
-            writeln!(out, "it has been saved again as {}, owned by {}", value.id, value.owner)?;
-            holders.extend(value.holders);
-        }
         if may_have_more_holders {
             writeln!(out, "it may have more holders, on hosts that are silent or late")?;
         }

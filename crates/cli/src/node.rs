@@ -81,7 +81,7 @@ pub struct Options {
     /// How long a worker or a host may be silent. The same on every host.
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
     expel_after: Duration,
-    /// After a fetch, a value up to this size travels with its handle.
+    /// After a fetch, a value up to this size travels with its handle, up to 1 MiB for each worker.
     #[arg(long, value_name = "SIZE", default_value = "16KiB")]
     carry_limit: ByteSize,
     /// How long changes to holder lists are gathered before they are sent.

@@ -1,6 +1,10 @@
-//! Pinned stretches of the node's memory.
+//! Fetched bytes: pinned stretches of the node's memory, or copies of what a handle carries.
 
-use std::{fmt, ops::Deref, sync::Arc};
+use std::{
+    fmt,
+    ops::{Deref, Range},
+    sync::Arc,
+};
 
 use moorings_ipc::Pin;
 use moorings_shm::Readable;
@@ -11,19 +15,41 @@ use crate::{
     session::{Loan, Session},
 };
 
-/// Read-only bytes in shared memory. They stay right for as long as this lives, whatever becomes
+/// As the store aligns its values.
+const ALIGNMENT: usize = 64;
+
+/// Read-only bytes. They stay right for as long as this lives, whatever becomes
 /// of their handle, worker or node, and in a forked child too.
-pub struct Buffer(Readable<Loan>);
+pub struct Buffer(Bytes);
+
+enum Bytes {
+    Pinned(Readable<Loan>),
+    Copied(Vec<u8>, Range<usize>),
+}
 
 impl Buffer {
     /// `pin` must be the node's answer to a fetch.
     pub(crate) fn new(session: &Arc<Session>, pin: Pin) -> Result<Self> {
-        session.lend_value(pin).map(Self)
+        session.lend_value(pin).map(|pinned| Self(Bytes::Pinned(pinned)))
+    }
+
+    /// No page protects a copy from a program that writes to it all the same, so none is shared.
+    pub(crate) fn copy_of(bytes: &[u8]) -> Self {
+        let mut copy = Vec::<u8>::with_capacity(bytes.len() + ALIGNMENT);
+        let start = copy.as_ptr().addr().wrapping_neg() % ALIGNMENT;
+        copy.resize(start, 0);
+        copy.extend_from_slice(bytes);
+        Self(Bytes::Copied(copy, start..start + bytes.len()))
     }
 
     /// Hides all but the first `len` bytes.
     pub(crate) fn truncate(self, len: u64) -> Result<Self> {
-        self.0.truncate(len).map(Self).ok_or_else(|| nonsense("a value's size"))
+        let bytes = match self.0 {
+            Bytes::Pinned(pinned) => pinned.truncate(len).map(Bytes::Pinned),
+            Bytes::Copied(copy, Range { start, end }) => (len <= (end - start) as u64)
+                .then(|| Bytes::Copied(copy, start..start + len as usize)),
+        };
+        bytes.map(Self).ok_or_else(|| nonsense("a value's size"))
     }
 }
 
@@ -31,7 +57,10 @@ impl Deref for Buffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.0
+        match &self.0 {
+            Bytes::Pinned(pinned) => pinned,
+            Bytes::Copied(copy, range) => &copy[range.clone()],
+        }
     }
 }
 

@@ -7,12 +7,13 @@ use std::sync::Arc;
 use moorings_types::STRIPPED;
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, error::refused};
+use crate::{Result, error::refused, packing::Layout};
 
 const WRAPPED: u8 = 1;
 const NESTS: u8 = 2;
 const TAGGED: u8 = 4;
 const NAMED: u8 = 8;
+const CARRIED: u8 = 16;
 
 /// Marks a message, so that its receiver can pick it out. A number never equals a text.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,7 +39,7 @@ impl Tag {
 pub(crate) struct Envelope<'a, T> {
     /// All that would follow is a value, whose handle comes last.
     pub is_wrapped: bool,
-    pub has_nests: bool,
+    pub layout: Layout,
     pub tag: Option<T>,
     /// The sender's, with its claim's number, in its first message to each receiver. It may be gone
     /// when that is read.
@@ -51,7 +52,8 @@ impl Envelope<'_, &Tag> {
         let flag = |flag, is_set| if is_set { flag } else { 0 };
         out.push(
             flag(WRAPPED, self.is_wrapped)
-                | flag(NESTS, self.has_nests)
+                | flag(NESTS, self.layout.has_nests)
+                | flag(CARRIED, self.layout.has_carried)
                 | flag(TAGGED, self.tag.is_some())
                 | flag(NAMED, self.name.is_some()),
         );
@@ -64,11 +66,12 @@ impl<'a> Envelope<'a, Tag> {
     /// Also gives what follows.
     #[inline]
     pub fn read(body: &'a [u8]) -> Option<(Self, &'a [u8])> {
-        let (&flags, mut rest) = body.split_first().filter(|(f, _)| *f & !STRIPPED < 2 * NAMED)?;
-        let (is_wrapped, has_nests) = (flags & WRAPPED != 0, flags & NESTS != 0);
+        let (&flags, mut rest) =
+            body.split_first().filter(|(f, _)| *f & !STRIPPED < 2 * CARRIED)?;
+        let layout = Layout { has_carried: flags & CARRIED != 0, has_nests: flags & NESTS != 0 };
         let tag = if flags & TAGGED != 0 { Some(take(&mut rest)?) } else { None };
         let name = if flags & NAMED != 0 { Some(take(&mut rest)?) } else { None };
-        Some((Self { is_wrapped, has_nests, tag, name }, rest))
+        Some((Self { is_wrapped: flags & WRAPPED != 0, layout, tag, name }, rest))
     }
 }
 

@@ -2,11 +2,13 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use moorings_ipc::{Call, Outcome};
+use moorings_ipc::{Call, Outcome, Request};
+use moorings_types::ValueId;
 
 use crate::{
     Buffer, Handle, Result, Slab, Wait, Worker,
     error::{nonsense, refused},
+    packing::mingle,
     session::Pending,
 };
 
@@ -23,12 +25,86 @@ pub struct Fetched {
     pub inner: Vec<Handle>,
 }
 
+/// A fetch that has begun.
+enum Started<'a> {
+    Asked(Pending<'a>),
+    Carried(Buffer),
+}
+
+impl Started<'_> {
+    fn finish(self, worker: &Worker, wait: Wait) -> Result<Buffer> {
+        match self {
+            Self::Asked(call) => receive(worker, call.finish(WHAT, wait)?),
+            Self::Carried(buffer) => Ok(buffer),
+        }
+    }
+}
+
+/// What makes a whole value's bytes into a [`Fetched`]. It holds the value's nest, because another
+/// thread may drop the container while that is on its way.
+struct Opener {
+    worker: Worker,
+    container: Option<ValueId>,
+    nbytes: u64,
+    has_carried: bool,
+}
+
+impl Opener {
+    fn of(handle: &Handle) -> Result<Self> {
+        let container = handle.is_container().then(|| handle.first_id());
+        if let Some(id) = container {
+            handle.session().request(|outbox| handle.listed().map(|_| outbox.nests.share(id)))?;
+        }
+        let (nbytes, has_carried) = (handle.nbytes(), handle.label().tail.has_handles());
+        Ok(Self { worker: handle.worker().clone(), container, nbytes, has_carried })
+    }
+
+    fn open(&self, whole: Buffer) -> Result<Fetched> {
+        let (worker, session) = (&self.worker, self.worker.session());
+        let tail = whole.get(self.nbytes as usize..).filter(|_| self.has_carried);
+        let carried = tail.map_or(Ok(Vec::new()), postcard::from_bytes);
+        let carried = carried.map_err(|_| nonsense("what a container carries"))?;
+        // Out here, because no handle may be dropped under the outbox's lock.
+        let mut listed = Vec::new();
+        if let Some(container) = self.container {
+            session.request(|outbox| {
+                let contents = outbox.nests.contents(container);
+                let (held, handles): (Vec<_>, _) = contents
+                    .map(|(held, label)| (held, Handle::adopt(worker, held, &label)))
+                    .unzip();
+                listed = handles;
+                held.into_iter().try_for_each(|held| outbox.push(&Request::Duplicate(held), false))
+            })?;
+        }
+        let mut inner = mingle(worker, listed, &carried)?;
+        if self.container.is_some() {
+            session.with_outbox(|outbox| {
+                inner.iter_mut().for_each(|it| it.share_nest(&mut outbox.nests))
+            });
+        }
+        Ok(Fetched { buffer: whole.truncate(self.nbytes)?, inner })
+    }
+}
+
+impl Drop for Opener {
+    fn drop(&mut self) {
+        if let Some(container) = self.container {
+            let _ = self.worker.session().request(|outbox| {
+                outbox.change_nests(|nests, spare| nests.release(container, spare))
+            });
+        }
+    }
+}
+
 impl Handle {
     pub fn fetch(&self, wait: Wait) -> Result<Fetched> {
         self.worker().admit(&[self], wait)?;
-        // First, because another thread may drop the container while it is on its way.
-        let inner = self.contents()?;
-        self.receive_whole(self.start_fetch(None)?.spin(self.nbytes()).finish(WHAT, wait)?, inner)
+        let opener = Opener::of(self)?;
+        let started = match self.start_fetch(None)? {
+            Started::Asked(call) => Started::Asked(call.spin(self.nbytes())),
+            carried => carried,
+        };
+        self.finish_whole(started, &opener, wait)
     }
 
     /// Starts a fetch, which goes on even if this handle is dropped. If it returns `Ok`, `done` is
@@ -39,13 +115,22 @@ impl Handle {
         done: impl FnOnce(Result<Fetched>) + Send + 'static,
     ) -> Result<()> {
         self.worker().admit(&[self], wait)?;
-        let (inner, worker, nbytes) = (self.contents()?, self.worker().clone(), self.nbytes());
-        let complete = move |answer: Result<Outcome>| {
-            let buffer = answer.and_then(|outcome| receive(&worker, outcome)?.truncate(nbytes));
-            done(buffer.map(|buffer| Fetched { buffer, inner }));
+        // It can't become carried between this look and the call.
+        let (copy, opener) = (self.duplicate()?, Opener::of(self)?);
+        let (call, carried) = match copy.listed()? {
+            Some(handle) => (Call::Fetch { handle, slab: None }, None),
+            // The node answers that at once, which brings the completion to its thread.
+            None => (Call::Flush(Vec::new()), Some(copy.bytes()?)),
         };
-        let call = || Ok(Call::Fetch { handle: self.held()?, slab: None });
-        self.worker().call_in_background(call, Box::new(complete))
+        let complete = move |answer: Result<Outcome>| {
+            let fetched = answer.and_then(|outcome| match carried {
+                Some(bytes) => opener.open(Buffer::copy_of(&bytes)),
+                None => opener.open(receive(&opener.worker, outcome)?),
+            });
+            drop(opener);
+            done(fetched);
+        };
+        self.worker().call_in_background(|| Ok(call), Box::new(complete))
     }
 
     /// Moves only these bytes.
@@ -56,29 +141,34 @@ impl Handle {
         self.fetch_slab(&Slab::range(range), wait)
     }
 
-    /// Moves only these bytes, and gives them packed. But if this host has the whole value, it copies
-    /// nothing and gives the slab's span of that, for [`Slab::gather`]. The length says which.
+    /// Moves only these bytes, and gives them packed. But if this host has the whole value, it
+    /// gives the slab's span of that, for [`Slab::gather`]. The length says which.
     pub fn fetch_slab(&self, slab: &Slab, wait: Wait) -> Result<Buffer> {
         self.worker().admit(&[self], wait)?;
         let (span, nbytes) = (slab.span(), self.nbytes());
         if span.end > nbytes {
             return Err(refused(format!("bytes {span:?} are not within a value of {nbytes}")));
         }
-        let outcome = self.start_fetch(Some(slab.clone()))?.finish(WHAT, wait)?;
-        let buffer = receive(self.worker(), outcome)?;
+        let buffer = self.start_fetch(Some(slab))?.finish(self.worker(), wait)?;
         let is_either =
             [slab.packed_bytes(), span.end - span.start].contains(&(buffer.len() as u64));
         is_either.then_some(buffer).ok_or_else(|| nonsense("a slab's size"))
     }
 
-    fn start_fetch(&self, slab: Option<Slab>) -> Result<Pending<'_>> {
-        self.session().start(|| Ok(Call::Fetch { handle: self.held()?, slab }))
+    fn start_fetch(&self, slab: Option<&Slab>) -> Result<Started<'_>> {
+        let call = |handle| Call::Fetch { handle, slab: slab.cloned() };
+        if let Some(call) = self.session().start_if(|| Ok(self.listed()?.map(call)))? {
+            return Ok(Started::Asked(call));
+        }
+        let bytes = self.bytes()?;
+        let Range { start, end } = slab.map_or(0..bytes.len() as u64, Slab::span);
+        Ok(Started::Carried(Buffer::copy_of(&bytes[start as usize..end as usize])))
     }
 
-    fn receive_whole(&self, outcome: Outcome, inner: Vec<Handle>) -> Result<Fetched> {
-        let buffer = receive(self.worker(), outcome)?;
-        self.carry_if_small();
-        Ok(Fetched { buffer: buffer.truncate(self.nbytes())?, inner })
+    fn finish_whole(&self, started: Started, opener: &Opener, wait: Wait) -> Result<Fetched> {
+        let whole = started.finish(self.worker(), wait)?;
+        self.carry_if_small(&whole);
+        opener.open(whole)
     }
 }
 
@@ -99,17 +189,19 @@ impl Worker {
         let mut overrun = wait.with_grace().start();
         loop {
             for handle in unstarted.by_ref().take(MAX_PARALLEL_FETCHES - started.len()) {
-                started.push_back((handle, handle.contents()?, handle.start_fetch(None)?));
+                started.push_back((handle, Opener::of(handle)?, handle.start_fetch(None)?));
             }
-            let Some((handle, inner, call)) = started.pop_front() else { break };
+            let Some((handle, opener, fetch)) = started.pop_front() else { break };
             // Each fetch may overrun the deadline a little, but not all of them in turn.
             overrun.next_sleep(WHAT)?;
-            answered.push((handle, inner, call.until_answered(WHAT, wait)?));
+            let fetch = match fetch {
+                Started::Asked(call) => Started::Asked(call.until_answered(WHAT, wait)?),
+                carried => carried,
+            };
+            answered.push((handle, opener, fetch));
         }
         // Only now, so that a worker that is expelled while it waits has taken no pin.
         let answered = answered.into_iter();
-        answered
-            .map(|(handle, inner, call)| handle.receive_whole(call.finish(WHAT, wait)?, inner))
-            .collect()
+        answered.map(|(handle, opener, fetch)| handle.finish_whole(fetch, &opener, wait)).collect()
     }
 }

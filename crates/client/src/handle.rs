@@ -1,34 +1,38 @@
-//! Handles, and how they are packed for a message or a ticket and unpacked again.
+//! Handles.
+//!
+//! A handle is *listed*, and known to its node, until it is *carried*. Then the worker has its bytes, and
+//! no node knows of it. It never changes back.
 
 use std::{
-    collections::VecDeque,
     fmt,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
-use moorings_ipc::{Call, Outcome, Request};
+use moorings_ipc::{Outcome, Request};
 use moorings_types::{self as protocol, ValueId};
 
 use crate::{
     Description, Error, ErrorKind, Result, Wait, Worker,
+    carried::Carried,
     error::nonsense,
-    label::{Label, Meta},
-    nest::{Graph, Nests, Packed},
+    label::{Label, Meta, Tail},
+    nest::Nests,
+    packing::WithBytes,
     session::{End, Session},
 };
-
-/// Enough to keep the backups busy. Far more would queue for so long that each was tried elsewhere too.
-const MAX_PARALLEL_RESAVES: usize = 1024;
 
 /// Keeps one value alive, with all that it contains, and its worker too. Dropping it lets go.
 pub struct Handle {
     worker: Worker,
     value: ValueId,
-    /// What users call the value, which differs once it has been carried and saved again.
+    /// What users call the value, which differs once it has been put again.
     first_saved_as: ValueId,
     stored_bytes: u64,
     meta: Meta,
-    padding_bytes: u32,
+    tail: Tail,
     /// Until it is dropped, this handle is a user of its contents in the worker's [`Nests`].
     is_container: bool,
     // These change only under the outbox's lock.
@@ -50,12 +54,31 @@ impl Handle {
             first_saved_as: label.first_id(held.value),
             stored_bytes: held.size,
             meta: Meta::from_slice(label.meta),
-            padding_bytes: label.padding_bytes,
+            tail: label.tail,
             is_container: false,
-            carried: AtomicBool::new(held.carried),
+            carried: AtomicBool::new(false),
             dropped: AtomicBool::new(false),
             lingers: AtomicBool::new(false),
         }
+    }
+
+    pub(crate) fn adopt_carried(worker: &Worker, handle: &WithBytes, all: &mut Carried) -> Self {
+        let &WithBytes { id: value, tail, meta, bytes, .. } = handle;
+        all.insert(value, bytes);
+        let held = protocol::Handle { value, size: all.bytes(value).len() as u64, is_body: false };
+        let mut new = Self::adopt(worker, held, &Label { first_saved_as: None, tail, meta });
+        new.carried = AtomicBool::new(true);
+        new
+    }
+
+    /// The listed handle that the node has given for these bytes, under another id.
+    pub(crate) fn saved_again(&self, outcome: Outcome) -> Result<Self> {
+        let label = Label { first_saved_as: Some(self.first_saved_as), ..self.label() };
+        let mut saved = Self::from_outcome(&self.worker, outcome, &label)?;
+        if self.is_container {
+            self.session().with_outbox(|outbox| saved.share_nest(&mut outbox.nests));
+        }
+        Ok(saved)
     }
 
     pub(crate) fn from_outcome(worker: &Worker, outcome: Outcome, label: &Label) -> Result<Self> {
@@ -83,41 +106,21 @@ impl Handle {
         Ok((handles, bytes))
     }
 
-    /// The same for what [`pack_nests`] and [`labels_of`] wrote, one after the other.
-    pub(crate) fn adopt_with_nests<'a>(
-        worker: &Worker,
-        held: &[protocol::Handle],
-        bytes: &'a [u8],
-    ) -> Result<(Vec<Self>, &'a [u8])> {
-        let session = worker.session();
-        let Some((graph, outer, labels)) = Graph::read(held, bytes) else {
-            session.drop_all(held);
-            return Err(nonsense("what a container holds"));
-        };
-        let (mut handles, rest) = Self::adopt_all(worker, outer, labels)
-            .inspect_err(|_| session.drop_all(&held[outer.len()..]))?;
-        session.request(|outbox| {
-            outbox.change_nests(|nests, spare| {
-                nests.unpack(graph, spare, |nests| {
-                    handles.iter_mut().for_each(|handle| handle.share_nest(nests));
-                });
-            })
-        })?;
-        Ok((handles, rest))
-    }
-
-    /// Makes a new value's handle into a container's. None of `inner` may be carried.
+    /// Makes a new value's handle into a container's. Those of `inner` that are carried are in its tail.
     pub(crate) fn containing(mut self, inner: Vec<Self>) -> Result<Self> {
-        if inner.is_empty() {
+        let (carried, listed): (Vec<_>, Vec<_>) = inner.iter().partition(|it| it.is_carried());
+        let within = carried.iter().filter(|handle| handle.is_container);
+        let within: Box<[_]> = within.map(|handle| handle.first_saved_as).collect();
+        if listed.is_empty() && within.is_empty() {
             return Ok(self);
         }
         self.worker.session().request(|outbox| {
             outbox.change_nests(|nests, spare| {
-                let held = inner.iter().map(|handle| (handle.as_held(), handle.label()));
-                nests.insert(self.first_saved_as, held, spare);
+                let held = listed.iter().map(|handle| (handle.as_held(), handle.label()));
+                nests.insert(self.first_saved_as, held, within, spare);
                 self.is_container = true;
                 // The nest has taken their place at the node.
-                for handle in &inner {
+                for handle in &listed {
                     handle.dropped.store(true, Relaxed);
                     if handle.is_container {
                         nests.release(handle.first_saved_as, spare);
@@ -128,30 +131,13 @@ impl Handle {
         Ok(self)
     }
 
-    /// A new handle for each that the value was put with, in the same order.
-    pub(crate) fn contents(&self) -> Result<Vec<Self>> {
-        // Out here, because no handle may be dropped under the outbox's lock.
-        let mut inner = Vec::new();
-        if self.is_container {
-            self.session().request(|outbox| {
-                self.held()?;
-                let contents = outbox.nests.contents(self.first_saved_as);
-                inner.extend(contents.map(|(held, label)| Self::adopt(&self.worker, held, &label)));
-                inner.iter_mut().try_for_each(|handle| {
-                    handle.share_nest(&mut outbox.nests);
-                    outbox.push(&Request::Duplicate(handle.as_held()), false)
-                })
-            })?;
-        }
-        Ok(inner)
-    }
-
+    /// Whether it has a nest, as it does unless all that is within it is carried.
     pub(crate) fn is_container(&self) -> bool {
         self.is_container
     }
 
     /// For a handle that has just been made.
-    fn share_nest(&mut self, nests: &mut Nests) {
+    pub(crate) fn share_nest(&mut self, nests: &mut Nests) {
         self.is_container = nests.share(self.first_saved_as);
     }
 
@@ -160,8 +146,16 @@ impl Handle {
         self.session().qualify(self.first_saved_as)
     }
 
+    pub(crate) fn first_id(&self) -> ValueId {
+        self.first_saved_as
+    }
+
+    pub(crate) fn stored_as(&self) -> ValueId {
+        self.value
+    }
+
     pub fn nbytes(&self) -> u64 {
-        self.stored_bytes.saturating_sub(self.padding_bytes.into())
+        self.stored_bytes.saturating_sub(self.tail.len())
     }
 
     /// What the value was put with.
@@ -182,6 +176,17 @@ impl Handle {
         self.carried.load(Relaxed)
     }
 
+    /// How many bytes go with it, which is none unless it is carried.
+    pub(crate) fn carried_bytes(&self) -> u64 {
+        if self.is_carried() { self.stored_bytes } else { 0 }
+    }
+
+    /// Those bytes, of a handle that is carried.
+    pub(crate) fn bytes(&self) -> Result<Arc<[u8]>> {
+        let id = self.first_saved_as;
+        self.session().request(|outbox| self.listed().map(|_| outbox.carried.bytes(id).clone()))
+    }
+
     pub fn is_dropped(&self) -> bool {
         self.dropped.load(Relaxed)
     }
@@ -195,7 +200,10 @@ impl Handle {
             if self.dropped.swap(true, Relaxed) {
                 return Ok(());
             }
-            outbox.let_go(self.as_held())?;
+            match self.is_carried() {
+                true => outbox.carried.release(self.first_saved_as),
+                false => outbox.let_go(self.as_held())?,
+            }
             if self.is_container {
                 outbox.change_nests(|nests, spare| nests.release(self.first_saved_as, spare))?;
             }
@@ -213,9 +221,13 @@ impl Handle {
     pub fn duplicate(&self) -> Result<Self> {
         self.check(&self.worker)?;
         self.session().request(|outbox| {
-            let held = self.held()?;
-            outbox.push(&Request::Duplicate(held), false)?;
-            let mut copy = Self::adopt(&self.worker, held, &self.label());
+            let id = self.first_saved_as;
+            match self.listed()? {
+                Some(held) => outbox.push(&Request::Duplicate(held), false)?,
+                None => outbox.carried.share(id),
+            }
+            let mut copy = Self::adopt(&self.worker, self.as_held(), &self.label());
+            copy.carried = AtomicBool::new(self.is_carried());
             if self.is_container {
                 copy.share_nest(&mut outbox.nests);
             }
@@ -255,38 +267,42 @@ impl Handle {
         self.worker.session()
     }
 
-    /// The handle as the node knows it. Unless no other thread can reach this handle, that is true
-    /// only while the outbox is locked.
-    pub(crate) fn held(&self) -> Result<protocol::Handle> {
-        if self.is_dropped() { Err(self.dropped_error()) } else { Ok(self.as_held()) }
+    /// The handle as the node knows it, unless it is carried. If another thread can reach this handle,
+    /// that is true only while the outbox is locked.
+    #[inline]
+    pub(crate) fn listed(&self) -> Result<Option<protocol::Handle>> {
+        if self.is_dropped() {
+            return Err(self.dropped_error());
+        }
+        Ok((!self.is_carried()).then(|| self.as_held()))
     }
 
     fn as_held(&self) -> protocol::Handle {
-        let (size, carried) = (self.stored_bytes, self.is_carried());
-        protocol::Handle { value: self.value, size, carried }
+        protocol::Handle { value: self.value, size: self.stored_bytes, is_body: false }
     }
 
-    fn label(&self) -> Label<'_> {
+    pub(crate) fn label(&self) -> Label<'_> {
         let first_saved_as = Some(self.first_saved_as).filter(|&first| first != self.value);
-        Label { first_saved_as, padding_bytes: self.padding_bytes, meta: &self.meta }
+        Label { first_saved_as, tail: self.tail, meta: &self.meta }
     }
 
     pub(crate) fn write_label(&self, out: &mut Vec<u8>) {
         postcard::to_io(&self.label(), out).expect("a label is plain data, and a Vec has room");
     }
 
-    /// After a whole fetch that is still pinned, a small value starts to travel with its handle.
-    pub(crate) fn carry_if_small(&self) {
-        let limit = self.session().welcome.carry_limit;
+    /// After a whole fetch, a small value starts to travel with its handle, if the worker has room.
+    pub(crate) fn carry_if_small(&self, bytes: &[u8]) {
+        let (limit, id) = (self.session().welcome.carry_limit, self.first_saved_as);
         if limit == 0 || self.stored_bytes > limit || self.is_carried() {
             return;
         }
-        let _ = self.session().request(|outbox| {
-            let listed = self.held()?;
-            if self.carried.swap(true, Relaxed) {
-                return Ok(());
+        let _ = self.session().request(|outbox| match self.listed()? {
+            Some(listed) if outbox.carried.has_room_for(id, self.stored_bytes) => {
+                outbox.carried.insert(id, bytes);
+                self.carried.store(true, Relaxed);
+                outbox.let_go(listed)
             }
-            outbox.push(&Request::Carry(listed), false)
+            _ => Ok(()),
         });
     }
 }
@@ -314,65 +330,4 @@ impl Worker {
         handles.iter().try_for_each(|handle| handle.check(self))?;
         self.session().await_lease(wait)
     }
-
-    /// Swaps each carried handle for one to the same bytes, saved on two hosts again.
-    pub(crate) fn resave_carried(&self, handles: &mut [Handle], wait: Wait) -> Result<()> {
-        self.resave(handles.iter_mut().filter(|handle| handle.is_carried()), wait)
-    }
-
-    /// The same for each that its keepers have lost. Says whether there was any.
-    pub(crate) fn resave_lost(&self, handles: &mut [Handle], wait: Wait) -> Result<bool> {
-        let before: Vec<_> = handles.iter().map(|handle| handle.value).collect();
-        self.resave(handles.iter_mut(), wait)?;
-        Ok(!handles.iter().map(|handle| handle.value).eq(before))
-    }
-
-    fn resave<'a>(
-        &self,
-        mut handles: impl Iterator<Item = &'a mut Handle>,
-        wait: Wait,
-    ) -> Result<()> {
-        const WHAT: &str = "a value to be saved again";
-        let (mut started, mut overrun) = (VecDeque::new(), wait.with_grace().start());
-        loop {
-            for handle in handles.by_ref().take(MAX_PARALLEL_RESAVES - started.len()) {
-                let first_id = handle.first_saved_as;
-                let call = self
-                    .session()
-                    .start(|| Ok(Call::Resave { handle: handle.held()?, first_id }))?;
-                started.push_back((call, handle));
-            }
-            let Some((call, handle)) = started.pop_front() else { return Ok(()) };
-            // Each call may overrun the deadline a little, but not all of them in turn.
-            overrun.next_sleep(WHAT)?;
-            let outcome = call.finish(WHAT, wait)?;
-            let label = Label { first_saved_as: Some(handle.first_saved_as), ..handle.label() };
-            let mut saved = Handle::from_outcome(self, outcome, &label)?;
-            if handle.is_container {
-                self.session().with_outbox(|outbox| saved.share_nest(&mut outbox.nests));
-            }
-            *handle = saved;
-        }
-    }
-}
-
-/// Handles that no other thread can drop or carry in the middle of a call.
-pub(crate) fn private_copies(handles: &[&Handle]) -> Result<Vec<Handle>> {
-    handles.iter().map(|handle| handle.duplicate()).collect()
-}
-
-/// The nests of those of `handles` that are containers. The result is good until one is dropped.
-pub(crate) fn pack_nests<'a>(handles: impl IntoIterator<Item = &'a Handle>) -> Result<Packed> {
-    let containers: Vec<_> = handles.into_iter().filter(|handle| handle.is_container).collect();
-    let Some(first) = containers.first() else { return Ok(Packed::default()) };
-    first.session().request(|outbox| {
-        containers.iter().try_for_each(|container| container.held().map(drop))?;
-        Ok(outbox.nests.pack(containers.iter().map(|container| container.first_saved_as)))
-    })
-}
-
-pub(crate) fn labels_of<'a>(handles: impl IntoIterator<Item = &'a Handle>) -> Vec<u8> {
-    let mut labels = Vec::new();
-    handles.into_iter().for_each(|handle| handle.write_label(&mut labels));
-    labels
 }

@@ -4,6 +4,9 @@
 //! reached from it. Whoever holds a container holds its nest. Nodes know nothing of that: they see
 //! the worker hold one ordinary handle to each inner value, however many containers share it.
 //!
+//! A carried handle is in its container's own bytes instead. But if it is a container too, its nest is
+//! part of the outer one.
+//!
 //! Entries are counted, and each refers only to older ones. So there are no cycles, and an entry
 //! goes with its last user. Nothing here recurses, because a nest can be of any depth.
 
@@ -13,7 +16,7 @@ use moorings_types::{Handle, ValueId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use crate::label::{Label, Meta};
+use crate::label::{Label, Meta, Tail};
 
 #[derive(Default)]
 pub(crate) struct Nests {
@@ -23,26 +26,28 @@ pub(crate) struct Nests {
 }
 
 struct Contents {
-    /// The worker's handles to the container, and the [`Inner`]s that are the container.
+    /// The worker's handles to the container, and its mentions in other containers.
     users: usize,
     values: Box<[ValueId]>,
+    /// The containers that are carried in this one's bytes.
+    within: Box<[ValueId]>,
 }
 
-/// Stands for one listed handle. It is never carried, so it shares no host's fate.
+/// Stands for one listed handle.
 struct Inner {
     /// How often it is among [`Contents::values`].
     users: usize,
     held: Handle,
     first_saved_as: Option<ValueId>,
-    padding_bytes: u32,
+    tail: Tail,
     meta: Meta,
     is_container: bool,
 }
 
 impl Inner {
     fn label(&self) -> Label<'_> {
-        let Self { first_saved_as, padding_bytes, .. } = *self;
-        Label { first_saved_as, padding_bytes, meta: &self.meta }
+        let Self { first_saved_as, tail, .. } = *self;
+        Label { first_saved_as, tail, meta: &self.meta }
     }
 
     fn as_container(&self) -> Option<ValueId> {
@@ -65,8 +70,8 @@ enum Item<'a> {
     /// The label of the next of [`Packed::held`].
     #[serde(borrow)]
     Inner(Label<'a>),
-    /// Indexes into [`Packed::held`].
-    Contents { container: ValueId, indexes: Vec<usize> },
+    /// Indexes into [`Packed::held`], and containers that have come already.
+    Contents { container: ValueId, indexes: Vec<usize>, within: Vec<ValueId> },
 }
 
 /// Nests that have arrived, and been found to make sense.
@@ -86,17 +91,20 @@ impl<'a> Graph<'a> {
         let count = items.iter().filter(|item| matches!(item, Item::Inner(_))).count();
         let (outer, held) = held.split_at(held.len().checked_sub(count)?);
         let (mut labelled, mut mentioned) = (0, FxHashSet::default());
+        let mut containers = FxHashSet::default();
         let is_sound = items.iter().all(|item| match item {
             Item::Inner(label) => {
                 let handle = held[labelled];
                 labelled += 1;
                 mentioned.insert(label.first_id(handle.value));
-                !handle.carried
+                !handle.is_body
             }
-            Item::Contents { container, indexes } => {
+            Item::Contents { container, indexes, within } => {
                 mentioned.insert(*container)
-                    && !indexes.is_empty()
+                    && indexes.len() + within.len() > 0
                     && indexes.iter().all(|&index| index < labelled)
+                    && within.iter().all(|inner| containers.contains(inner))
+                    && containers.insert(*container)
             }
         });
         is_sound.then_some((Self { items, held }, outer, rest))
@@ -111,8 +119,7 @@ impl Nests {
 
     /// Counts one user less. Adds the handles that nothing needs any more to `spare`.
     pub fn release(&mut self, container: ValueId, spare: &mut Vec<Handle>) {
-        let values = self.release_contents(container);
-        self.release_inner(values, spare);
+        self.release_all(vec![container], Vec::new(), spare);
     }
 
     /// Notes a container that has just been put, with one user. Takes charge of the handles, and
@@ -121,13 +128,14 @@ impl Nests {
         &mut self,
         container: ValueId,
         inner: impl Iterator<Item = (Handle, Label<'a>)>,
+        within: Box<[ValueId]>,
         spare: &mut Vec<Handle>,
     ) {
         let values = inner.map(|(held, label)| self.take_inner(held, &label, spare)).collect();
-        self.containers.insert(container, Contents { users: 1, values });
+        self.insert_contents(container, values, within);
     }
 
-    /// What the container was put with, in the same order.
+    /// The listed handles that the container was put with, in the same order.
     pub fn contents(&self, container: ValueId) -> impl Iterator<Item = (Handle, Label<'_>)> {
         let inner = self.containers[&container].values.iter().map(|value| &self.inner[value]);
         inner.map(|inner| (inner.held, inner.label()))
@@ -146,7 +154,8 @@ impl Nests {
                 })
             };
             let indexes = self.containers[&container].values.iter().map(index).collect();
-            items.push(Item::Contents { container, indexes });
+            let within = self.containers[&container].within.to_vec();
+            items.push(Item::Contents { container, indexes, within });
         }
         Packed { held, graph: postcard::to_stdvec(&items).expect("a graph is plain data") }
     }
@@ -161,19 +170,28 @@ impl Nests {
                 Item::Inner(label) => {
                     values.push(self.take_inner(graph.held[values.len()], &label, spare));
                 }
-                Item::Contents { container, indexes } => {
+                Item::Contents { container, indexes, within } => {
                     if !self.share(container) {
                         let values: Box<[_]> = indexes.iter().map(|&at| values[at]).collect();
                         values.iter().for_each(|value| self.inner_mut(*value).users += 1);
-                        self.containers.insert(container, Contents { users: 1, values });
+                        self.insert_contents(container, values, within.into());
                     }
                     containers.push(container);
                 }
             }
         }
         share(self);
-        containers.into_iter().for_each(|container| self.release(container, spare));
-        self.release_inner(values, spare);
+        self.release_all(containers, values, spare);
+    }
+
+    fn insert_contents(
+        &mut self,
+        container: ValueId,
+        values: Box<[ValueId]>,
+        within: Box<[ValueId]>,
+    ) {
+        within.iter().for_each(|&inner| assert!(self.share(inner), "the caller is a user"));
+        self.containers.insert(container, Contents { users: 1, values, within });
     }
 
     /// These containers and all within them, each once, and after all that it contains.
@@ -188,9 +206,9 @@ impl Nests {
             match step {
                 Step::Enter(container) if entered.insert(container) => {
                     steps.push(Step::Leave(container));
-                    let values = self.containers[&container].values.iter();
-                    let within = values.filter_map(|value| self.inner[value].as_container());
-                    steps.extend(within.map(Step::Enter));
+                    let Contents { values, within, .. } = &self.containers[&container];
+                    let listed = values.iter().filter_map(|value| self.inner[value].as_container());
+                    steps.extend(listed.chain(within.iter().copied()).map(Step::Enter));
                 }
                 Step::Enter(_) => {}
                 Step::Leave(container) => order.push(container),
@@ -201,15 +219,14 @@ impl Nests {
 
     /// Counts one more user of the value.
     fn take_inner(&mut self, held: Handle, label: &Label, spare: &mut Vec<Handle>) -> ValueId {
-        assert!(!held.carried, "a carried value is saved again before it goes into a container");
         if let Some(inner) = self.inner.get_mut(&held.value) {
             inner.users += 1;
             spare.push(held);
         } else {
-            let Label { first_saved_as, padding_bytes, meta } = *label;
+            let Label { first_saved_as, tail, meta } = *label;
             let (meta, is_container) =
                 (Meta::from_slice(meta), self.share(label.first_id(held.value)));
-            let inner = Inner { users: 1, held, first_saved_as, padding_bytes, meta, is_container };
+            let inner = Inner { users: 1, held, first_saved_as, tail, meta, is_container };
             self.inner.insert(held.value, inner);
         }
         held.value
@@ -219,25 +236,32 @@ impl Nests {
         self.inner.get_mut(&value).expect("an entry outlasts its users")
     }
 
-    /// Gives the values, if that was their container's last user.
-    fn release_contents(&mut self, container: ValueId) -> Vec<ValueId> {
-        let Entry::Occupied(mut contents) = self.containers.entry(container) else {
-            unreachable!("an entry outlasts its users");
-        };
-        contents.get_mut().users -= 1;
-        if contents.get().users > 0 { Vec::new() } else { contents.remove().values.into() }
-    }
-
-    fn release_inner(&mut self, mut values: Vec<ValueId>, spare: &mut Vec<Handle>) {
-        while let Some(value) = values.pop() {
-            let inner = self.inner_mut(value);
-            inner.users -= 1;
-            if inner.users == 0 {
-                spare.push(inner.held);
-                if let Some(container) = inner.as_container() {
-                    values.extend(self.release_contents(container));
+    /// Counts one user less of each.
+    fn release_all(
+        &mut self,
+        mut containers: Vec<ValueId>,
+        mut values: Vec<ValueId>,
+        spare: &mut Vec<Handle>,
+    ) {
+        loop {
+            while let Some(value) = values.pop() {
+                let inner = self.inner_mut(value);
+                inner.users -= 1;
+                if inner.users == 0 {
+                    spare.push(inner.held);
+                    containers.extend(inner.as_container());
+                    self.inner.remove(&value);
                 }
-                self.inner.remove(&value);
+            }
+            let Some(container) = containers.pop() else { break };
+            let Entry::Occupied(mut contents) = self.containers.entry(container) else {
+                unreachable!("an entry outlasts its users");
+            };
+            contents.get_mut().users -= 1;
+            if contents.get().users == 0 {
+                let contents = contents.remove();
+                values.extend(contents.values);
+                containers.extend(contents.within);
             }
         }
         shrink(&mut self.inner);
@@ -245,8 +269,8 @@ impl Nests {
     }
 }
 
-/// Gives back the room that a large nest has left.
-fn shrink<T>(table: &mut FxHashMap<ValueId, T>) {
+/// Gives back the room that many entries have left.
+pub(crate) fn shrink<T>(table: &mut FxHashMap<ValueId, T>) {
     if table.capacity() > 8 * table.len().max(128) {
         table.shrink_to(2 * table.len());
     }
@@ -263,7 +287,7 @@ mod tests {
     }
 
     fn handle(id: u64) -> Handle {
-        Handle { value: value(id), size: 1, carried: false }
+        Handle { value: value(id), size: 1, is_body: false }
     }
 
     fn ids(handles: &[Handle]) -> Vec<u64> {
@@ -274,7 +298,7 @@ mod tests {
 
     fn put(nests: &mut Nests, container: u64, inner: &[u64]) {
         let inner = inner.iter().map(|&id| (handle(id), Label::default()));
-        nests.insert(value(container), inner, &mut Vec::new());
+        nests.insert(value(container), inner, Box::default(), &mut Vec::new());
     }
 
     fn release(nests: &mut Nests, container: u64) -> Vec<u64> {
@@ -330,17 +354,47 @@ mod tests {
     }
 
     #[test]
+    fn a_container_holds_the_nest_of_one_that_it_carries() {
+        let (mut sender, mut receiver) = (ladder(3), Nests::default());
+        sender.insert(value(9), [].into_iter(), [value(3)].into(), &mut Vec::new());
+        assert_eq!(release(&mut sender, 3), [0u64; 0]);
+        assert_eq!(
+            receive(&mut receiver, 9, &sender.pack([value(9)].into_iter())).unwrap(),
+            [0u64; 0]
+        );
+        for nests in [&mut sender, &mut receiver] {
+            assert_eq!(nests.contents(value(3)).count(), 2);
+            assert!(release(nests, 9) == [0, 1, 2] && is_empty(nests));
+        }
+    }
+
+    #[test]
     fn a_graph_that_makes_no_sense_is_refused() {
         let inner = || Item::Inner(Label::default());
-        let contents = |id, index| Item::Contents { container: value(id), indexes: vec![index] };
+        let contents = |id, index| Item::Contents {
+            container: value(id),
+            indexes: vec![index],
+            within: Vec::new(),
+        };
+        let around = |id, inner| Item::Contents {
+            container: value(id),
+            indexes: Vec::new(),
+            within: vec![value(inner)],
+        };
         let is_read = |held: Handle, items: &[Item]| {
             Graph::read(&[held], &postcard::to_stdvec(items).unwrap()).is_some()
         };
         assert!(is_read(handle(1), &[inner(), contents(2, 0)]));
+        assert!(is_read(handle(1), &[inner(), contents(2, 0), around(3, 2)]));
+        assert!(!is_read(handle(1), &[inner(), contents(2, 0), around(3, 3)]), "it carries itself");
+        assert!(
+            !is_read(handle(1), &[inner(), around(3, 2), contents(2, 0)]),
+            "it carries what follows"
+        );
         assert!(!is_read(handle(1), &[inner(), contents(1, 0)]), "it contains itself");
         assert!(!is_read(handle(1), &[contents(2, 0), inner()]), "it refers ahead");
         assert!(!is_read(handle(1), &[inner(), inner(), contents(2, 0)]), "a handle is missing");
-        assert!(!is_read(Handle { carried: true, ..handle(1) }, &[inner(), contents(2, 0)]));
+        assert!(!is_read(Handle { is_body: true, ..handle(1) }, &[inner(), contents(2, 0)]));
     }
 
     #[test]

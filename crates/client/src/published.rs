@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Body, Error, ErrorKind, Handle, Result, Value, Wait, Worker,
     error::nonsense,
-    handle::{labels_of, pack_nests, private_copies},
     label::Label,
+    packing::{Layout, Packing, pack, unpack},
     session::Undo,
     task,
 };
@@ -28,12 +28,12 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// A name's ticket and body.
 type Edition = (TicketId, protocol::Handle);
 
-/// What starts a body. The graph of any nests follows, then the outer handles' labels, then the payload.
+/// What starts a body. The rest of the [packed](crate::packing) handles follows, then the payload.
 #[derive(Serialize, Deserialize)]
 struct Contents {
-    /// The publisher's, and then those in their nests.
+    /// The publisher's listed ones, and then those in their nests.
     handles: Vec<protocol::Handle>,
-    outer: usize,
+    layout: Layout,
 }
 
 impl Worker {
@@ -50,14 +50,13 @@ impl Worker {
     ) -> Result<()> {
         check_published_name(name)?;
         self.admit(handles, wait)?;
-        let mut handles = private_copies(handles)?;
-        self.resave_carried(&mut handles, wait)?;
+        let mut handles = self.copies_for_a_body(handles, wait)?;
         loop {
             match self.publish_as_they_are(name, payload, &handles, wait) {
                 // This host may have the last bytes of such a value.
                 Err(error)
                     if error.kind == ErrorKind::ValueLost
-                        && self.resave_lost(&mut handles, wait)? => {}
+                        && self.save_lost(&mut handles, wait)? => {}
                 outcome => return outcome,
             }
         }
@@ -70,15 +69,14 @@ impl Worker {
         handles: &[Handle],
         wait: Wait,
     ) -> Result<()> {
-        let nests = pack_nests(handles)?;
-        let held = handles.iter().map(Handle::held).chain(nests.held.into_iter().map(Ok));
-        let contents = Contents { handles: held.collect::<Result<_>>()?, outer: handles.len() };
+        let Packing { held, outer, layout, bytes } = pack(handles)?;
+        let contents = Contents { handles: held, layout };
         let start = postcard::to_stdvec(&contents).expect("handles are plain data");
-        let parts = [&start, &nests.graph, &labels_of(handles), payload];
+        let parts = [&start, &bytes, payload];
         let site = &format!("the object published as {name}");
         let body = self.put(Value { site, ..Value::new(&parts) }, wait)?;
-        let held = [&[body.held()?], &contents.handles[..]].concat();
-        self.change(name, held, 1 + contents.outer, wait).map(drop)
+        let held = body.listed()?.into_iter().chain(contents.handles).collect();
+        self.change(name, held, 1 + outer, wait).map(drop)
     }
 
     /// Lets go of what the name means. Says whether it meant anything.
@@ -185,13 +183,10 @@ impl Worker {
         self.admit(&[], wait)?;
         self.hold(name, edition, &[body], wait)?;
         let buffer = Handle::adopt(self, body, &Label::default()).fetch(wait)?.buffer;
-        let (Contents { handles: held, outer }, labels) =
+        let (Contents { handles: held, layout }, labels) =
             postcard::take_from_bytes(&buffer).map_err(|_| nonsense("a published object"))?;
         self.hold(name, edition, &held, wait)?;
-        let (handles, payload) = match outer < held.len() {
-            true => Handle::adopt_with_nests(self, &held, labels)?,
-            false => Handle::adopt_all(self, &held, labels)?,
-        };
+        let (handles, payload) = unpack(self, &held, labels, layout)?;
         let start = buffer.len() - payload.len();
         Ok((Body::pinned(buffer, start), handles))
     }

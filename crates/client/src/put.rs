@@ -1,6 +1,7 @@
 //! Storing values.
 
 use std::{
+    borrow::Cow,
     collections::BTreeSet,
     io,
     sync::{
@@ -13,12 +14,13 @@ use std::{
 
 use moorings_ipc::{Call, Outcome, Pin, Request};
 use moorings_shm::{Piece, Window, Writable, page_bytes, sums};
+use moorings_types as protocol;
 
 use crate::{
     Description, Error, ErrorKind, Handle, Result, To, Wait, Worker,
     error::{nonsense, refused},
-    handle::private_copies,
-    label::Label,
+    label::{Label, Tail},
+    packing::write_carried,
     session::{Loan, Pending, Session},
     task,
 };
@@ -56,24 +58,50 @@ impl<'a> Value<'a> {
     }
 }
 
-type Room = Writable<Loan>;
+pub(crate) type Room = Writable<Loan>;
 
 /// Is told, in order, how many bytes from the start are in place. The last may come with the sums.
 type OnProgress<'a> = &'a (dyn Fn(usize, Vec<u64>) + Sync);
+
+/// The handles that a new value is put with.
+#[derive(Default)]
+struct Inner {
+    handles: Vec<Handle>,
+    /// Those that are carried, with their bytes. This is stored after the caller's.
+    carried: Vec<u8>,
+    tail: Tail,
+}
+
+impl Inner {
+    fn after<'a>(&'a self, parts: &'a [&'a [u8]]) -> Cow<'a, [&'a [u8]]> {
+        match self.carried.is_empty() {
+            true => parts.into(),
+            false => [parts, &[&self.carried]].concat().into(),
+        }
+    }
+
+    /// With a tail it is no mere array, whatever its description.
+    fn stored<'a>(&self, value: Value<'a>, parts: &'a [&'a [u8]]) -> Value<'a> {
+        Value { parts, meta: if self.carried.is_empty() { value.meta } else { &[] }, ..value }
+    }
+}
 
 impl Worker {
     /// Returns once the owner and one backup host have the value.
     pub fn put(&self, value: Value, wait: Wait) -> Result<Handle> {
         let had_lease = self.session().has_lease();
         let inner = self.hold_inner(value, wait)?;
-        let (_room, saving) = if total_len(value.parts) < LEAST_BYTES_TO_START_EARLY {
-            let (room, call) = self.copy_first(value, wait)?;
+        let parts = inner.after(value.parts);
+        let stored = inner.stored(value, &parts);
+        let (_room, saving) = if total_len(&parts) < LEAST_BYTES_TO_START_EARLY {
+            let (room, call) = self.copy_first(stored, wait)?;
             (room, self.session().start(|| Ok(call))?)
         } else {
-            self.copy_while_saving(value, wait)?
+            self.copy_while_saving(stored, wait)?
         };
         let outcome = await_saved(saving, had_lease, wait)?;
-        Handle::from_outcome(self, outcome, &new_label(0, value.meta))?.containing(inner)
+        Handle::from_outcome(self, outcome, &new_label(inner.tail, value.meta))?
+            .containing(inner.handles)
     }
 
     /// Returns once the value has been copied; `wait` limits only that. If it returns `Ok`, `done`
@@ -85,13 +113,13 @@ impl Worker {
         done: impl FnOnce(Result<Handle>) + Send + 'static,
     ) -> Result<()> {
         let inner = self.hold_inner(value, wait)?;
-        let (room, call) = self.copy_first(value, wait)?;
+        let (room, call) = self.copy_first(inner.stored(value, &inner.after(value.parts)), wait)?;
         let (worker, meta) = (self.clone(), value.meta.to_vec());
         let complete = move |answer: Result<Outcome>| {
             drop(room);
-            let label = new_label(0, &meta);
+            let label = new_label(inner.tail, &meta);
             let saved = answer.and_then(|outcome| Handle::from_outcome(&worker, outcome, &label));
-            done(saved.and_then(|handle| handle.containing(inner)));
+            done(saved.and_then(|handle| handle.containing(inner.handles)));
         };
         self.call_in_background(|| Ok(call), Box::new(complete))
     }
@@ -108,16 +136,22 @@ impl Worker {
         Ok(Draft { window, padded_len, worker: self.clone(), len, sealed: AtomicBool::new(false) })
     }
 
-    /// Handles for the new value's nest. A carried one would share this host's fate.
-    fn hold_inner(&self, value: Value, wait: Wait) -> Result<Vec<Handle>> {
+    fn hold_inner(&self, value: Value, wait: Wait) -> Result<Inner> {
         self.admit(value.inner, wait)?;
-        let mut inner = private_copies(value.inner)?;
-        self.resave_carried(&mut inner, wait)?;
-        Ok(inner)
+        if value.inner.is_empty() {
+            return Ok(Inner::default());
+        }
+        let (handles, mut carried) = (self.copies_for_a_body(value.inner, wait)?, Vec::new());
+        self.session().request(|outbox| {
+            write_carried(&Vec::from_iter(&handles), &outbox.carried, &mut carried)
+        })?;
+        let tail = Tail::of_handles(carried.len())
+            .ok_or_else(|| refused("too many handles in one value; split them among several"))?;
+        Ok(Inner { handles, carried, tail })
     }
 
     /// Also gives the call that saves the copy.
-    fn copy_first(&self, value: Value, wait: Wait) -> Result<(Room, Call)> {
+    pub(crate) fn copy_first(&self, value: Value, wait: Wait) -> Result<(Room, Call)> {
         let mut room = self.allocate(total_len(value.parts), wait)?;
         allow_in_clear_if_array(room.pin(), value.meta);
         copy_in(&mut room, value.parts, wait, None)?;
@@ -139,12 +173,16 @@ impl Worker {
         Ok((room, saving.spin(len)))
     }
 
-    /// Makes a value that has no backup and travels with its handle.
-    pub(crate) fn wrap(&self, parts: &[&[u8]], wait: Wait) -> Result<Handle> {
-        let mut room = self.allocate(total_len(parts), wait)?;
+    /// Makes a long body, which the caller must drop. It has no backup.
+    pub(crate) fn wrap(&self, parts: &[&[u8]], wait: Wait) -> Result<protocol::Handle> {
+        let (session, len) = (self.session(), total_len(parts));
+        let mut room =
+            self.await_room(session.start(|| Ok(Call::AllocateBody { len }))?, len, wait)?;
         copy_in(&mut room, parts, wait, None)?;
-        let outcome = self.session().call(Call::Wrap { pin: room.pin().id() }, WHAT, wait)?;
-        Handle::from_outcome(self, outcome, &Label::default())
+        match session.call(Call::Wrap { pin: room.pin().id() }, WHAT, wait)? {
+            Outcome::Handle(body) => Ok(body),
+            _ => Err(nonsense("the node's answer to a long message")),
+        }
     }
 
     fn allocate(&self, len: u64, wait: Wait) -> Result<Room> {
@@ -276,8 +314,8 @@ fn cut_into_pieces<'a>(parts: &[&'a [u8]]) -> Vec<Vec<&'a [u8]>> {
     pieces
 }
 
-fn new_label(padding_bytes: u32, meta: &[u8]) -> Label<'_> {
-    Label { first_saved_as: None, padding_bytes, meta }
+fn new_label(tail: Tail, meta: &[u8]) -> Label<'_> {
+    Label { first_saved_as: None, tail, meta }
 }
 
 fn no_memory(error: io::Error) -> Error {
@@ -332,7 +370,7 @@ impl Draft {
             to: self.worker.hosts_of(to),
         };
         let outcome = await_saved(self.worker.session().start(|| Ok(call))?, had_lease, wait)?;
-        let padding_bytes = (self.padded_len - self.len) as u32;
-        Handle::from_outcome(&self.worker, outcome, &new_label(padding_bytes, meta))
+        let tail = Tail::padding(self.padded_len - self.len);
+        Handle::from_outcome(&self.worker, outcome, &new_label(tail, meta))
     }
 }

@@ -3,14 +3,14 @@
 use std::{iter::from_fn, mem::take, ops::Deref};
 
 use moorings_ipc::{Call, Delivery, Outcome, Request};
-use moorings_types::{self as protocol, Handles, STRIPPED, WorkerId};
+use moorings_types::{STRIPPED, WorkerId};
 use smallvec::SmallVec;
 
 use crate::{
     Buffer, Error, ErrorKind, Handle, Result, Select, Tag, Wait, Worker,
     envelope::Envelope,
     error::nonsense,
-    handle::{labels_of, pack_nests},
+    packing::{Packing, pack, unpack},
     session::{Content, Filter, Inbox, Letter, Place, Rank},
 };
 
@@ -101,16 +101,12 @@ impl Worker {
     /// Makes a message that could not be given to the program the next to be received, as it was.
     pub fn put_back(&self, message: Message) -> Result<()> {
         let Message { sender, tag, body, handles: outer, place } = message;
-        let (session, nests) = (self.session(), pack_nests(&outer)?);
-        let mut handles = Handles::new();
+        let (session, Packing { held, layout, bytes, .. }) = (self.session(), pack(&outer)?);
         session.request(|outbox| {
-            for handle in outer.iter().map(Handle::held).chain(nests.held.iter().copied().map(Ok)) {
-                handles.push(handle?);
-            }
-            handles.iter().try_for_each(|&held| outbox.push(&Request::Duplicate(held), false))
+            held.iter().try_for_each(|&held| outbox.push(&Request::Duplicate(held), false))
         })?;
-        let content = Content::Inline([&nests.graph, &labels_of(&outer), &*body].concat());
-        let letter = Letter { sender, tag, handles, has_nests: !nests.held.is_empty(), content };
+        let content = Content::Inline([&bytes, &*body].concat());
+        let letter = Letter { sender, tag, handles: held.into(), layout, content };
         session.inbox().aside.put_back(place, letter);
         session.shared.wake_all();
         Ok(())
@@ -164,7 +160,7 @@ impl Worker {
             let is_whole = |(envelope, rest): &(Envelope<_>, &[u8])| {
                 !envelope.is_wrapped || rest.is_empty() && (is_stripped || !handles.is_empty())
             };
-            let Some((Envelope { is_wrapped, has_nests, tag, name }, bytes)) =
+            let Some((Envelope { is_wrapped, layout, tag, name }, bytes)) =
                 Envelope::read(body).filter(is_whole)
             else {
                 session.drop_all(&handles);
@@ -175,7 +171,7 @@ impl Worker {
             }
             let is_match = wanted.is_some_and(|wanted| wanted.matches(sender, &tag));
             if is_match && !is_wrapped && !is_stripped {
-                let (handles, body) = self.adopt(&handles, bytes, has_nests)?;
+                let (handles, body) = unpack(self, &handles, bytes, layout)?;
                 let body = Body(Bytes::Copied(SmallVec::from_slice(body)));
                 let place = inbox.aside.next_place();
                 return Ok(Look::Found(Message { sender, tag, body, handles, place }));
@@ -185,7 +181,7 @@ impl Worker {
                 None if is_stripped => Content::TooLong,
                 None => Content::Inline(bytes.to_vec()),
             };
-            let letter = Letter { sender, tag, handles, has_nests, content };
+            let letter = Letter { sender, tag, handles, layout, content };
             if is_match {
                 let is_an_error = matches!(letter.content, Content::TooLong);
                 let place = inbox.aside.push(letter);
@@ -195,18 +191,6 @@ impl Worker {
                 return self.take_from_aside(inbox, place);
             }
             inbox.pass_over(letter, wanted, session);
-        }
-    }
-
-    fn adopt<'a>(
-        &self,
-        held: &[protocol::Handle],
-        bytes: &'a [u8],
-        has_nests: bool,
-    ) -> Result<(Vec<Handle>, &'a [u8])> {
-        match has_nests {
-            true => Handle::adopt_with_nests(self, held, bytes),
-            false => Handle::adopt_all(self, held, bytes),
         }
     }
 
@@ -228,10 +212,10 @@ impl Worker {
                 return not_yet.map(|_| Look::Fetching);
             }
         };
-        let Letter { sender, tag, handles, has_nests, .. } = letter;
+        let Letter { sender, tag, handles, layout, .. } = letter;
         inbox.on_received(sender, self.session());
         let body = body?;
-        let (handles, rest) = self.adopt(&handles, &body, has_nests)?;
+        let (handles, rest) = unpack(self, &handles, &body, layout)?;
         let start = body.len() - rest.len();
         let body = Body(match body.0 {
             Bytes::Copied(bytes) => Bytes::Copied(SmallVec::from_slice(&bytes[start..])),

@@ -1,7 +1,6 @@
 //! Sending messages.
 //!
-//! On the wire a body is an [`Envelope`], the graph of any nests, the labels of the caller's
-//! handles, and the caller's bytes. The handles are the caller's, and then those in the nests.
+//! On the wire a body is an [`Envelope`], the [packed](crate::packing) handles, and the caller's bytes.
 //! If the body is too long, all but the envelope is a value, whose handle comes last.
 //!
 //! Invariant: a message is sent by one write that fits in the ring, made by its sender. One with too many
@@ -10,13 +9,15 @@
 use std::mem;
 
 use moorings_ipc::{Call, MAX_INLINE_BODY, Request};
-use moorings_types::{CallId, Handles, WorkerId};
+use moorings_types::{self as protocol, CallId, Handles, WorkerId};
 
 use crate::{
     Error, ErrorKind, Handle, Result, Tag, To, Wait, Worker,
+    carried::Carried,
     envelope::Envelope,
-    handle::{labels_of, pack_nests},
     nest::Packed,
+    packing::{Layout, pack_nests, write_carried, write_handles},
+    put_again::carry_too_much,
     session::{Outbox, Session, Step},
 };
 
@@ -38,6 +39,20 @@ impl Parcel<'_> {
     }
 }
 
+/// A long body, which the worker holds until this is dropped.
+struct Wrapper<'a> {
+    session: &'a Session,
+    body: protocol::Handle,
+    /// How many of the handles it has as carried. It is out of date once another thread has carried one more.
+    carried: usize,
+}
+
+impl Drop for Wrapper<'_> {
+    fn drop(&mut self) {
+        let _ = self.session.request(|outbox| outbox.let_go(self.body));
+    }
+}
+
 /// The long message that one send has staged, if any. The node forgets it when this is dropped.
 struct Stage<'a> {
     session: &'a Session,
@@ -49,7 +64,7 @@ type Message = (WorkerId, Handles, Vec<u8>);
 
 impl Stage<'_> {
     /// Stages it again if it has changed, as when another thread has made a handle into a carried one.
-    fn offer(&mut self, outbox: &mut Outbox, message: Message, goal: Goal) -> Result<Offer> {
+    fn offer(&mut self, outbox: &mut Outbox, message: Message) -> Result<Offer> {
         if let Some((staged, _)) = self.staged.take_if(|(_, staged)| *staged != message) {
             outbox.push(&Request::Release { staged, is_sent: false }, true)?;
         }
@@ -59,7 +74,7 @@ impl Stage<'_> {
             self.staged = Some((id, message));
             return Ok(Offer::Staged);
         };
-        let offer = goal.offer(outbox, &Request::Release { staged, is_sent: true })?;
+        let offer = offer_last(outbox, &Request::Release { staged, is_sent: true })?;
         self.staged.take_if(|_| matches!(offer, Offer::Sent));
         Ok(offer)
     }
@@ -76,105 +91,21 @@ impl Drop for Stage<'_> {
 /// What became of a message that was offered to the ring.
 enum Offer {
     Sent,
-    /// It would have been sent.
-    Ready,
     /// It is to be offered again.
     Staged,
     NoRoom,
     MustWrap,
 }
 
-/// How far an offer goes.
-#[derive(Clone, Copy)]
-enum Goal {
-    Ready,
-    Sent,
-}
-
-impl Goal {
-    /// `request` is the one that sends the message.
-    fn offer(self, outbox: &mut Outbox, request: &Request) -> Result<Offer> {
-        Ok(match self {
-            Self::Ready if outbox.would_take(request)? => Offer::Ready,
-            Self::Sent if outbox.offer(request)? => Offer::Sent,
-            _ => Offer::NoRoom,
-        })
-    }
-}
-
-/// A send in two steps, for a caller who has something to do just before the message goes. If this is
-/// dropped sooner, nothing has been sent.
-pub struct Sending<'a> {
-    worker: &'a Worker,
-    addressee: To<'a>,
-    to: WorkerId,
-    /// As they were before `to` was found.
-    doubts: u64,
-    has_waited: bool,
-    tag: Option<&'a Tag>,
-    body: &'a [u8],
-    handles: &'a [&'a Handle],
-    nests: Packed,
-    wrapper: Option<Handle>,
-    stage: Stage<'a>,
-}
-
-impl Sending<'_> {
-    /// Does all but the write that sends it.
-    pub fn prepare(&mut self, wait: Wait) -> Result<()> {
-        self.reach(Goal::Ready, wait)
-    }
-
-    /// Never waits. `false` means that it has to be prepared again.
-    pub fn finish(&mut self) -> Result<bool> {
-        let Self { worker, tag, body, handles, ref nests, .. } = *self;
-        worker.session().check()?;
-        if worker.session().notices().peers.doubts() != self.doubts {
-            return Ok(false);
-        }
-        let (parcel, wrapper) = (Parcel { tag, body, handles, nests }, self.wrapper.as_ref());
-        let offer = worker.offer(self.to, parcel, wrapper, &mut self.stage, Goal::Sent)?;
-        Ok(matches!(offer, Offer::Sent))
-    }
-
-    fn reach(&mut self, goal: Goal, wait: Wait) -> Result<()> {
-        let Self { worker, addressee, tag, body, handles, ref nests, .. } = *self;
-        let (session, parcel) = (worker.session(), Parcel { tag, body, handles, nests });
-        let patience = if parcel.is_long() { wait.with_grace() } else { wait };
-        session.wait_for("the receiver to catch up", patience, || {
-            if mem::replace(&mut self.has_waited, true) && worker.may_be_stale(addressee) {
-                self.to = worker.resolve(addressee, wait)?;
-            }
-            loop {
-                session.check()?;
-                let (is_throttled, doubts_now) = {
-                    let peers = &session.notices().peers;
-                    (peers.throttled.contains(&self.to), peers.doubts())
-                };
-                // A receiver on a silent host never catches up, but its name may be taken over.
-                if mem::replace(&mut self.doubts, doubts_now) != doubts_now {
-                    self.to = worker.resolve(addressee, wait)?;
-                    continue;
-                }
-                if is_throttled {
-                    return Ok(Step::Await(session.shared.notice_signal()));
-                }
-                wait.check_interrupted("the receiver to catch up")?;
-                match worker.offer(self.to, parcel, self.wrapper.as_ref(), &mut self.stage, goal)? {
-                    Offer::NoRoom => return Ok(Step::Await(session.shared.room_signal())),
-                    Offer::MustWrap => self.wrapper = Some(worker.wrap_body(parcel, wait)?),
-                    Offer::Staged => {}
-                    Offer::Ready | Offer::Sent => return Ok(Step::Ready(())),
-                }
-            }
-        })
-    }
+/// `request` is the one that sends the message.
+fn offer_last(outbox: &mut Outbox, request: &Request) -> Result<Offer> {
+    Ok(if outbox.offer(request)? { Offer::Sent } else { Offer::NoRoom })
 }
 
 impl Worker {
     /// Hands `body` and `handles` to another worker. The sender keeps its own handles, and may drop
-    /// them or exit at once. Waits only to know who has a name, or for a slow receiver.
-    /// If it fails, nothing has been sent.
+    /// them or exit at once. Waits only to know who has a name, for a slow receiver, or to put
+    /// again what is carried beyond 1 MiB. If it fails, nothing has been sent.
     pub fn send<'a>(
         &self,
         to: impl Into<To<'a>>,
@@ -197,33 +128,45 @@ impl Worker {
         if self.try_send(addressee, tag, body, handles)? {
             return Ok(());
         }
-        self.begin_send(addressee, tag, body, handles, wait)?.reach(Goal::Sent, wait)
-    }
-
-    /// Finds the receiver, and sends nothing yet.
-    pub fn begin_send<'a>(
-        &'a self,
-        addressee: To<'a>,
-        tag: Option<&'a Tag>,
-        body: &'a [u8],
-        handles: &'a [&'a Handle],
-        wait: Wait,
-    ) -> Result<Sending<'a>> {
         let session = self.session();
         self.admit(handles, wait)?;
-        let doubts = session.notices().peers.doubts();
-        Ok(Sending {
-            worker: self,
-            addressee,
-            to: self.resolve(addressee, wait)?,
-            doubts,
-            has_waited: false,
-            tag,
-            body,
-            handles,
-            nests: pack_nests(handles.iter().copied())?,
-            wrapper: None,
-            stage: Stage { session, staged: None },
+        let mut doubts = session.notices().peers.doubts();
+        let mut to = self.resolve(addressee, wait)?;
+        let copies =
+            carry_too_much(handles).then(|| self.copies_for_a_body(handles, wait)).transpose()?;
+        let copies = copies.as_ref().map(Vec::from_iter);
+        let handles = copies.as_deref().unwrap_or(handles);
+        let parcel = Parcel { tag, body, handles, nests: &pack_nests(handles)? };
+        let (mut wrapper, mut stage) = (None, Stage { session, staged: None });
+        // Putting again may have taken long.
+        let mut has_waited = copies.is_some();
+        let patience = if parcel.is_long() { wait.with_grace() } else { wait };
+        session.wait_for("the receiver to catch up", patience, || {
+            if mem::replace(&mut has_waited, true) && self.may_be_stale(addressee) {
+                to = self.resolve(addressee, wait)?;
+            }
+            loop {
+                session.check()?;
+                let (is_throttled, doubts_now) = {
+                    let peers = &session.notices().peers;
+                    (peers.throttled.contains(&to), peers.doubts())
+                };
+                // A receiver on a silent host never catches up, but its name may be taken over.
+                if mem::replace(&mut doubts, doubts_now) != doubts_now {
+                    to = self.resolve(addressee, wait)?;
+                    continue;
+                }
+                if is_throttled {
+                    return Ok(Step::Await(session.shared.notice_signal()));
+                }
+                wait.check_interrupted("the receiver to catch up")?;
+                match self.offer(to, parcel, wrapper.as_ref(), &mut stage)? {
+                    Offer::NoRoom => return Ok(Step::Await(session.shared.room_signal())),
+                    Offer::MustWrap => wrapper = Some(self.wrap_body(parcel, wait)?),
+                    Offer::Staged => {}
+                    Offer::Sent => return Ok(Step::Ready(())),
+                }
+            }
         })
     }
 
@@ -253,7 +196,7 @@ impl Worker {
             Some(to) if session.has_lease() && is_simple => {
                 let parcel = Parcel { tag, body, handles, nests: &Packed::default() };
                 let stage = &mut Stage { session, staged: None };
-                Ok(matches!(self.offer(to, parcel, None, stage, Goal::Sent)?, Offer::Sent))
+                Ok(matches!(self.offer(to, parcel, None, stage)?, Offer::Sent))
             }
             _ => Ok(false),
         }
@@ -263,21 +206,29 @@ impl Worker {
         &self,
         to: WorkerId,
         parcel: Parcel,
-        wrapper: Option<&Handle>,
+        wrapper: Option<&Wrapper>,
         stage: &mut Stage,
-        goal: Goal,
     ) -> Result<Offer> {
         self.session().request(|outbox| {
             if !outbox.drain() {
                 return Ok(Offer::NoRoom);
             }
+            let mut held = Handles::new();
+            for handle in parcel.handles {
+                if let Some(listed) = handle.listed()? {
+                    held.push(listed);
+                }
+            }
+            let carried = parcel.handles.len() - held.len();
+            let layout =
+                Layout { has_carried: carried > 0, has_nests: !parcel.nests.held.is_empty() };
             let mut bytes = mem::take(&mut outbox.spare_body);
             bytes.clear();
             // A staged message must not depend on what other threads send meanwhile.
             let must_say_name = parcel.is_long() || !outbox.unflushed.has(to);
             let envelope = Envelope {
                 is_wrapped: wrapper.is_some(),
-                has_nests: !parcel.nests.held.is_empty(),
+                layout,
                 tag: parcel.tag,
                 name: self
                     .name()
@@ -285,8 +236,15 @@ impl Worker {
                     .filter(|_| must_say_name && !self.session().is_replaced()),
             };
             envelope.write(&mut bytes);
-            let offer = if wrapper.is_some() || encode_inline(parcel, &mut bytes) {
-                offer_encoded(outbox, to, &bytes, parcel, wrapper, stage, goal)
+            let is_encoded = match wrapper {
+                Some(wrapper) => wrapper.carried == carried,
+                None => encode_inline(parcel, layout, &outbox.carried, &mut bytes)?,
+            };
+            let offer = if is_encoded {
+                // No container has been dropped, so the worker still holds these.
+                parcel.nests.held.iter().for_each(|&inner| held.push(inner));
+                wrapper.inspect(|wrapper| held.push(wrapper.body));
+                offer_encoded(outbox, to, &bytes, held, parcel.is_long().then_some(stage))
             } else {
                 Ok(Offer::MustWrap)
             };
@@ -296,8 +254,15 @@ impl Worker {
         })
     }
 
-    fn wrap_body(&self, Parcel { body, handles, nests, .. }: Parcel, wait: Wait) -> Result<Handle> {
-        self.wrap(&[&nests.graph, &labels_of(handles.iter().copied()), body], wait)
+    fn wrap_body(
+        &self,
+        Parcel { body, handles, nests, .. }: Parcel,
+        wait: Wait,
+    ) -> Result<Wrapper<'_>> {
+        let (session, mut packed) = (self.session(), Vec::new());
+        let carried = session
+            .request(|outbox| write_handles(handles, nests, &outbox.carried, &mut packed))?;
+        Ok(Wrapper { session, body: self.wrap(&[&packed, body], wait)?, carried })
     }
 
     /// Returns once everything sent so far has reached its receiver's host.
@@ -336,16 +301,23 @@ impl Worker {
     }
 }
 
-/// Says whether the body is short enough.
-fn encode_inline(Parcel { body, handles, nests, .. }: Parcel, out: &mut Vec<u8>) -> bool {
-    if nests.graph.len() > MAX_INLINE_BODY {
-        return false;
-    }
-    if !nests.graph.is_empty() {
+/// Says whether the body is short enough. It writes what [`write_handles`] does, but stops early.
+fn encode_inline(
+    Parcel { body, handles, nests, .. }: Parcel,
+    layout: Layout,
+    carried: &Carried,
+    out: &mut Vec<u8>,
+) -> Result<bool> {
+    if layout != Layout::default() {
+        let carried_bytes: u64 = handles.iter().map(|handle| handle.carried_bytes()).sum();
+        if carried_bytes as usize + nests.graph.len() > MAX_INLINE_BODY {
+            return Ok(false);
+        }
+        write_carried(handles, carried, out)?;
         out.extend_from_slice(&nests.graph);
     }
     for handle in handles {
-        if out.len() <= MAX_INLINE_BODY {
+        if out.len() <= MAX_INLINE_BODY && !handle.is_carried() {
             handle.write_label(out);
         }
     }
@@ -353,31 +325,19 @@ fn encode_inline(Parcel { body, handles, nests, .. }: Parcel, out: &mut Vec<u8>)
     if fits {
         out.extend_from_slice(body);
     }
-    fits
+    Ok(fits)
 }
 
 fn offer_encoded(
     outbox: &mut Outbox,
     to: WorkerId,
     body: &[u8],
-    parcel: Parcel,
-    wrapper: Option<&Handle>,
-    stage: &mut Stage,
-    goal: Goal,
+    handles: Handles,
+    stage: Option<&mut Stage>,
 ) -> Result<Offer> {
-    let mut held = Handles::new();
-    for handle in parcel.handles {
-        held.push(handle.held()?);
-    }
-    // No container has been dropped, so the worker still holds these.
-    parcel.nests.held.iter().for_each(|&inner| held.push(inner));
-    if let Some(wrapper) = wrapper {
-        held.push(wrapper.held()?);
-    }
-    let offer = if parcel.is_long() {
-        stage.offer(outbox, (to, held, body.to_vec()), goal)?
-    } else {
-        goal.offer(outbox, &Request::Send { to, handles: held, body, staged_as: None })?
+    let offer = match stage {
+        Some(stage) => stage.offer(outbox, (to, handles, body.to_vec()))?,
+        None => offer_last(outbox, &Request::Send { to, handles, body, staged_as: None })?,
     };
     if matches!(offer, Offer::Sent) {
         outbox.unflushed.note_sent(to);

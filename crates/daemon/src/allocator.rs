@@ -1,10 +1,16 @@
 //! Who gets room in the store, and how much is missing.
 
-use std::{io, mem::take, time::Duration};
+use std::{
+    io,
+    mem::take,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
+use moorings_ipc::MAX_CARRIED_BYTES;
 use moorings_protocol::{CallId, Time, WorkerId};
 use moorings_shm::{
-    BlobMut, Room, Store,
+    Blob, BlobMut, Room, Store, page_bytes,
     store::{Usage, Warmth},
 };
 
@@ -22,6 +28,10 @@ const WAIT_FOR_ARRIVALS: Duration = Duration::from_secs(2);
 const BACK_WITHIN: Duration = Duration::from_secs(10);
 const WINDOWS_TO_FREE: u32 = 4;
 
+/// Long bodies may take this much beyond a full store, so that a worker can always send what it carries.
+/// It keeps no fetch out, or two hosts could each wait for the other to pull its body.
+const RESERVE_BYTES: u64 = 2 * MAX_CARRIED_BYTES;
+
 pub fn open_store(config: &Config) -> io::Result<Store> {
     let limits = Limits::of_this_process();
     let warmth = Warmth {
@@ -37,6 +47,7 @@ pub struct Allocator {
     capacity: u64,
     /// The most that an allocation has been short of since the last eviction.
     shortfall: u64,
+    reserved: Vec<Weak<Blob>>,
     pub precedence: Precedence,
     /// As of the latest chores during which anything waited for room. It is zero without a disk.
     pub arriving_bytes: u64,
@@ -56,6 +67,7 @@ impl Allocator {
             capacity: store.usage().capacity,
             store,
             shortfall: 0,
+            reserved: Vec::new(),
             precedence: Precedence::default(),
             arriving_bytes: 0,
         }
@@ -69,16 +81,25 @@ impl Allocator {
         self.store.usage()
     }
 
-    pub fn used_for_readers(&self) -> u64 {
-        self.store.used_for_readers()
+    /// Room for a long body that a full store has refused, if the reserve has that.
+    pub fn lend_from_reserve(&mut self, len: u64) -> Option<Arc<Blob>> {
+        let fits = self.reserved_bytes() + len.next_multiple_of(page_bytes() as u64)
+            <= RESERVE_BYTES.min(self.capacity / 2);
+        let blob = Arc::new(fits.then(|| self.store.allocate(len, Room::Reserved))??.lend());
+        self.reserved.push(Arc::downgrade(&blob));
+        Some(blob)
     }
 
-    pub fn admits_readers(&self) -> bool {
-        self.used_for_readers() <= self.capacity + self.capacity / 4
+    fn reserved_bytes(&mut self) -> u64 {
+        self.reserved.retain(|blob| blob.strong_count() > 0);
+        let blobs = self.reserved.iter().filter_map(Weak::upgrade);
+        blobs.map(|blob| blob.len().next_multiple_of(page_bytes() as u64)).sum()
     }
 
     pub fn allocate(&mut self, len: u64, room: Room) -> Option<BlobMut> {
         self.note_shortfall(self.usage().used.saturating_add(len).saturating_sub(self.capacity));
+        let room =
+            if room == Room::Fetched { Room::FetchedBesides(self.reserved_bytes()) } else { room };
         let blob = self.store.allocate(len, room);
         if blob.is_none() {
             // Lengths are rounded up, so a refusal can come without a shortfall.

@@ -41,15 +41,27 @@ pub struct CallHandler<'a> {
 
 impl CallHandler<'_> {
     pub fn on_call(&mut self, key @ (worker, id): CallKey, call: Call) -> Result<(), Misuse> {
-        if matches!(call, Call::Allocate { .. } | Call::Create { .. } | Call::AllocateAndPut { .. })
-        {
+        if matches!(
+            call,
+            Call::Allocate { .. }
+                | Call::AllocateBody { .. }
+                | Call::Create { .. }
+                | Call::AllocateAndPut { .. }
+        ) {
             // Room may have come free this very moment, and those that wait have first choice.
             // That can begin a put, so only afterwards is it known whether this call's id is free.
             self.serve_line_for_room();
         }
         let node = self.host.node_mut().filter(|_| !self.calls.is_open(key)).ok_or(Misuse)?;
         let view = node.view().number;
-        let room = |len, purpose, then| Waiting::Room { len, since: self.now, then, purpose };
+        let is_for_a_body = matches!(call, Call::AllocateBody { .. });
+        let room = |len, purpose, then| Waiting::Room {
+            len,
+            since: self.now,
+            then,
+            purpose,
+            is_for_a_body,
+        };
         let (for_put, room_by) =
             (PinUse::Put { waited_for_room: Duration::ZERO }, self.now + ROOM_WAIT);
         let waiting = match call {
@@ -68,7 +80,7 @@ impl CallHandler<'_> {
             Call::Published(call) => {
                 return self.with_publications(|names, means| names.on_call(key, call, means));
             }
-            Call::Allocate { len } => room(len, for_put, None),
+            Call::Allocate { len } | Call::AllocateBody { len } => room(len, for_put, None),
             Call::Create { len } => room(len, PinUse::Array, None),
             Call::AllocateAndPut { len, put, site, to } => {
                 room(len, for_put, Some(NextPut { id: put, site, to }))
@@ -89,32 +101,29 @@ impl CallHandler<'_> {
                 node.wrap(worker, id, blob.len())?;
                 Waiting::Saving { blob, site: "a long message".into(), room_by, retry: None }
             }
-            Call::Resave { handle, .. } if node.has_keepers(handle) => {
+            Call::Resave(handle) if node.has_keepers(handle) => {
                 node.duplicate(worker, handle)?;
                 self.answer(key, Ok(Outcome::Handle(handle)));
                 return Ok(());
             }
-            Call::Resave { handle, .. } if !handle.carried && !node.is_at_hand(handle) => {
+            Call::Resave(handle) if !node.can_fetch_alone(handle) => {
                 node.call_lost(worker, handle)?;
                 self.answer(key, Err(failures::explain(Reason::ValueLost, &Waiting::Peers(None))));
                 return Ok(());
             }
-            Call::Resave { handle, .. }
-                if self.copies.is_only_on_disk(handle.value)
-                    || (node.is_carried(handle.value) && !node.has_copy(handle.value)) =>
-            {
-                self.answer(key, Err(failures::carried_value_spilled()));
+            Call::Resave(handle) if self.copies.is_only_on_disk(handle.value) => {
+                self.answer(key, Err(failures::last_copy_spilled()));
                 return Ok(());
             }
-            Call::Resave { handle, .. } => {
+            Call::Resave(handle) => {
                 let blob = self.copies.blob(handle.value).ok_or(Misuse)?;
                 node.resave(worker, id, handle)?;
-                let site = "a carried value, saved again".into();
+                let site = format!("{}-{}, put again", node.view().cluster, handle.value).into();
                 Waiting::Saving { blob, site, room_by, retry: Some((view, call)) }
             }
             Call::Fetch { handle, slab: None } if self.copies.is_only_on_disk(handle.value) => {
                 node.duplicate(worker, handle)?;
-                Waiting::part(handle, Slab::range(0..handle.size), self.now)
+                Waiting::part(handle, Slab::range(0..handle.size))
             }
             Call::Fetch { handle, slab: None } => {
                 node.fetch(worker, id, handle)?;
@@ -125,7 +134,7 @@ impl CallHandler<'_> {
                     return Err(Misuse);
                 }
                 node.duplicate(worker, handle)?;
-                Waiting::part(handle, part, self.now)
+                Waiting::part(handle, part)
             }
             Call::Flush(receivers) => {
                 node.flush_mail(worker, id, &receivers)?;
@@ -167,8 +176,8 @@ impl CallHandler<'_> {
             self.wait(key, saving);
         }
         match self.calls.waiting(key) {
-            Some(&mut Waiting::Room { len, since, purpose, .. }) => {
-                self.find_room(RoomRequest { call: key, len, since }, purpose)
+            Some(&mut Waiting::Room { len, since, purpose, is_for_a_body, .. }) => {
+                self.find_room(RoomRequest { call: key, len, since }, purpose, is_for_a_body)
             }
             Some(Waiting::Part { handle, part, .. }) => {
                 let (handle, part) = (*handle, part.clone());
@@ -247,14 +256,9 @@ impl CallHandler<'_> {
     }
 
     pub fn on_adopt(&mut self, key: CallKey, value: ValueId) {
-        if let Some(Waiting::Saving { blob, site, retry, .. }) = self.calls.waiting(key) {
+        if let Some(Waiting::Saving { blob, site, .. }) = self.calls.waiting(key) {
             let written = self.workers.progress_with(key.0, blob);
             self.copies.adopt(value, blob.clone(), written, site.clone(), self.now);
-            if let Some((_, Call::Resave { first_id, .. })) = *retry
-                && let Some(node) = self.host.node_mut()
-            {
-                node.note_first_id(value, first_id);
-            }
         }
     }
 
@@ -429,7 +433,7 @@ impl CallHandler<'_> {
         }
     }
 
-    fn find_room(&mut self, request: RoomRequest, mut purpose: PinUse) {
+    fn find_room(&mut self, request: RoomRequest, mut purpose: PinUse, is_for_a_body: bool) {
         let RoomRequest { call: key, len, since } = request;
         if let PinUse::Put { waited_for_room } = &mut purpose {
             *waited_for_room = self.now.saturating_sub(since);
@@ -437,9 +441,12 @@ impl CallHandler<'_> {
         if len > self.copies.allocator.capacity() {
             return self.answer(key, Err(self.store_full(len)));
         }
-        if let Some(room) =
-            self.copies.allocator.grant(request, self.now, |k| self.calls.is_open(k))
-            && let Some(pin) = self.workers.pin(key.0, Arc::new(room.lend()), purpose)
+        let allocator = &mut self.copies.allocator;
+        let room = allocator.grant(request, self.now, |k| self.calls.is_open(k));
+        let blob = room.map(|room| Arc::new(room.lend()));
+        if let Some(blob) =
+            blob.or_else(|| is_for_a_body.then(|| allocator.lend_from_reserve(len))?)
+            && let Some(pin) = self.workers.pin(key.0, blob, purpose)
         {
             self.answer(key, Ok(Outcome::Pinned(pin)));
         }
@@ -468,15 +475,10 @@ impl CallHandler<'_> {
             return self.lend(key, blob, part.span());
         }
         let hosts = self.host.node().map(|node| node.hosts_to_ask(value)).unwrap_or_default();
-        let Some(Waiting::Part { reading, lacking, pull, patience, since, .. }) =
-            self.calls.waiting(key)
+        let Some(Waiting::Part { reading, lacking, pull, patience, .. }) = self.calls.waiting(key)
         else {
             return;
         };
-        let has_room = reading.is_some() || pull.is_some();
-        if !has_room && self.copies.allocator.precedence.holds_back_fetch(*since, self.now) {
-            return;
-        }
         if self.copies.is_only_on_disk(value) {
             if let Some(blob) = self.copies.read_back(value, &part, reading, self.now) {
                 return self.lend(key, blob, 0..part.packed_bytes());

@@ -59,6 +59,7 @@ pub enum Waiting {
         since: Time,
         then: Option<NextPut>,
         purpose: PinUse,
+        is_for_a_body: bool,
     },
     Saving {
         blob: Arc<Blob>,
@@ -85,7 +86,6 @@ pub enum Waiting {
         /// How long either may be quiet while it keeps the other from room. It doubles with each
         /// round, so that a slow one gets to finish.
         patience: Duration,
-        since: Time,
     },
     /// The protocol has it. A ticket's call is kept in case it must be made again in a later view.
     Peers(Option<Call>),
@@ -96,9 +96,9 @@ impl Waiting {
         if let Self::Saving { blob, .. } = self { blob.len() } else { 0 }
     }
 
-    pub fn part(handle: Handle, part: Slab, since: Time) -> Self {
+    pub fn part(handle: Handle, part: Slab) -> Self {
         let (pull, lacking, reading) = Default::default();
-        Self::Part { handle, part, pull, lacking, reading, patience: FIRST_TURN, since }
+        Self::Part { handle, part, pull, lacking, reading, patience: FIRST_TURN }
     }
 }
 

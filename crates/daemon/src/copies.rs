@@ -12,8 +12,7 @@ use std::{
 };
 
 use moorings_protocol::{
-    Body, GroupId, Host, LONG_PUT_BYTES, Node, NodeId, Purpose, RoomPlan, Slab, Table, Time,
-    ValueId, Whereabouts,
+    GroupId, Host, LONG_PUT_BYTES, Node, NodeId, Purpose, Slab, Table, Time, ValueId,
 };
 use moorings_shm::{Blob, BlobMut, Room, Usage, awake_time, store::Prefix};
 use moorings_transport::{Peer, Pull, PullId, Transport};
@@ -60,9 +59,6 @@ pub struct Copies {
     /// One of those is a fetch, so later fetches wait behind it. A message is opened only after its
     /// sender's earlier ones, and would keep for ever the room that they need.
     has_fetch_waiting: bool,
-    /// The carried values that go without room until the next chores. It is absent unless those found
-    /// some, or a bulky parcel has been held back since.
-    postponed: Option<BTreeSet<ValueId>>,
     /// Being pulled for other hosts' puts, or lately so, each with when that began.
     backups: Vec<(ValueId, Instant)>,
     repairs: Repairs,
@@ -82,8 +78,6 @@ struct Wanted {
     sources: Vec<NodeId>,
     purpose: Purpose,
     pull: Option<Pull>,
-    /// The bytes themselves, if they came with a parcel. They then wait only for room.
-    enclosed: Option<Body>,
     lacks_room: bool,
     since: Time,
 }
@@ -102,7 +96,6 @@ impl Copies {
             pulls: FxHashMap::default(),
             without_room: Vec::new(),
             has_fetch_waiting: false,
-            postponed: None,
             backups: Vec::new(),
             repairs: Repairs::default(),
             largest: OnceCell::new(),
@@ -242,14 +235,13 @@ impl Copies {
                 sources: Vec::new(),
                 purpose,
                 pull: None,
-                enclosed: None,
                 lacks_room: false,
                 since: awake_time(),
             }
         });
         let old_sources = replace(&mut wanted.sources, sources);
         let was_running = self.repairs.forget(value, size, &old_sources);
-        (wanted.purpose, wanted.enclosed) = (purpose, None);
+        wanted.purpose = purpose;
         if purpose != Purpose::Backup {
             self.allocator.precedence.forget(Claimant::Backup(value));
         }
@@ -262,33 +254,6 @@ impl Copies {
             }
             None => self.seek(value, 0, host),
         }
-    }
-
-    /// Takes bytes that have come with a parcel, in place of any pull.
-    pub fn unpack(&mut self, value: ValueId, bytes: Body, host: &mut Host) {
-        let had_room = self.wanted.get(&value).is_some_and(|wanted| wanted.pull.is_some());
-        self.stop_wanting(value);
-        let (size, purpose) = (bytes.len() as u64, Purpose::Fetch);
-        // It must not go to the back of the line, behind messages that wait for it.
-        if had_room && let Some(mut room) = self.allocator.allocate(size, Room::Exchanged) {
-            room.as_mut_slice().copy_from_slice(&bytes);
-            return self.on_pulled(value, room.freeze(), host);
-        }
-        let (sources, enclosed) = (Vec::new(), Some(bytes));
-        self.wanted_bytes += size;
-        self.wanted.insert(
-            value,
-            Wanted {
-                size,
-                sources,
-                purpose,
-                pull: None,
-                enclosed,
-                lacks_room: false,
-                since: awake_time(),
-            },
-        );
-        self.seek(value, 0, host);
     }
 
     pub fn on_pulled(&mut self, value: ValueId, blob: Blob, host: &mut Host) {
@@ -310,92 +275,10 @@ impl Copies {
         Some(self.transport.pull_slab(value, part, room, from))
     }
 
-    /// Each should be given to [`Self::seek`] again, after [`Self::plan_room`].
+    /// Each should be given to [`Self::seek`] again.
     pub fn take_without_room(&mut self) -> Vec<ValueId> {
         self.has_fetch_waiting = false;
         take(&mut self.without_room)
-    }
-
-    /// Decides which parcels get room in these chores, and takes back what the others have.
-    pub fn plan_room(&mut self, host: &mut Host, now: Time) {
-        self.postponed = None;
-        let is_short = self.without_room.iter().any(|value| self.is_waiting_fetch(*value));
-        // To borrow the node would keep it awake.
-        let Some(node) = is_short.then(|| host.node_mut()).flatten() else {
-            return self.allocator.precedence.note_parcel(None, now);
-        };
-        let RoomPlan { admitted, postponed, shortage } = self.make_plan(node);
-        self.allocator.note_shortfall(shortage.map_or(0, |shortage| shortage.missing_bytes));
-        self.allocator.precedence.note_parcel(shortage, now);
-        self.put_in_order(&admitted);
-        let movable =
-            Vec::from_iter(postponed.iter().copied().filter(|v| self.is_movable(*v, node)));
-        if !movable.is_empty() {
-            node.set_aside(&movable, |value| self.blobs[&value].as_slice().into());
-        }
-        if node.holds_back_bulky_parcel() || !postponed.is_empty() {
-            self.postponed = Some(postponed);
-            // Backups go last, or they could take the room that a parcel has just been given.
-            let purpose = |value: &_| self.wanted.get(value).map(|wanted| wanted.purpose);
-            self.without_room.sort_by_key(|value| purpose(value) == Some(Purpose::Backup));
-        }
-    }
-
-    fn make_plan(&self, node: &Node) -> RoomPlan {
-        let ahead = self.without_room.iter().take_while(|value| !node.is_only_for_parcels(**value));
-        let fetches = ahead.filter(|value| self.is_waiting_fetch(**value));
-        let fetched: u64 = fetches.map(|value| self.wanted[value].size).sum();
-        node.plan_room(self.allocator.used_for_readers() + fetched, |value| {
-            match self.wanted.get(&value) {
-                Some(wanted) if wanted.pull.is_none() => Whereabouts::LacksRoom,
-                _ if self.is_movable(value, node) => Whereabouts::Movable,
-                _ => Whereabouts::Settled,
-            }
-        })
-    }
-
-    fn is_waiting_fetch(&self, value: ValueId) -> bool {
-        self.wanted.get(&value).is_some_and(|wanted| {
-            wanted.pull.is_none()
-                && wanted.purpose == Purpose::Fetch
-                && wanted.size <= self.allocator.capacity()
-        })
-    }
-
-    fn is_movable(&self, value: ValueId, node: &Node) -> bool {
-        self.blobs.get(&value).is_some_and(|blob| Arc::strong_count(blob) == 1)
-            && node.can_set_aside(value)
-    }
-
-    /// These values trade their places in the line, so that they come in this order.
-    fn put_in_order(&mut self, values: &[ValueId]) {
-        let in_line = BTreeSet::from_iter(self.without_room.iter().copied());
-        let ordered = Vec::from_iter(values.iter().copied().filter(|v| in_line.contains(v)));
-        let mut unplaced = BTreeSet::from_iter(ordered.iter().copied());
-        let among = unplaced.clone();
-        self.without_room.retain(|value| !among.contains(value) || unplaced.remove(value));
-        let places = self.without_room.iter_mut().filter(|value| among.contains(value));
-        places.zip(ordered).for_each(|(place, value)| *place = value);
-    }
-
-    /// Beside a parcel that is bulky or does not fit, only the chores give carried values their room,
-    /// since only they see all.
-    fn is_postponed(&mut self, value: ValueId, host: &Host) -> bool {
-        let Some(node) = host.node() else { return false };
-        if node.holds_back_bulky_parcel() {
-            self.postponed.get_or_insert_default();
-        }
-        self.postponed.as_ref().is_some_and(|postponed| {
-            let is_new = !self.wanted[&value].lacks_room;
-            (is_new || postponed.contains(&value)) && node.is_only_for_parcels(value)
-        })
-    }
-
-    fn gives_way_to_parcel(&self, value: ValueId, host: &Host) -> bool {
-        let Wanted { purpose, since, .. } = self.wanted[&value];
-        matches!(purpose, Purpose::Fetch | Purpose::Prefetch)
-            && self.allocator.precedence.holds_back_fetch(since, awake_time())
-            && host.node().is_some_and(|node| !node.is_only_for_parcels(value))
     }
 
     /// Pulls a wanted value, now or when it is a repair's turn. Hosts that are full of unsaved puts
@@ -575,13 +458,9 @@ impl Copies {
         if self.wanted.get(&value).is_none_or(|wanted| wanted.pull.is_some()) {
             return;
         }
-        let is_postponed = self.is_postponed(value, host);
-        // While nobody can fetch, it keeps its place in the line.
-        self.has_fetch_waiting |= is_postponed && !self.allocator.admits_readers();
-        let must_wait = is_postponed || self.gives_way_to_parcel(value, host);
-        let room = if must_wait { None } else { self.room_to_pull(value, limit, may_give_way) };
+        let room = self.room_to_pull(value, limit, may_give_way);
         let wanted = self.wanted.get_mut(&value).expect("it has just been seen");
-        let Some(mut room) = room else {
+        let Some(room) = room else {
             if wanted.purpose == Purpose::Prefetch {
                 return host.node_mut().into_iter().for_each(|node| node.evict(value));
             }
@@ -596,10 +475,6 @@ impl Copies {
         };
         if take(&mut wanted.lacks_room) && wanted.purpose == Purpose::Backup {
             host.node_mut().into_iter().for_each(|node| node.found_room(value));
-        }
-        if let Some(bytes) = wanted.enclosed.take() {
-            room.as_mut_slice().copy_from_slice(&bytes);
-            return self.on_pulled(value, room.freeze(), host);
         }
         let peers = peers::among(&wanted.sources, host);
         let pull = match wanted.purpose {
@@ -660,14 +535,6 @@ impl Copies {
         let blob =
             self.blobs.get(&value).filter(|_| !is_spilled && !self.withheld.contains(&value));
         blob.map(|blob| blob.len())
-    }
-
-    /// The small copies that are carried here and not kept, with their [sizes](Self::keepable_bytes).
-    pub fn only_carried(&self, node: &Node) -> impl Iterator<Item = (ValueId, u64)> {
-        let small = self.blobs.iter().filter(move |(_, blob)| blob.len() <= node.carry_limit());
-        let carried =
-            small.filter(move |(v, _)| node.is_carried(**v) && node.size_of(**v).is_none());
-        carried.filter_map(|(value, _)| Some((*value, self.keepable_bytes(*value)?)))
     }
 
     pub fn spill(&mut self, bytes: u64, node: &Node, now: Time) {
@@ -787,5 +654,5 @@ fn idle_blob<'a>(
     node: &Node,
 ) -> Option<&'a Arc<Blob>> {
     let is_idle = |blob: &&Arc<Blob>| Arc::strong_count(blob) == 1 && blob.is_whole();
-    blobs.get(&value).filter(is_idle).filter(|_| !node.is_carried(value))
+    blobs.get(&value).filter(is_idle).filter(|_| !node.is_body(value))
 }

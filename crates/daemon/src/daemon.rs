@@ -92,7 +92,7 @@ impl Daemon {
         let settings = Settings {
             capacity,
             store_bytes,
-            carry_limit: config.carry_limit,
+            small_bytes: config.carry_limit,
             ..config.settings.clone()
         };
         let host = Host::new(settings, profile, ClusterId(random()?));

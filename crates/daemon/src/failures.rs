@@ -26,11 +26,6 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
              `moorings ls`, or give the nodes more --memory, or a --spill-directory on a disk \
              that is neither full nor slow",
         ),
-        (Reason::TooLong, _) => (
-            Kind::StoreFull,
-            "the small values that this ticket carries are more than an addressee's whole store, so it \
-             was not made; pass them in parts, or give that node more --memory",
-        ),
         (Reason::Draining, _) => (
             Kind::NotSaved,
             "this host is being drained and takes no new values; put from another host, or restart \
@@ -155,9 +150,8 @@ pub fn dropped_meanwhile() -> Failure {
     Failure::new(Kind::HandleDropped, message)
 }
 
-pub fn carried_value_spilled() -> Failure {
-    let message = "this value came from a host with a higher --carry-limit, and has been spilled \
-                   here; fetch it and try again, and give every host the same limit";
+pub fn last_copy_spilled() -> Failure {
+    let message = "this value is lost but for a copy on this host's disk; fetch it and try again";
     Failure::new(Kind::Unavailable, message)
 }
 

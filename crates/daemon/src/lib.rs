@@ -45,7 +45,6 @@ mod registry;
 mod repairs;
 pub mod report;
 mod restore;
-mod rounds;
 mod session;
 mod spare_room;
 mod spill_order;

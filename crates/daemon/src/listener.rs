@@ -32,7 +32,7 @@ use crate::{
     inbox::{Inbox, Input},
     operations,
     registry::Records,
-    workers::{Newcomer, mailbox_carried_bytes},
+    workers::{Newcomer, mailbox_body_bytes},
 };
 
 const MAX_HELLO_BYTES: usize = 4096;
@@ -51,7 +51,6 @@ pub struct Listener {
 struct Porter {
     inbox: Inbox,
     records: Records,
-    searches: operations::Searches,
     settings: Settings,
     carry_limit: u64,
     mailbox_bytes: u64,
@@ -78,10 +77,9 @@ impl Listener {
         let porter = Arc::new(Porter {
             inbox,
             records,
-            searches: Default::default(),
             settings: config.settings.clone(),
             carry_limit: config.carry_limit,
-            mailbox_bytes: mailbox_carried_bytes(config.memory_bytes),
+            mailbox_bytes: mailbox_body_bytes(config.memory_bytes),
             descriptors: [
                 store.as_fd().try_clone_to_owned()?,
                 bell.try_clone_to_owned()?,
@@ -158,8 +156,8 @@ impl Porter {
         match postcard::from_bytes::<Hello>(&body).map_err(io::Error::other)?.purpose {
             Purpose::Operate(operation) => {
                 let commander = Commander(Arc::new(stream));
-                let Self { inbox, records, searches, .. } = self;
-                let answer = operations::perform(inbox, records, searches, operation, &commander);
+                let Self { inbox, records, .. } = self;
+                let answer = operations::perform(inbox, records, operation, &commander);
                 (&*commander.0).write_all(&framed(&answer))
             }
             Purpose::Work { name, replace } => match self.admit(&stream, name, replace) {

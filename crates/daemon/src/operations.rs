@@ -15,7 +15,6 @@ use moorings_protocol::{
     WorkerId,
 };
 use moorings_shm::awake_time;
-use rustc_hash::FxHashMap;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 
@@ -32,16 +31,9 @@ use crate::{
         Member, OutOfReach, PAGE, Repair, Restored, Roll, Status, Ticket, Value, Why, page_of,
     },
     restore::{Plan, Recollection},
-    rounds::Rounds,
-    spare_room::{self, Carried, SpareRoom},
+    spare_room,
     survey::{Cancellation, Question, Share, Topic},
 };
-
-/// Of the values that were saved again from one, the rest show their holders by id alone.
-const MOST_NAMED_VALUES: usize = 100;
-
-/// Of the carried values whose keepers are asked whether they still have them.
-const CARRIED_PER_QUESTION: usize = 100_000;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const CANCEL_POLLS: u32 = 100;
@@ -61,20 +53,10 @@ const LISTEN_FOR_MEMBERS: Duration = Duration::from_secs(4);
 
 type Result<T> = std::result::Result<T, Failure>;
 
-/// The searches for values that were saved again from an id. Each names the members not to wait for.
-pub type Searches = Rounds<(ValueId, Vec<Missing>), Result<Arc<Search>>>;
-
-pub struct Search {
-    view: Arc<View>,
-    /// Each value is behind its first id and its own.
-    found: Surveyed<Vec<(ValueId, ValueId, Value)>>,
-}
-
 /// Gives the answer as JSON.
 pub fn perform(
     inbox: &Inbox,
     records: &Records,
-    searches: &Searches,
     operation: Operation,
     commander: &Commander,
 ) -> Result<String> {
@@ -98,10 +80,7 @@ pub fn perform(
         Operation::TicketsAfter { ticket } => {
             cluster.tickets_after(ticket.map(|id| cluster.parse(&id)).transpose()?).map(text)
         }
-        Operation::Why { value } => cluster.why(cluster.parse(&value)?, searches).map(text),
-        Operation::Holders { value } => {
-            cluster.holders(cluster.parse(&value)?).map(|(why, _)| text(why))
-        }
+        Operation::Why { value } => cluster.why(cluster.parse(&value)?).map(text),
         Operation::Cancel { ticket } => cluster.cancel(cluster.parse(&ticket)?).map(text),
         Operation::Drain => {
             cluster.drain().map(|()| text(json!({ "drained": cluster.me.to_string() })))
@@ -248,16 +227,7 @@ impl<'a> Cluster<'a> {
         topic: Topic,
         concerns: impl Fn(&View, NodeId) -> bool,
     ) -> Result<Surveyed<T>> {
-        self.survey_without(Vec::new(), topic, concerns)
-    }
-
-    /// The same, but these members are not waited for a second time.
-    fn survey_without<T: DeserializeOwned>(
-        &mut self,
-        mut missing: Vec<Missing>,
-        topic: Topic,
-        concerns: impl Fn(&View, NodeId) -> bool,
-    ) -> Result<Surveyed<T>> {
+        let mut missing = Vec::new();
         let (mut newest, mut agree_by) = (self.view.number, None);
         let (mut common, mut tries) = (None::<Box<View>>, 0);
         loop {
@@ -384,7 +354,7 @@ impl<'a> Cluster<'a> {
         let answers = surveyed.findings.iter_mut();
         let room =
             answers.filter_map(|(node, host)| Some((*node, host.spare_room.take()?))).collect();
-        let irreplaceable = self.irreplaceable(room);
+        let irreplaceable = spare_room::irreplaceable(&self.view, &room);
         let hosts = view.members.iter().map(|(node, member)| {
             let host = surveyed.findings.remove(node).unwrap_or_default();
             counts += &host.counts;
@@ -426,34 +396,6 @@ impl<'a> Cluster<'a> {
             irreplaceable: irreplaceable.iter().map(NodeId::to_string).collect(),
         };
         Ok(status.with_slow_hosts())
-    }
-
-    /// If any answer is missing, what has not been found in its group by then counts twice.
-    fn irreplaceable(&self, mut hosts: BTreeMap<NodeId, SpareRoom>) -> Vec<NodeId> {
-        let carriers = spare_room::carriers_that_matter(&self.view, &hosts);
-        if !carriers.is_empty() {
-            let carried = asking::ask::<Carried>(self.inbox, carriers, Question::Carried);
-            let values = BTreeSet::from_iter(carried.given.values().flat_map(|it| &it.values));
-            let values = Vec::from_iter(values.into_iter().copied());
-            let (mut listed, mut missing) = (FxHashMap::default(), carried.missing);
-            for page in values.chunks(CARRIED_PER_QUESTION) {
-                if !missing.is_empty() {
-                    break;
-                }
-                let groups = BTreeSet::from_iter(page.iter().map(|value| value.group()));
-                let keepers =
-                    hosts.iter().filter(|(_, it)| groups.iter().any(|id| it.describes(*id)));
-                let keepers = keepers.map(|(node, _)| *node).collect();
-                let kept: Answers<Vec<(ValueId, u64)>> =
-                    asking::ask(self.inbox, keepers, Question::Kept(page.to_vec()));
-                listed.extend(kept.given.into_values().flatten());
-                missing = kept.missing;
-            }
-            for (node, carried) in carried.given {
-                hosts.entry(node).and_modify(|host| host.count_carried(carried, &listed));
-            }
-        }
-        spare_room::irreplaceable(&self.view, &hosts)
     }
 
     /// A host that has joined, by the word of the registry or of any member, can't be asked until this
@@ -538,77 +480,20 @@ impl<'a> Cluster<'a> {
         values
     }
 
-    /// A handle shows the id that its value was first saved under, which may since have been freed.
-    fn why(&mut self, id: ValueId, searches: &Searches) -> Result<Why> {
-        let (mut why, missing) = self.holders(id)?;
-        let search = searches.share((id, missing), |askers| self.search(askers).map(Arc::new))?;
-        self.view = search.view.clone();
-        let Surveyed { findings, missing, is_of_one_view, .. } = &search.found;
-        let found = findings.values().flatten().filter(|(first, ..)| *first == id);
-        for (index, (_, id, mut value)) in found.cloned().enumerate() {
-            if index < MOST_NAMED_VALUES {
-                self.complete_holders(id, &mut value, missing);
-            }
-            why.saved_again.push(value);
-        }
-        if !why.stored && why.out_of_reach.is_none() {
-            why.value = why.saved_again.pop();
-            why.stored = why.value.is_some();
-            if !why.stored && !is_of_one_view {
-                return Err(no_agreement());
-            } else if !why.stored {
-                self.check_every_group_answered(missing)?;
-            }
-        }
-        Ok(why)
-    }
-
-    fn search(&mut self, askers: Vec<(ValueId, Vec<Missing>)>) -> Result<Search> {
-        let (ids, missing): (_, Vec<_>) = askers.into_iter().unzip();
-        let missing = BTreeMap::from_iter(missing.into_iter().flatten().map(|it| (it.node, it)));
-        // Another asker may have seen a later view.
-        *self = Self::reach(self.inbox)?;
-        let missing = missing.into_values().collect();
-        let found = self.survey_without(missing, Topic::SavedAgain(ids), |_, _| true)?;
-        Ok(Search { view: self.view.clone(), found })
-    }
-
-    /// A value may have been saved again in any group.
-    fn check_every_group_answered(&self, missing: &[Missing]) -> Result<()> {
-        let is_out = |node: &NodeId| is_missing(missing, *node) || self.view.has_expelled(*node);
-        let groups = self.view.groups.values().filter(|group| group.keepers.iter().all(is_out));
-        let silent = BTreeSet::from_iter(groups.flat_map(|it| &it.keepers));
-        if silent.is_empty() {
-            return Ok(());
-        }
-        let hosts = Vec::from_iter(silent.into_iter().map(NodeId::to_string)).join(" or ");
-        let message = format!(
-            "no host that answered keeps this value, but there was no answer from {hosts}, where it \
-             may have been saved again; try again when they are back"
-        );
-        Err(Failure::new(FailureKind::Unavailable, message))
-    }
-
     fn complete_holders(&self, id: ValueId, value: &mut Value, missing: &[Missing]) {
         let is_listed = value.holder_count.is_some();
         self.name_holders(id, &mut value.holders, is_listed, missing);
         value.holder_count = is_listed.then_some(value.holders.len());
     }
 
-    fn holders(&mut self, id: ValueId) -> Result<(Why, Vec<Missing>)> {
+    fn why(&mut self, id: ValueId) -> Result<Why> {
         // Anyone may know of a group that is newer than this node's view.
         let may_keep = |view: &View, node| {
             !view.knows_group(id.group()) || view.group_of(id).is_some_and(|g| g.names(node))
         };
         let Surveyed { findings, missing, is_of_one_view, lost: spoiled, .. } =
             self.survey::<Option<Value>>(Topic::Listing(id), may_keep)?;
-        let mut why = Why {
-            id: self.whole_id(id),
-            stored: true,
-            value: None,
-            out_of_reach: None,
-            saved_again: Vec::new(),
-        };
+        let mut why = Why { id: self.whole_id(id), stored: true, value: None, out_of_reach: None };
         let keepers = self.view.group_of(id).map_or(&[][..], |group| &group.keepers);
         let is_out =
             |keeper: &NodeId| is_missing(&missing, *keeper) || self.view.has_expelled(*keeper);
@@ -642,7 +527,7 @@ impl<'a> Cluster<'a> {
         } else {
             return Err(no_agreement());
         }
-        Ok((why, missing))
+        Ok(why)
     }
 
     fn whole_id(&self, value: ValueId) -> String {

@@ -3,16 +3,11 @@
 //! The largest put or backup that has been refused has the *claim*. Once a smaller one has been refused
 //! too, later ones give way to it. But it may never fit, or fit only after they have gone through.
 //!
-//! A parcel that waits for room has the claim before any of those, since it is looked at less often than they
-//! are. It never times out to be tried again, so it asks afresh now and then. Later fetches give way to it
-//! too, but they may be what a program needs before it lets go. So they do only until the claim has once
-//! gone a moment without a gain. That moment is longer if the parcel's last claim gained, and not enough.
-//!
 //! Invariant: nothing gives way for long to a claim that is not getting nearer to its room.
 
-use std::{mem::take, time::Duration};
+use std::time::Duration;
 
-use moorings_protocol::{Shortage, Time, ValueId};
+use moorings_protocol::{Time, ValueId};
 
 use crate::calls::CallKey;
 
@@ -23,17 +18,10 @@ const GAIN_WITHIN: Duration = Duration::from_secs(5);
 /// Those that may overdraw the store give way for this long, and then go on for as long.
 const PAUSE: Duration = Duration::from_secs(2);
 
-/// Fetches wait this long for a parcel's next gain, unless its last claim gained.
-const QUICK_GAIN_WITHIN: Duration = Duration::from_secs(1);
-
-const PARCEL_ASKS_EVERY: Duration = Duration::from_secs(30);
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Claimant {
     Put(CallKey),
     Backup(ValueId),
-    /// Known by one of its values.
-    Parcel(ValueId),
 }
 
 #[derive(Clone, Copy)]
@@ -48,13 +36,6 @@ pub struct Precedence {
     claim: Option<Claim>,
     /// Whoever was waiting when a claim lapsed has none, or a crowd would hold the line one by one.
     lapsed_at: Time,
-    /// Of the parcel that is nearest to its room.
-    parcel: Option<Request>,
-    /// Its present claim has gained.
-    has_parcel_gained: bool,
-    /// How long fetches wait for each of that claim's gains, and when they stop. They don't start again.
-    patience: Duration,
-    fetches_wait_until: Time,
 }
 
 struct Claim {
@@ -83,44 +64,14 @@ impl Precedence {
         })
     }
 
-    /// Whether a fetch that began at `since` must give way to a parcel.
-    pub fn holds_back_fetch(&self, since: Time, now: Time) -> bool {
-        self.claim.as_ref().is_some_and(|claim| {
-            matches!(claim.request.by, Claimant::Parcel(_))
-                && claim.request.since <= since
-                && now < self.fetches_wait_until
-        })
-    }
-
     /// On a host that spills, fetches and backups are hardly ever refused, and can keep any room from
     /// coming free. They may also be what a program needs before it lets go of anything, so they only
     /// pause.
     pub fn pauses_overdrafts(&self, besides: ValueId, now: Time) -> bool {
         self.claim.as_ref().is_some_and(|claim| {
             let pauses = now.saturating_sub(claim.made_at).as_millis() / PAUSE.as_millis();
-            let is_parcel = matches!(claim.request.by, Claimant::Parcel(_));
-            !is_parcel && claim.request.by != Claimant::Backup(besides) && pauses % 2 == 1
+            claim.request.by != Claimant::Backup(besides) && pauses % 2 == 1
         })
-    }
-
-    /// In each of the chores, with what the parcel that is nearest to its room still lacks, if any does.
-    pub fn note_parcel(&mut self, shortage: Option<Shortage>, now: Time) {
-        let by = shortage.map(|shortage| Claimant::Parcel(shortage.value));
-        let is_over =
-            |old: &mut Request| Some(old.by) != by || old.since + PARCEL_ASKS_EVERY <= now;
-        if let Some(old) = self.parcel.take_if(is_over) {
-            self.forget(old.by);
-            self.has_parcel_gained &= Some(old.by) == by;
-        }
-        if let Some((by, shortage)) = by.zip(shortage) {
-            if self.parcel.is_none() {
-                let gains_slowly = take(&mut self.has_parcel_gained);
-                self.patience = if gains_slowly { GAIN_WITHIN } else { QUICK_GAIN_WITHIN };
-                self.fetches_wait_until = now + self.patience;
-            }
-            let request = *self.parcel.get_or_insert(Request { by, len: u64::MAX, since: now });
-            self.note_refusal(request, shortage.missing_bytes, now);
-        }
     }
 
     pub fn note_refusal(&mut self, request: Request, missing: u64, now: Time) {
@@ -128,11 +79,6 @@ impl Precedence {
             if claim.request.by == request.by {
                 if missing < claim.missing - claim.missing / GAIN_SHARE {
                     (claim.gained_at, claim.missing) = (now, missing);
-                    let is_parcel = matches!(request.by, Claimant::Parcel(_));
-                    self.has_parcel_gained |= is_parcel;
-                    if is_parcel && now < self.fetches_wait_until {
-                        self.fetches_wait_until = now + self.patience;
-                    }
                 }
                 return;
             }
@@ -179,31 +125,6 @@ mod tests {
             precedence.note_refusal(small, 10, now);
         }
         precedence.holds_back(&small, Time::from_secs(12))
-    }
-
-    /// The tenths of a second in which a new fetch gives way to a parcel that lacks so much.
-    fn fetches_held(tenths: u64, missing_at: impl Fn(u64) -> u64) -> Vec<u64> {
-        let (mut precedence, value) = (Precedence::default(), ValueId::new(GroupId(1), 1));
-        let is_held = |&tenth: &u64| {
-            let now = Time::from_millis(100 * tenth);
-            precedence.note_parcel(Some(Shortage { missing_bytes: missing_at(tenth), value }), now);
-            precedence.holds_back_fetch(now, now)
-        };
-        (0..tenths).filter(is_held).collect()
-    }
-
-    #[test]
-    fn a_late_gain_does_not_make_fetches_wait_again() {
-        let held = fetches_held(300, |tenth| 1 << (20 - tenth / 60));
-        assert_eq!(held, Vec::from_iter(0..10));
-    }
-
-    #[test]
-    fn a_parcel_that_gains_slowly_has_fetches_wait_for_its_next_claim() {
-        let held = fetches_held(450, |tenth| 1 << (20 - tenth / 40));
-        assert_eq!(held, Vec::from_iter((0..10).chain(300..450)));
-        let held = fetches_held(450, |_| 1000);
-        assert_eq!(held, Vec::from_iter((0..10).chain(300..310)));
     }
 
     #[test]

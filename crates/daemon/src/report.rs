@@ -235,8 +235,6 @@ pub struct Inventory {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Value {
     pub id: String,
-    /// If it was saved again, the id that its handles show.
-    pub first_id: Option<String>,
     pub nbytes: u64,
     pub owner: String,
     pub backups: Vec<String>,
@@ -317,8 +315,6 @@ pub struct Why {
     pub stored: bool,
     pub value: Option<Value>,
     pub out_of_reach: Option<OutOfReach>,
-    /// The other values whose handles show this id. If the first has been freed, one of them is `value`.
-    pub saved_again: Vec<Value>,
 }
 
 /// What is known of a value that no keeper can describe, or that is lost.

@@ -79,9 +79,9 @@ pub struct Session {
     marks: Range<u64>,
     notices: Backlog,
     deliveries: Backlog,
-    /// For each unread delivery with carried values, where it ends in the stream, and their size.
-    carried: VecDeque<(u64, u64)>,
-    carried_bytes: u64,
+    /// For each unread delivery with a long body, where it ends in the stream, and the size of that.
+    bodies: VecDeque<(u64, u64)>,
+    body_bytes: u64,
     mailbox_full: bool,
 }
 
@@ -135,8 +135,8 @@ impl Session {
             marks,
             notices: Backlog::default(),
             deliveries: Backlog::default(),
-            carried: VecDeque::new(),
-            carried_bytes: 0,
+            bodies: VecDeque::new(),
+            body_bytes: 0,
             mailbox_full: false,
         })
     }
@@ -162,17 +162,17 @@ impl Session {
     }
 
     pub fn deliver(&mut self, delivery: &Delivery) {
-        let carried = match delivery {
+        let body_len = match delivery {
             Delivery::Message { handles, .. } => {
-                handles.iter().filter(|h| h.carried).map(|h| h.size).sum()
+                handles.last().filter(|last| last.is_body).map_or(0, |body| body.size)
             }
             Delivery::Exhausted(_) => 0,
         };
         let backlog = &mut self.deliveries;
         frame::encode(delivery, &mut backlog.bytes);
-        if carried > 0 {
-            self.carried.push_back((backlog.written_ever + backlog.len(), carried));
-            self.carried_bytes += carried;
+        if body_len > 0 {
+            self.bodies.push_back((backlog.written_ever + backlog.len(), body_len));
+            self.body_bytes += body_len;
         }
     }
 
@@ -293,22 +293,22 @@ impl Session {
     }
 
     /// Writes what fits. Returns whether the mailbox is full, if that has changed.
-    pub fn write(&mut self, carried_limit: u64, waker: &mut Waker) -> Option<bool> {
+    pub fn write(&mut self, body_limit: u64, waker: &mut Waker) -> Option<bool> {
         self.notices.write(|bytes| self.shared.write_notices(bytes));
         self.deliveries.write(|bytes| {
             let (len, sleeper) = self.shared.write_deliveries(bytes);
             waker.add(sleeper);
             len
         });
-        while let Some(&(end, size)) = self.carried.front()
+        while let Some(&(end, size)) = self.bodies.front()
             && end <= self.shared.deliveries_read()
         {
-            self.carried_bytes -= size;
-            self.carried.pop_front();
+            self.body_bytes -= size;
+            self.bodies.pop_front();
         }
         let scale = if self.mailbox_full { 2 } else { 1 };
         let full = self.deliveries.len() * scale > MAILBOX_BYTES
-            || self.carried_bytes.saturating_mul(scale) > carried_limit;
+            || self.body_bytes.saturating_mul(scale) > body_limit;
         (std::mem::replace(&mut self.mailbox_full, full) != full).then_some(full)
     }
 
@@ -322,7 +322,7 @@ impl Session {
 
     pub fn end_membership(&mut self) {
         self.is_member = false;
-        (self.deliveries, self.carried, self.staged) = Default::default();
-        (self.carried_bytes, self.mailbox_full) = (0, false);
+        (self.deliveries, self.bodies, self.staged) = Default::default();
+        (self.body_bytes, self.mailbox_full) = (0, false);
     }
 }

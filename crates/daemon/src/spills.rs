@@ -64,8 +64,8 @@ pub enum DiskEvent {
 pub struct Spills {
     directory: PathBuf,
     disk: Arc<Disk>,
-    /// A value of up to this size can travel with its handle, and may then have no other copy.
-    carry_limit: u64,
+    /// No value of up to this size is worth a file.
+    small_bytes: u64,
     to_write: mpsc::Sender<(ValueId, Weak<Blob>)>,
     to_read: mpsc::Sender<Weak<Reading>>,
     /// The copies in memory that are large enough, but for those that are being written.
@@ -87,7 +87,7 @@ pub struct Spills {
 
 impl Spills {
     pub fn start(directory: &Path, config: &Config, inbox: &Inbox) -> io::Result<Self> {
-        let (carry_limit, bad_block_after) = (config.carry_limit, config.settings.expel_after);
+        let (small_bytes, bad_block_after) = (config.carry_limit, config.settings.expel_after);
         let tell = |inbox: Inbox| move |event| inbox.send(Input::Disk(event));
         let [on_damage, on_written, on_read] = [(); 3].map(|()| tell(inbox.clone()));
         let disk = Disk::open(directory, bad_block_after, move |value| {
@@ -123,7 +123,7 @@ impl Spills {
             next_search: Time::ZERO,
             failure: None,
             disk,
-            carry_limit,
+            small_bytes,
             to_write,
             to_read,
         })
@@ -131,7 +131,7 @@ impl Spills {
 
     /// The copy has come into memory, or a worker has fetched it.
     pub fn note_use(&mut self, value: ValueId, size: u64, rank: Rank) {
-        if size > self.carry_limit && !self.writing.contains_key(&value) {
+        if size > self.small_bytes && !self.writing.contains_key(&value) {
             let is_written = self.files.contains_key(&value);
             self.order.put_last(value, if is_written { Rank::Written } else { rank });
         }

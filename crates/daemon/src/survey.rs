@@ -21,7 +21,7 @@ use crate::{
         Value, holder_id, page_of,
     },
     restore::Recollection,
-    spare_room::{Carried, SpareRoom},
+    spare_room::SpareRoom,
     spills::Spills,
     workers::Workers,
 };
@@ -70,10 +70,6 @@ pub enum Question {
     Linger(String, Duration),
     /// `annals::Page`: some of the node's entries, or none if it has no others.
     Annals { except: BTreeSet<Digest> },
-    /// `Carried`
-    Carried,
-    /// `Vec<(ValueId, u64)>`: those of these that the node keeps, with their sizes.
-    Kept(Vec<ValueId>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -88,9 +84,6 @@ pub enum Topic {
     TicketsAfter(Option<TicketId>),
     /// `Option<Value>`
     Listing(ValueId),
-    /// `Vec<(ValueId, ValueId, Value)>`: those whose handles show one of these ids in place of their
-    /// own. Each is behind that id and its own.
-    SavedAgain(BTreeSet<ValueId>),
 }
 
 /// One node's share of a survey. Shares add up to the whole only if they go by one view, and each is whole.
@@ -167,11 +160,6 @@ pub fn answer(
             serde_json::to_vec(&())
         }
         Question::Annals { ref except } => serde_json::to_vec(&names.records().annals.page(except)),
-        Question::Carried => serde_json::to_vec(&Carried::of(part, copies)),
-        Question::Kept(ref values) => {
-            let kept = values.iter().filter_map(|value| Some((value, node.size_of(*value)?)));
-            serde_json::to_vec(&Vec::from_iter(kept))
-        }
         Question::Recollect => {
             serde_json::to_vec(&Recollection::new(host, workers, names, &hearings.past_claims))
         }
@@ -239,16 +227,6 @@ impl Survey<'_> {
             }
             Topic::TicketsAfter(after) => serde_json::to_value(self.tickets_after(after)),
             Topic::Listing(value) => serde_json::to_value(self.describe(value, usize::MAX)),
-            Topic::SavedAgain(ref ids) => {
-                let describe =
-                    |(value, first)| Some((first, value, self.describe(value, usize::MAX)?));
-                serde_json::to_value(Vec::from_iter(
-                    self.node
-                        .saved_again()
-                        .filter(|(_, first)| ids.contains(first))
-                        .filter_map(describe),
-                ))
-            }
         };
         let findings = findings?;
         serde_json::to_vec(&Share {
@@ -393,7 +371,6 @@ impl Survey<'_> {
         let is_silent = |node| self.part.missing.contains(&Missing { node, is_silent: true });
         Some(Value {
             id: format!("{}-{value}", view.cluster),
-            first_id: listing.first_id.map(|first| format!("{}-{first}", view.cluster)),
             nbytes: listing.size,
             owner: owner.to_string(),
             backups: keepers_where(&|keeper| keeper != owner),
@@ -409,7 +386,7 @@ impl Survey<'_> {
     fn holdings(&self, value: ValueId) -> Vec<(String, Holding)> {
         let node = self.node;
         let (me, mut holdings) = (node.id(), Vec::new());
-        for hold in node.local_holds(value).into_iter().filter(|hold| !hold.carried) {
+        for hold in node.local_holds(value) {
             let mut add = |kind, id, name| {
                 let holding = Holding { name, ..holding(node, kind, id, me, Duration::ZERO) };
                 holdings.push((qualified(node, holder_id(me, hold.holder)), holding));

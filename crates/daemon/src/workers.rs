@@ -25,14 +25,14 @@ use crate::{
     waker::Waker,
 };
 
-/// Senders are throttled once this much of carried values waits for a worker, or this share of a
+/// Senders are throttled once this much of long bodies waits for a worker, or this share of a
 /// small store. A share alone would let a few slow receivers fill a store of any size, and so hold
 /// up everyone's puts.
-const MAILBOX_CARRIED_BYTES: u64 = 32 << 20;
+const MAILBOX_BODY_BYTES: u64 = 32 << 20;
 const MAILBOX_SHARE_OF_STORE: u64 = 4;
 
-pub fn mailbox_carried_bytes(memory_bytes: u64) -> u64 {
-    MAILBOX_CARRIED_BYTES.min(memory_bytes / MAILBOX_SHARE_OF_STORE)
+pub fn mailbox_body_bytes(memory_bytes: u64) -> u64 {
+    MAILBOX_BODY_BYTES.min(memory_bytes / MAILBOX_SHARE_OF_STORE)
 }
 
 const EXPELLED_REMEMBERED: usize = 16;
@@ -59,7 +59,7 @@ pub struct Workers {
     settings: Settings,
     poller: Poller,
     waker: Waker,
-    mailbox_carried_bytes: u64,
+    mailbox_body_bytes: u64,
     sessions: FxHashMap<WorkerId, Session>,
     silence: Silence<WorkerId>,
     next_look: Time,
@@ -84,7 +84,7 @@ impl Workers {
             settings: settings.clone(),
             poller,
             waker: Waker::start()?,
-            mailbox_carried_bytes: mailbox_carried_bytes(memory_bytes),
+            mailbox_body_bytes: mailbox_body_bytes(memory_bytes),
             sessions: FxHashMap::default(),
             silence: Silence::of_workers(settings),
             next_look: Time::ZERO,
@@ -332,7 +332,7 @@ impl Workers {
         while let Some(worker) = self.written_to.pop() {
             let session = self.sessions.get_mut(&worker);
             if let Some(is_full) =
-                session.and_then(|s| s.write(self.mailbox_carried_bytes, &mut self.waker))
+                session.and_then(|s| s.write(self.mailbox_body_bytes, &mut self.waker))
             {
                 return Some((worker, is_full));
             }

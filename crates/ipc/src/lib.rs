@@ -14,15 +14,18 @@ pub mod frame;
 use std::{ops::Range, path::PathBuf, time::Duration};
 
 use moorings_types::{
-    CallId, ClusterId, Handle, Handles, NodeId, Slab, Ticket, TicketId, ValueId, WorkerId,
+    CallId, ClusterId, Handle, Handles, NodeId, Slab, Ticket, TicketId, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 20;
+pub const VERSION: u32 = 21;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
+
+/// A worker's fetches make it carry no more than this, and no body takes more.
+pub const MAX_CARRIED_BYTES: u64 = 1 << 20;
 
 /// The node closes the connection of a worker that announces a longer frame.
 pub const MAX_FRAME: usize = 64 << 20;
@@ -84,10 +87,6 @@ pub enum Operation {
     Why {
         value: String,
     },
-    /// The same without the values that were saved again from it, for which every host must be asked.
-    Holders {
-        value: String,
-    },
     Cancel {
         ticket: String,
     },
@@ -110,7 +109,7 @@ pub struct Welcome {
     pub worker: WorkerId,
     /// Of two workers that have had one name, the later has the higher number.
     pub claim: u64,
-    /// After a whole fetch of a value up to this size, the worker sends [`Request::Carry`].
+    /// After a whole fetch of a value up to this size, the worker may carry it.
     pub carry_limit: u64,
     /// How much of the store a worker's unread messages should take.
     pub mailbox_bytes: u64,
@@ -150,8 +149,6 @@ pub enum Request<'a> {
     Drop(Handle),
     /// Makes one more handle like this one.
     Duplicate(Handle),
-    /// Turns one listed handle into a carried one. Sent while the whole fetch is still pinned.
-    Carry(Handle),
     /// Only the first `len` bytes of this allocation are written so far. Saying so lets a put start,
     /// and its backup follow, while the worker is still copying.
     Written {
@@ -221,11 +218,13 @@ pub enum Call {
     /// An `Allocate`, and at once a `Put` of it as the call `put`, so that the backup gets ready while
     /// the worker wakes and writes. Both are answered. Nothing counts as [`Request::Written`] yet.
     AllocateAndPut { len: u64, put: CallId, site: String, to: Vec<NodeId> },
-    /// Makes an allocation into a value that is carried from birth, with no backup. Gives `Handle`.
+    /// An `Allocate` for a long body. A full store still has a little room for those.
+    AllocateBody { len: u64 },
+    /// Makes an allocation into a long body, which has no backup. Gives `Handle`.
     Wrap { pin: u64 },
-    /// Saves a carried or lost value on two hosts again. Gives a new listed `Handle`, under a new value
-    /// id, or for any other value a duplicate.
-    Resave { handle: Handle, first_id: ValueId },
+    /// Saves a lost value again, from this host's spare. Gives a new `Handle`, under a new value id,
+    /// or for any other value a duplicate.
+    Resave(Handle),
     /// Gives `Pinned`: the whole value, or just a slab. That is packed if it had to travel, and is
     /// otherwise its span of this host's copy. The pin's length says which, where they differ.
     Fetch { handle: Handle, slab: Option<Slab> },

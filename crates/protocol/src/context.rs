@@ -11,7 +11,6 @@ use crate::{
     CallId, Event, Flaw, Handle, Handles, Holder, Message, NodeId, Outcome, Purpose, Reason,
     Settings, TicketId, Time, ValueId, View, WorkerId,
     holder::{Handoff, HoldKind},
-    mail::Lane,
 };
 
 /// The room that a queue keeps once a burst has passed.
@@ -48,9 +47,8 @@ pub(crate) enum Signal {
     StartOver(ValueId),
     /// The last holder on this node has let go of it.
     Unheld(ValueId),
-    CarriedBytesArrived(ValueId),
-    /// A parcel with these handles is no longer held back: it has been opened or discarded.
-    Dequeued(Lane, Handles),
+    /// This long body is in the store.
+    BodyArrived(ValueId),
     /// A ticket call is about to fail because this value is lost.
     CallLost(ValueId),
     /// This node keeps the value, so it needs the bytes.

@@ -1,50 +1,35 @@
 //! Why this host has a value's bytes, where it gets them, and when it lets them go.
 //!
-//! Keeping, fetching and carrying all use one copy and one pull. Each only records its reason and asks
+//! Keeping, fetching and long bodies all use one copy and one pull. Each only records its reason and asks
 //! for a review, which does whatever the reasons together call for.
 //!
-//! Invariant: a copy that is kept, fetched or carried is never discarded. A complete copy with none of
+//! Invariant: a copy that is kept, fetched or a held body is never discarded. A complete copy with none of
 //! those reasons is a *spare*, which stays while anyone here holds the value or is expected to,
 //! unless it is evicted.
 //!
-//! One that is carried only by parcels that are held back can be *set aside*: it leaves the store, and
-//! waits beside it for room. The handoffs of such parcels are covered once the bytes are *at hand*, in the
-//! store or beside it. Those may then be the last, so they are *vouched for*: never dropped while a parcel
-//! has them. Only so many are. The rest stay with their senders too, and are dropped in place of being set aside.
+//! A long body has no keepers. It is pulled from its sender, which holds it until it is here.
 //!
 //! A repair keeps a fetched copy only within the host's capacity. The room beyond that is for fetches,
-//! and a kept copy would never leave it. But one that a worker carries, or may be about to, can't go.
+//! and a kept copy would never leave it.
 //! Nor does a repair keep an old copy that is on the disk, since that may have gone bad unseen.
 //! Either may be the last good one, so it stays as a spare until its *replacement* has come.
 //!
-//! Once this node has called a value lost, it fetches it for no listed handle, whatever bytes are here.
+//! Once this node has called a value lost, it fetches it no more, whatever bytes are here.
 //! A spare that a keeper may not count, or whose value is lost, is *withheld*: it serves only this host.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     mem::{replace, take},
 };
 
 use smallvec::smallvec;
 
 use crate::{
-    Body, Event, Flaw, Handle, Holder, LocalHold, Message, NodeId, Outcome, Purpose, Reason, Table,
+    Event, Flaw, Handle, Holder, LocalHold, Message, NodeId, Outcome, Purpose, Reason, Table,
     ValueId,
     context::{CallKey, Context, Signal, calls_of},
-    holder::{Entries, HoldKind},
-    mail::Lane,
-    room::{limit_for_fetches, room_for_all},
+    holder::{Entries, Handoff, HoldKind},
 };
-
-/// Enclosures wait for room outside the store, and any number of workers may send to a full host. Those
-/// beyond this many bytes are dropped, and pulled when there is room. Their senders still have them.
-/// What has been set aside counts too.
-const MOST_ENCLOSED_BYTES: usize = 32 << 20;
-
-/// All that is vouched for may come to be set aside. Only enclosures have the last part of this, so that
-/// a long message that is being pulled does not take it all.
-const MOST_VOUCHED_BYTES: u64 = 96 << 20;
-const MOST_VOUCHED_BYTES_UNLESS_ENCLOSED: u64 = MOST_VOUCHED_BYTES - MOST_ENCLOSED_BYTES as u64;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Copies {
@@ -54,11 +39,7 @@ pub(crate) struct Copies {
     fetches: BTreeMap<CallKey, Handle>,
     /// The size of all the copies that are [`Keeping::Kept`].
     kept_bytes: u64,
-    /// The length of all that are [`Bytes::Enclosed`].
-    enclosed_bytes: usize,
-    /// The size of all that are vouched for, which includes those.
-    vouched_bytes: u64,
-    /// Never forgotten, even in an expulsion, since a carried handle can bring the bytes at any time.
+    /// Never forgotten, even in an expulsion, since a former owner's aimed put can bring the bytes late.
     called_lost: BTreeSet<ValueId>,
     /// Those that a `publish` here has found no keeper can read, which the view does not show.
     lost_on_disk: BTreeSet<ValueId>,
@@ -72,26 +53,18 @@ struct LocalCopy {
     fits: bool,
     /// The driver has written these bytes to its disk.
     is_spilled: bool,
-    /// Only while the bytes are here, and are neither kept nor carried.
+    /// Only while the bytes are here, and are not kept.
     is_withheld: bool,
     /// The bytes that are to be kept. Present exactly while those are awaited beside withheld ones.
     replacement: Option<Bytes>,
     keeping: Keeping,
-    carriers: Entries,
+    /// Only of a long body.
+    holders: Entries,
     fetches: BTreeSet<CallKey>,
-    arriving: BTreeMap<Lane, Arriving>,
-    /// Its part of [`Copies::vouched_bytes`], while some are arriving. Without one, none of them is covered.
-    vouched_bytes: Option<u64>,
+    /// The handoffs of a long body that has yet to come.
+    arriving: Vec<Handoff>,
     /// The member that aimed a put at this host. It says when it no longer has the value.
     expected_from: Option<NodeId>,
-}
-
-/// The carried handles to one value in a lane's held-back parcels.
-#[derive(Clone, Debug, Default, Hash)]
-struct Arriving {
-    handles: usize,
-    /// The handoffs of the newest, by number, until the bytes are vouched for.
-    uncovered: VecDeque<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -100,15 +73,7 @@ enum Bytes {
     Wanted,
     /// What the driver was last asked to do.
     Pulling(Vec<NodeId>, Purpose),
-    /// So many came with a parcel, and the driver has yet to store them.
-    Enclosed(usize),
     Here,
-}
-
-impl Bytes {
-    fn enclosed(&self) -> Option<usize> {
-        if let Self::Enclosed(length) = self { Some(*length) } else { None }
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -130,13 +95,7 @@ impl LocalCopy {
     }
 
     fn is_awaited_by_a_worker(&self) -> bool {
-        self.carriers.is_held() || !self.fetches.is_empty()
-    }
-
-    /// A worker says that it carries a small value only after its fetch has ended.
-    fn may_be_carried(&self, cx: &Context) -> bool {
-        self.carriers.is_held()
-            || (self.bytes == Bytes::Here && self.size <= cx.settings().carry_limit)
+        self.holders.is_held() || !self.fetches.is_empty()
     }
 
     fn serve(&mut self, cx: &mut Context, value: ValueId) {
@@ -160,32 +119,7 @@ impl LocalCopy {
     }
 
     fn cover_arriving(&mut self, cx: &mut Context) {
-        for ((sender, _), arriving) in &mut self.arriving {
-            for number in take(&mut arriving.uncovered) {
-                cx.signal(Signal::Cover((sender.node, number), self.size));
-            }
-        }
-    }
-
-    /// The nodes that still hold the bytes for a parcel here.
-    fn senders(&self) -> impl Iterator<Item = NodeId> {
-        let lanes = self.arriving.iter().filter(|(_, arriving)| !arriving.uncovered.is_empty());
-        lanes.map(|((sender, _), _)| sender.node)
-    }
-
-    fn is_only_for_parcels(&self) -> bool {
-        !self.arriving.is_empty() && self.fetches.is_empty() && self.keeping == Keeping::No
-    }
-
-    /// Whether every carried handle to it is in a parcel that is held back.
-    fn is_carried_only_by_parcels(&self) -> bool {
-        let mut arriving = BTreeMap::<Holder, usize>::new();
-        for ((_, holder), Arriving { handles, .. }) in &self.arriving {
-            *arriving.entry(*holder).or_default() += handles;
-        }
-        self.carriers.describe(true).all(|hold| {
-            hold.in_transit == 0 && arriving.get(&hold.holder) == Some(&(hold.handles as usize))
-        })
+        take(&mut self.arriving).into_iter().for_each(|it| cx.signal(Signal::Cover(it, self.size)));
     }
 }
 
@@ -202,13 +136,13 @@ impl Copies {
 
 /// The reasons.
 impl Copies {
-    /// Records bytes that the driver already has. Unless the handle is carried, this node keeps them.
+    /// Records bytes that the driver already has. Unless they are a long body, this node keeps them.
     pub fn adopt(&mut self, handle: Handle) {
-        let keeping = if handle.carried { Keeping::No } else { Keeping::Kept };
+        let keeping = if handle.is_body { Keeping::No } else { Keeping::Kept };
         let copy =
             LocalCopy { size: handle.size, bytes: Bytes::Here, keeping, ..LocalCopy::default() };
         assert!(self.copies.insert(handle.value, Box::new(copy)).is_none(), "an id was used twice");
-        self.kept_bytes += if handle.carried { 0 } else { handle.size };
+        self.kept_bytes += if handle.is_body { 0 } else { handle.size };
     }
 
     /// Leads to [`Signal::Arrived`].
@@ -261,94 +195,36 @@ impl Copies {
         }
     }
 
-    pub fn acquire(&mut self, cx: &mut Context, handle: Handle, holder: Holder, kind: HoldKind) {
-        debug_assert!(handle.carried);
-        let copy = self.copy_of(handle);
-        copy.carriers.add(holder, kind);
-        copy.stop_replacing(cx, handle.value);
-        copy.serve(cx, handle.value);
+    pub fn acquire(&mut self, body: Handle, holder: Holder, kind: HoldKind) {
+        debug_assert!(body.is_body);
+        self.copy_of(body).holders.add(holder, kind);
     }
 
     pub fn release(&mut self, cx: &mut Context, handle: Handle, holder: Holder, kind: HoldKind) {
-        if self.copies.get_mut(&handle.value).is_some_and(|c| c.carriers.remove(holder, kind)) {
+        if self.copies.get_mut(&handle.value).is_some_and(|c| c.holders.remove(holder, kind)) {
             cx.signal(Signal::Review(handle.value));
         }
     }
 
     pub fn release_handles_of(&mut self, cx: &mut Context, workers: &BTreeSet<u32>) {
         for value in
-            self.copies.keys_where(|_, c| c.carriers.holders_among(workers).next().is_some())
+            self.copies.keys_where(|_, c| c.holders.holders_among(workers).next().is_some())
         {
-            let carriers = &mut self.copies.get_mut(&value).expect("it was just seen").carriers;
-            for holder in carriers.holders_among(workers).collect::<Vec<_>>() {
-                carriers.remove_handles(holder);
+            let holders = &mut self.copies.get_mut(&value).expect("it was just seen").holders;
+            for holder in holders.holders_among(workers).collect::<Vec<_>>() {
+                holders.remove_handles(holder);
             }
             cx.signal(Signal::Review(value));
         }
     }
 
-    /// For a parcel that is held back. Its sender may have the only bytes, so it holds on until they
-    /// are vouched for, or the parcel is [dequeued](Self::on_dequeued).
-    pub fn on_handoff(
-        &mut self,
-        cx: &mut Context,
-        handle: Handle,
-        (lane, number): (Lane, u64),
-        enclosed: Option<Body>,
-    ) {
-        let copy = self.copy_of(handle);
-        let arriving = copy.arriving.entry(lane).or_default();
-        arriving.handles += 1;
-        arriving.uncovered.push_back(number);
-        let (is_here, was_at_hand) = (copy.bytes == Bytes::Here, self.is_at_hand(handle.value));
-        let enclosed = enclosed.filter(|it| self.enclosed_bytes + it.len() <= MOST_ENCLOSED_BYTES);
-        let is_taken = enclosed.is_some() && self.vouch(cx, handle.value, enclosed.as_ref());
-        if !is_here {
-            if let Some(bytes) = enclosed.filter(|_| is_taken && !was_at_hand) {
-                self.set_bytes(handle.value, Bytes::Enclosed(bytes.len()));
-                cx.emit(Event::Unpack { value: handle.value, bytes });
-            }
-            cx.signal(Signal::Review(handle.value));
+    /// The sender has the only bytes, so it holds on until they are here, or nobody here wants them.
+    pub fn on_body(&mut self, cx: &mut Context, body: Handle, handoff: Handoff) {
+        self.copy_of(body).arriving.push(handoff);
+        if cx.has(Flaw::DeliverWithoutBody) {
+            self.copy_of(body).cover_arriving(cx);
         }
-        if !is_taken && (was_at_hand || cx.has(Flaw::CarriedWithoutBytes)) {
-            self.vouch(cx, handle.value, None);
-        }
-    }
-
-    /// Covers the arriving handoffs of bytes that are at hand, unless too many would be vouched for.
-    fn vouch(&mut self, cx: &mut Context, value: ValueId, enclosed: Option<&Body>) -> bool {
-        let copy = self.copies.get_mut(&value).expect("the caller has seen it");
-        if copy.vouched_bytes.is_none() {
-            let (length, limit) = match enclosed {
-                Some(bytes) => (bytes.len() as u64, MOST_VOUCHED_BYTES),
-                None => (copy.size, MOST_VOUCHED_BYTES_UNLESS_ENCLOSED),
-            };
-            if self.vouched_bytes.saturating_add(length) > limit {
-                return false;
-            }
-            copy.vouched_bytes = Some(length);
-            self.vouched_bytes += length;
-        }
-        copy.cover_arriving(cx);
-        true
-    }
-
-    /// For one handle of the lane's oldest parcel, which has been opened or discarded.
-    pub fn on_dequeued(&mut self, cx: &mut Context, handle: Handle, lane: Lane) {
-        let Some(copy) = self.copies.get_mut(&handle.value) else { return };
-        let Some(arriving) = copy.arriving.get_mut(&lane) else { return };
-        arriving.handles -= 1;
-        if arriving.uncovered.len() > arriving.handles
-            && let Some(number) = arriving.uncovered.pop_front()
-        {
-            cx.signal(Signal::Cover((lane.0.node, number), handle.size));
-        }
-        if arriving.handles == 0 {
-            copy.arriving.remove(&lane);
-        }
-        if copy.arriving.is_empty() {
-            self.vouched_bytes -= copy.vouched_bytes.take().unwrap_or(0);
-        }
+        cx.signal(Signal::Review(body.value));
     }
 
     fn set_keeping(&mut self, value: ValueId, keeping: Keeping) {
@@ -363,8 +239,7 @@ impl Copies {
         let copy = self.copies.get_mut(&value).expect("the caller has seen it");
         (copy.is_spilled, copy.replacement) = (false, None);
         copy.is_withheld &= bytes == Bytes::Here;
-        self.enclosed_bytes += bytes.enclosed().unwrap_or(0);
-        self.enclosed_bytes -= replace(&mut copy.bytes, bytes).enclosed().unwrap_or(0);
+        copy.bytes = bytes;
     }
 
     fn copy_of(&mut self, handle: Handle) -> &mut LocalCopy {
@@ -379,7 +254,6 @@ impl Copies {
         let Some(copy) = self.copies.get(&value) else { return };
         match (copy.is_needed(), copy.bytes == Bytes::Here) {
             (true, true) => self.serve_waiting(cx, value),
-            (true, false) if copy.bytes.enclosed().is_some() && copy.carriers.is_held() => {}
             (true, false) => self.seek(cx, value),
             (false, false) if copy.expected_from.is_some() => self.seek(cx, value),
             (false, true) if copy.expected_from.is_some() || is_held() => {}
@@ -421,22 +295,6 @@ impl Copies {
         self.review(cx, value, || false);
     }
 
-    /// The bytes wait beside the store as an enclosure's do, or are pulled again when they have room.
-    pub fn set_aside(&mut self, cx: &mut Context, value: ValueId, read: impl FnOnce() -> Body) {
-        if !self.can_set_aside(value) {
-            return;
-        }
-        cx.emit(Event::Discard(value));
-        if self.vouch(cx, value, None) {
-            let bytes = read();
-            self.set_bytes(value, Bytes::Enclosed(bytes.len()));
-            cx.emit(Event::Unpack { value, bytes });
-        } else {
-            self.set_bytes(value, Bytes::Wanted);
-        }
-        cx.signal(Signal::Review(value));
-    }
-
     /// Withholds a fetched copy, so that its repair waits for room like any other.
     pub fn pull_again(&mut self, cx: &mut Context, value: ValueId) {
         if let Some(copy) = self.copies.get_mut(&value)
@@ -464,7 +322,7 @@ impl Copies {
 
     /// From now on peers find that this host lacks the value, and no pull from before still arrives.
     pub fn start_over(&mut self, cx: &mut Context, value: ValueId) {
-        let Some(copy) = self.copies.get_mut(&value).filter(|copy| !copy.may_be_carried(cx)) else {
+        let Some(copy) = self.copies.get_mut(&value) else {
             return;
         };
         copy.expected_from = None;
@@ -515,17 +373,16 @@ impl Copies {
         let is_being_replaced = copy.replacement.is_some();
         let lacks_room = copy.keeping == Keeping::Awaited(Purpose::Repair)
             && !copy.fits
-            && !copy.may_be_carried(cx)
             && self.kept_bytes.saturating_add(copy.size) > cx.settings().capacity;
         if matches!(copy.keeping, Keeping::Awaited(_)) && !lacks_room && !is_being_replaced {
             self.set_keeping(value, Keeping::Kept);
             cx.signal(Signal::Arrived(value));
         }
-        if !self.copies[&value].arriving.is_empty() {
-            self.vouch(cx, value, None);
-            cx.signal(Signal::CarriedBytesArrived(value));
-        }
         let copy = self.copies.get_mut(&value).expect("the caller has seen it");
+        if !copy.arriving.is_empty() {
+            copy.cover_arriving(cx);
+            cx.signal(Signal::BodyArrived(value));
+        }
         for key in take(&mut copy.fetches) {
             self.end_fetch(cx, key, Ok(Outcome::Fetched(value)));
         }
@@ -549,7 +406,7 @@ impl Copies {
             _ => keepers_to_ask(cx, value),
         };
         let mut sources = Vec::new();
-        for source in copy.senders().chain(keepers) {
+        for source in copy.arriving.iter().map(|(sender, _)| *sender).chain(keepers) {
             sources.extend((cx.is_member(source) && !sources.contains(&source)).then_some(source));
         }
         if sources.is_empty() {
@@ -591,8 +448,6 @@ impl Copies {
 
     fn discard(&mut self, cx: &mut Context, value: ValueId) {
         let mut copy = self.copies.remove(&value).expect("the caller has seen it");
-        self.enclosed_bytes -= copy.bytes.enclosed().unwrap_or(0);
-        self.vouched_bytes -= copy.vouched_bytes.unwrap_or(0);
         assert!(!copy.is_needed(), "{value} is still needed");
         cx.emit(Event::Discard(value));
         copy.cover_arriving(cx);
@@ -605,43 +460,6 @@ impl Copies {
         self.size_of(value).is_some()
     }
 
-    /// Whether the bytes are here, or wait on this host for room.
-    pub fn is_at_hand(&self, value: ValueId) -> bool {
-        self.copies.get(&value).is_some_and(|c| matches!(c.bytes, Bytes::Here | Bytes::Enclosed(_)))
-    }
-
-    /// Whether the carried values among these could not all be here at once, even in an empty store.
-    /// The last to come is let in unless the others have taken it a quarter beyond its size.
-    pub fn could_never_take(&self, handles: &[Handle], store_bytes: u64) -> bool {
-        let carried = || handles.iter().filter(|handle| handle.carried);
-        if room_for_all(carried()) <= store_bytes {
-            return false;
-        }
-        let mut seen = BTreeSet::new();
-        let distinct = Vec::from_iter(carried().filter(|handle| seen.insert(handle.value)));
-        let Some(last) = distinct.iter().rfind(|h| !self.has(h.value)) else { return false };
-        let is_too_much_before = |last: &&Handle| {
-            let others = distinct.iter().copied().filter(|h| h.value != last.value);
-            room_for_all(others) > limit_for_fetches(store_bytes)
-        };
-        // Those that are here may be set aside, and the parcel's own last then comes last.
-        distinct.iter().any(|handle| handle.size > store_bytes)
-            || [last].into_iter().chain(distinct.last()).any(is_too_much_before)
-    }
-
-    /// Whether the bytes are wanted for parcels that have come, and for nothing else.
-    pub fn is_only_for_parcels(&self, value: ValueId) -> bool {
-        self.copies.get(&value).is_some_and(|copy| copy.is_only_for_parcels())
-    }
-
-    pub fn can_set_aside(&self, value: ValueId) -> bool {
-        self.copies.get(&value).is_some_and(|copy| {
-            copy.bytes == Bytes::Here
-                && copy.is_only_for_parcels()
-                && copy.is_carried_only_by_parcels()
-        })
-    }
-
     /// Absent unless the bytes are here.
     pub fn size_of(&self, value: ValueId) -> Option<u64> {
         self.copies.get(&value).filter(|copy| copy.bytes == Bytes::Here).map(|copy| copy.size)
@@ -649,7 +467,7 @@ impl Copies {
 
     /// Whether a fetch through this handle fails, even if the bytes are here.
     pub fn refuses(&self, handle: Handle) -> bool {
-        !handle.carried && self.called_lost.contains(&handle.value)
+        self.called_lost.contains(&handle.value)
     }
 
     pub fn is_lost_on_disk(&self, value: ValueId) -> bool {
@@ -662,7 +480,7 @@ impl Copies {
 
     pub fn has_handle(&self, holder: Holder, handle: Handle) -> bool {
         let copy = self.copies.get(&handle.value);
-        copy.is_some_and(|copy| copy.size == handle.size && copy.carriers.has_handle(holder))
+        copy.is_some_and(|copy| copy.size == handle.size && copy.holders.has_handle(holder))
     }
 
     pub fn is_open(&self, key: CallKey) -> bool {
@@ -691,17 +509,17 @@ impl Copies {
         self.copies.values().filter(|copy| copy.bytes == Bytes::Here).map(|copy| copy.size)
     }
 
-    pub fn carriers_of(&self, value: ValueId) -> impl Iterator<Item = LocalHold> {
-        self.copies.get(&value).into_iter().flat_map(|copy| copy.carriers.describe(true))
+    pub fn holders_of_body(&self, value: ValueId) -> impl Iterator<Item = LocalHold> {
+        self.copies.get(&value).into_iter().flat_map(|copy| copy.holders.describe())
     }
 
     pub fn handles_of_workers(&self) -> u64 {
-        self.copies.values().map(|copy| copy.carriers.handles_of_workers()).sum()
+        self.copies.values().map(|copy| copy.holders.handles_of_workers()).sum()
     }
 
     /// Entries in every table that empties.
     pub fn len(&self) -> usize {
-        self.copies.len() + self.fetches.len() + usize::from(self.vouched_bytes > 0)
+        self.copies.len() + self.fetches.len()
     }
 }
 
@@ -790,31 +608,6 @@ mod tests {
     }
 
     #[test]
-    fn a_fetched_copy_that_may_be_carried_stays_though_its_repair_has_no_room() {
-        let settings = Settings { capacity: 0, carry_limit: 100, ..Settings::default() };
-        let (mut copies, mut cx) = (Copies::default(), with_settings(settings));
-        let value = handle(1).value;
-        copies.keep(&mut cx, handle(1), Purpose::Repair);
-        copies.fetch(&mut cx, CALL, handle(1));
-        copies.pulled(&mut cx, value);
-        copies.review(&mut cx, value, || true);
-        assert!(!cx.signals().contains(&Signal::PullAgain(value)));
-    }
-
-    #[test]
-    fn a_fetched_copy_that_may_be_carried_stays_though_its_keepers_lose_theirs() {
-        let settings = Settings { carry_limit: 100, ..Settings::default() };
-        let (mut copies, mut cx) = (Copies::default(), with_settings(settings));
-        let value = handle(1).value;
-        copies.fetch(&mut cx, CALL, handle(1));
-        copies.pulled(&mut cx, value);
-        copies.review(&mut cx, value, || true);
-        copies.start_over(&mut cx, value);
-        copies.review(&mut cx, value, || true);
-        assert!(copies.has(value), "the worker's `Carry` would get it expelled");
-    }
-
-    #[test]
     fn a_copy_that_the_driver_found_room_for_is_not_pulled_again() {
         let settings = Settings { capacity: 0, ..Settings::default() };
         let (mut copies, mut cx) = (Copies::default(), with_settings(settings));
@@ -824,56 +617,6 @@ mod tests {
         copies.pulled(&mut cx, value);
         copies.review(&mut cx, value, || false);
         assert!(cx.signals().contains(&Signal::Arrived(value)));
-    }
-
-    #[test]
-    fn only_so_many_enclosures_wait_for_room_and_the_rest_are_pulled() {
-        let (mut copies, mut cx) = (Copies::default(), context(D));
-        let carried = |serial| Handle { carried: true, ..handle(serial) };
-        let is_taken = |copies: &mut Copies, cx: &mut Context, serial| {
-            let (handle, half) = (carried(serial), vec![0; MOST_ENCLOSED_BYTES / 2]);
-            copies.acquire(cx, handle, Holder::Worker(1), HoldKind::Handle);
-            let lane = (crate::WorkerId { node: A, index: 1 }, Holder::Worker(1));
-            copies.on_handoff(cx, handle, (lane, serial), Some(half.into()));
-            copies.review(cx, handle.value, || false);
-            let last = cx.events().pop();
-            assert!(matches!(last, Some(Event::Unpack { .. } | Event::Pull { .. })));
-            copies.is_at_hand(handle.value)
-        };
-        assert_eq!([1, 2, 3].map(|n| is_taken(&mut copies, &mut cx, n)), [true, true, false]);
-        copies.pulled(&mut cx, handle(1).value);
-        copies.release(&mut cx, carried(2), Holder::Worker(1), HoldKind::Handle);
-        copies.review(&mut cx, handle(2).value, || false);
-        assert_eq!([4, 5, 6].map(|n| is_taken(&mut copies, &mut cx, n)), [true, true, false]);
-    }
-
-    /// Leaves one of 32 MiB here for a parcel from A alone. Says whether its handoff was covered.
-    fn hold_back(copies: &mut Copies, cx: &mut Context, serial: u64) -> (Handle, bool) {
-        let handle = Handle { carried: true, size: 32 << 20, ..handle(serial) };
-        copies.adopt(handle);
-        copies.acquire(cx, handle, LANE.1, HoldKind::Handle);
-        copies.on_handoff(cx, handle, (LANE, serial), None);
-        (handle, cx.signals().contains(&Signal::Cover((A, serial), handle.size)))
-    }
-
-    const LANE: Lane = (crate::WorkerId { node: A, index: 1 }, Holder::Worker(1));
-
-    #[test]
-    fn only_so_much_is_set_aside_and_the_rest_stays_with_its_sender() {
-        let (mut copies, mut cx) = (Copies::default(), context(D));
-        let held = [1, 2, 3].map(|serial| hold_back(&mut copies, &mut cx, serial));
-        assert_eq!(held.map(|(_, is_covered)| is_covered), [true, true, false]);
-        for (Handle { value, size, .. }, is_covered) in held {
-            copies.set_aside(&mut cx, value, || vec![0].into());
-            copies.review(&mut cx, value, || false);
-            let next = match is_covered {
-                true => Event::Unpack { value, bytes: vec![0].into() },
-                false => Event::Pull { value, size, sources: vec![A], purpose: Purpose::Fetch },
-            };
-            assert_eq!(cx.events(), [Event::Discard(value), next]);
-        }
-        copies.on_dequeued(&mut cx, held[0].0, LANE);
-        assert!(hold_back(&mut copies, &mut cx, 4).1);
     }
 
     #[test]

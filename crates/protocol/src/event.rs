@@ -36,18 +36,6 @@ pub enum Event {
         sources: Vec<NodeId>,
         purpose: Purpose,
     },
-    /// Give this carried value's bytes to [`crate::Host::enclose`] before taking another event, so
-    /// that they go ahead of its parcel. If they don't, the receiver pulls them.
-    Enclose {
-        to: NodeId,
-        value: ValueId,
-    },
-    /// These came with a parcel, and replace any pull. Store them as soon as there is room, whatever
-    /// becomes of their sender, and call [`crate::Node::pulled`].
-    Unpack {
-        value: ValueId,
-        bytes: Body,
-    },
     /// Stop pulling and serving the value. Its memory is free once no worker has it pinned.
     Discard(ValueId),
     /// Stop any pull, and tell peers that this host lacks the value, though its workers can still read
@@ -115,10 +103,8 @@ pub enum Reason {
     /// The last backup went while an open ticket was being made. The ticket is withdrawn, and its id
     /// must not be tried again: the withdrawal could overtake that, and end it.
     BackupGone,
-    /// The put was abandoned while its backups had no room.
+    /// The put was abandoned while its backups had no room. Or an open ticket has none, and is withdrawn.
     BackupFull,
-    /// An addressee's store could never take the values that the ticket carries. It is withdrawn.
-    TooLong,
     /// This host is being drained, so it owns nothing new.
     Draining,
     Abandoned,

@@ -18,7 +18,7 @@ pub const WORKER: Holder = Holder::Worker(7);
 pub const TICKET: TicketId = TicketId { maker: WorkerId { node: C, index: 7 }, serial: 1 };
 
 pub fn handle(serial: u64) -> Handle {
-    Handle { value: ValueId::new(GROUP, serial), size: 100, carried: false }
+    Handle { value: ValueId::new(GROUP, serial), size: 100, is_body: false }
 }
 
 /// The context of one of four members.

@@ -513,14 +513,6 @@ impl Host {
         self.node.as_ref().inspect(|node| node.expect(handles.map(|handle| handle.value)));
     }
 
-    /// The answer to an [`Event::Enclose`].
-    pub fn enclose(&mut self, to: NodeId, value: ValueId, bytes: &[u8]) {
-        let Some(view) = self.node.as_ref().map(|node| node.view().number) else { return };
-        if self.links.entry(to).or_default().can_enclose(bytes.len()) {
-            self.transmit(to, view, Some(Message::Enclosure { value, bytes: bytes.into() }));
-        }
-    }
-
     pub fn sent_mail(&self) -> SentMail {
         let handoffs = |peer| self.node.as_ref().map_or(0, |node| node.handoffs_to(peer));
         SentMail(
@@ -629,7 +621,7 @@ impl Host {
     }
 
     fn transmit(&mut self, to: NodeId, view: u64, message: Option<Message>) {
-        let is_parcel = matches!(message, Some(Message::Parcel(_) | Message::Enclosure { .. }));
+        let is_parcel = matches!(message, Some(Message::Parcel(_)));
         let link = self.links.entry(to).or_default();
         let length = link.push(view, message);
         if !is_parcel {

@@ -19,12 +19,6 @@ const BACKLOG_LIMIT: usize = 4 << 20;
 /// The links to peers that don't answer share this much more. It has to last until a dead one is expelled.
 const EXTRA_FOR_THE_UNHEARD: usize = 128 << 20;
 
-/// Carried values go with their parcels unless the link would then keep more than this. Senders are
-/// throttled long before, but one message can carry gigabytes, and go to every host.
-const ENCLOSING_LIMIT: usize = 32 << 20;
-
-/// A carried value of this size is a long body. It waits in the sender's store, and counts as backlog.
-const LEAST_BODY_BYTES: u64 = 32 << 10;
 /// Bodies for peers that don't answer may take this share of the store, all together.
 const BODIES_SHARE_OF_STORE: u64 = 4;
 /// After this many bytes of bodies an acknowledgement goes without waiting for the window.
@@ -90,8 +84,8 @@ pub(crate) type Place = (u64, u64);
 
 fn body_bytes_of(message: &Message) -> usize {
     let Message::Parcel(parcel) = message else { return 0 };
-    let body = parcel.handles.last().filter(|last| last.carried && last.size >= LEAST_BODY_BYTES);
-    body.map_or(0, |body| body.size as usize)
+    // It waits in the sender's store, and counts as backlog.
+    parcel.long_body().map_or(0, |body| body.size as usize)
 }
 
 impl Link {
@@ -194,10 +188,6 @@ impl Link {
 
     pub fn backlog(&self) -> usize {
         self.outgoing.len() - self.forgotten
-    }
-
-    pub fn can_enclose(&self, length: usize) -> bool {
-        self.backlog() + length <= ENCLOSING_LIMIT
     }
 
     pub fn last_parcel(&self) -> Place {

@@ -1,9 +1,8 @@
 //! This node's workers, and the parcels between workers.
 //!
 //! Invariants: the parcels from one worker to another are opened once and in order, and none before
-//! the bytes of what it carries are here. A message that has reached this host with those bytes is
-//! opened whatever becomes of its sender, unless they were too many to [set aside](crate::copies).
-//! A sender that was throttled is resumed as soon as its
+//! its long body is here. A message that has reached this host whole is opened whatever becomes of
+//! its sender, unless an earlier one has not. A sender that was throttled is resumed as soon as its
 //! receiver and the link have room, or the receiver is gone. A receiver that follows a sender is told
 //! that it is exhausted only after the last of its parcels, and as soon as that is so.
 
@@ -14,11 +13,9 @@ use std::{
 };
 
 use crate::{
-    Body, Content, Event, Flaw, Holder, Message, NodeId, Outcome, Parcel, Reason, ValueId,
-    WorkerId,
+    Content, Event, Flaw, Message, NodeId, Outcome, Parcel, Reason, ValueId, WorkerId,
     context::{CallKey, Context, Signal, calls_of},
     holder::HoldKind,
-    room::is_bulky,
     withdrawals::Share,
 };
 
@@ -30,12 +27,10 @@ pub(crate) struct Mail {
     mailboxes: BTreeMap<u32, Mailbox>,
     /// One for every member, this node included.
     flows: BTreeMap<NodeId, Flow>,
-    /// Parcels that wait for carried bytes, or behind one that does.
-    held_back: BTreeMap<Pair, HeldBack>,
-    /// Each of those pairs, under the one value that its first parcel waits for now.
+    /// Parcels that wait for their long bodies, or behind one that does.
+    held_back: BTreeMap<Pair, VecDeque<Parcel>>,
+    /// Each of those pairs, under the body of its first parcel.
     awaited: BTreeSet<(ValueId, Pair)>,
-    /// How many of those parcels are [bulky](crate::room).
-    bulky: usize,
     awaiting_receipts: BTreeMap<CallKey, Receipts>,
     /// By sender and receiver, whether that sender has gone.
     followed: BTreeMap<(WorkerId, u32), bool>,
@@ -44,23 +39,7 @@ pub(crate) struct Mail {
 /// A receiver here, and a sender anywhere.
 type Pair = (u32, WorkerId);
 
-/// A parcel's sender, and who holds its handles. Parcels that agree in both are dequeued in order.
-pub(crate) type Lane = (WorkerId, Holder);
-
 const FIRST_PAIR: Pair = (0, WorkerId { node: NodeId(0), index: 0 });
-
-#[derive(Clone, Debug, Default, Hash)]
-struct HeldBack {
-    parcels: VecDeque<Parcel>,
-    /// Which of the first parcel's handles it waits for. Those before need no second look.
-    lacking: usize,
-}
-
-impl HeldBack {
-    fn awaited(&self) -> ValueId {
-        self.parcels[0].handles[self.lacking].value
-    }
-}
 
 /// The driver keeps the messages themselves.
 #[derive(Clone, Debug, Default, Hash)]
@@ -81,7 +60,7 @@ impl Mailbox {
     }
 }
 
-/// Back-pressure from one peer, and what has come from it for its next parcel.
+/// Back-pressure from one peer.
 #[derive(Clone, Debug, Default, Hash)]
 struct Flow {
     is_link_full: bool,
@@ -89,7 +68,6 @@ struct Flow {
     /// Both have pairs of a sender here and a receiver there.
     deferred: BTreeSet<(u32, u32)>,
     throttled: BTreeSet<(u32, u32)>,
-    enclosed: BTreeMap<ValueId, Body>,
 }
 
 impl Flow {
@@ -126,7 +104,7 @@ impl Mail {
         let pairs = self.held_back.range((worker, FIRST_PAIR.1)..).map(|(pair, _)| *pair);
         for pair in pairs.take_while(|pair| pair.0 == worker).collect::<Vec<_>>() {
             for parcel in self.take_held_back(pair) {
-                self.discard(cx, pair.1, &parcel);
+                self.discard(cx, &parcel);
                 return_parcel(cx, pair.1.node, &parcel);
             }
         }
@@ -152,20 +130,14 @@ impl Mail {
         self.mailboxes.len()
     }
 
-    /// Ends the waits on the nodes that were expelled. `is_at_hand` says whether a value's bytes have
-    /// reached this host, and `is_here` whether they are in its store too.
-    pub fn install(
-        &mut self,
-        cx: &mut Context,
-        is_here: impl Fn(ValueId) -> bool,
-        is_at_hand: impl Fn(ValueId) -> bool,
-    ) {
+    /// Ends the waits on the nodes that were expelled.
+    pub fn install(&mut self, cx: &mut Context) {
         for node in
             self.flows.keys().copied().filter(|node| !cx.is_member(*node)).collect::<Vec<_>>()
         {
             let pairs = self.held_back.keys().copied().filter(|(_, sender)| sender.node == node);
             for pair in pairs.collect::<Vec<_>>() {
-                self.keep_only_whole_messages(cx, pair, &is_here, &is_at_hand);
+                self.give_up_on(cx, pair);
             }
             self.update_flow(cx, node, |flow| {
                 (flow.is_link_full, flow.congested, flow.deferred) = Default::default()
@@ -192,10 +164,9 @@ impl Mail {
 
     /// Entries in every table, but for the mailboxes.
     pub fn len(&self) -> usize {
-        let len =
-            |f: &Flow| f.congested.len() + f.deferred.len() + f.throttled.len() + f.enclosed.len();
+        let len = |f: &Flow| f.congested.len() + f.deferred.len() + f.throttled.len();
         let in_flows: usize = self.flows.values().map(len).sum();
-        let held_back = self.held_back.len() + self.awaited.len() + self.bulky;
+        let held_back = self.held_back.len() + self.awaited.len();
         in_flows + held_back + self.awaiting_receipts.len() + self.followed.len()
     }
 }
@@ -238,13 +209,6 @@ impl Mail {
             self.awaiting_receipts.remove(&key);
             cx.finish(key, Ok(Outcome::Nothing));
         }
-    }
-
-    /// One addressee has refused a ticket. Gives every share, to be withdrawn.
-    pub fn on_too_long(&mut self, cx: &mut Context, key: CallKey) -> Vec<Share> {
-        let Some(receipts) = self.awaiting_receipts.remove(&key) else { return Vec::new() };
-        cx.finish(key, Err(Reason::TooLong));
-        receipts.shares
     }
 
     /// Only a flush can be stopped. A ticket's parcels take effect anyway.
@@ -335,29 +299,8 @@ impl Mail {
     }
 }
 
-/// Receiving. `is_here` says whether this host has a value's bytes.
+/// Receiving. `is_here` says whether this host has a body.
 impl Mail {
-    pub fn on_enclosure(&mut self, from: NodeId, value: ValueId, bytes: Body) {
-        self.flows.entry(from).and_modify(|flow| _ = flow.enclosed.insert(value, bytes));
-    }
-
-    /// The bytes that belong to the parcel which has just come from this node.
-    pub fn take_enclosed(&mut self, from: NodeId) -> BTreeMap<ValueId, Body> {
-        self.flows.get_mut(&from).map(|flow| take(&mut flow.enclosed)).unwrap_or_default()
-    }
-
-    /// Whether [`Self::on_parcel`] would hold it back.
-    pub fn must_hold_back(
-        &self,
-        cx: &Context,
-        sender: WorkerId,
-        parcel: &Parcel,
-        is_here: impl Fn(ValueId) -> bool,
-    ) -> bool {
-        self.held_back.contains_key(&(parcel.receiver, sender))
-            || first_lacking(cx, parcel, 0, is_here).is_some()
-    }
-
     /// If the receiver is here, the caller has acquired the parcel's handles for it.
     pub fn on_parcel(
         &mut self,
@@ -373,51 +316,21 @@ impl Mail {
         if mailbox.is_full && mailbox.warned.insert(from) {
             cx.tell(from, Message::Congested { receiver, congested: true });
         }
-        let (pair, bulky) = ((receiver, sender), count_if_bulky(cx, &parcel));
+        let pair = (receiver, sender);
         if let Some(queue) = self.held_back.get_mut(&pair) {
-            queue.parcels.push_back(parcel);
-        } else if let Some(lacking) = first_lacking(cx, &parcel, 0, is_here) {
-            self.hold_back(pair, HeldBack { parcels: [parcel].into(), lacking });
+            queue.push_back(parcel);
+        } else if let Some(body) = lacking(cx, &parcel, is_here) {
+            self.hold_back(pair, body, [parcel].into());
         } else {
             return open(cx, sender, parcel);
         }
-        self.bulky += bulky;
         self.update_mailbox(cx, receiver, |mailbox| mailbox.held_back += 1);
         if self.mailboxes[&receiver].held_back >= HELD_BACK_LIMIT {
             self.update_deferral(cx, pair, |mailbox| mailbox.held_up.insert(sender));
         }
     }
 
-    pub fn holds_back_bulky_parcel(&self) -> bool {
-        self.bulky > 0
-    }
-
-    /// The parcels that are held back, in a queue for each sender and receiver.
-    pub fn queues(&self) -> impl Iterator<Item = impl Iterator<Item = &Parcel>> {
-        self.held_back.values().map(|queue| queue.parcels.iter())
-    }
-
-    /// Some bytes have left the store, so each queue looks at its first parcel from the start.
-    /// Those that were dropped can't come again from a sender that has been expelled.
-    pub fn on_set_aside(
-        &mut self,
-        cx: &mut Context,
-        is_here: impl Fn(ValueId) -> bool,
-        is_at_hand: impl Fn(ValueId) -> bool,
-    ) {
-        self.awaited.clear();
-        for (pair, queue) in &mut self.held_back {
-            queue.lacking =
-                first_lacking(cx, &queue.parcels[0], 0, &is_here).unwrap_or(queue.lacking);
-            self.awaited.insert((queue.awaited(), *pair));
-        }
-        let orphans = self.held_back.keys().filter(|(_, sender)| !cx.is_member(sender.node));
-        for pair in orphans.copied().collect::<Vec<_>>() {
-            self.keep_only_whole_messages(cx, pair, &is_here, &is_at_hand);
-        }
-    }
-
-    /// Opens the parcels that lacked only this value's bytes.
+    /// Opens the parcels that lacked only this body.
     pub fn on_arrived(
         &mut self,
         cx: &mut Context,
@@ -487,15 +400,14 @@ impl Mail {
         &mut self,
         cx: &mut Context,
         pair @ (receiver, sender): Pair,
-        HeldBack { mut parcels, lacking: mut start }: HeldBack,
+        mut parcels: VecDeque<Parcel>,
         is_here: impl Fn(ValueId) -> bool,
     ) {
         while let Some(parcel) = parcels.pop_front() {
-            if let Some(lacking) = first_lacking(cx, &parcel, take(&mut start), &is_here) {
+            if let Some(body) = lacking(cx, &parcel, &is_here) {
                 parcels.push_front(parcel);
-                return self.hold_back(pair, HeldBack { parcels, lacking });
+                return self.hold_back(pair, body, parcels);
             }
-            self.note_dequeued(cx, sender, &parcel);
             open(cx, sender, parcel);
             self.update_mailbox(cx, receiver, |mailbox| mailbox.held_back -= 1);
         }
@@ -503,49 +415,28 @@ impl Mail {
         self.tell_followers(cx, (sender, receiver)..=(sender, receiver));
     }
 
-    /// The sender has been expelled, so a message that was still to be pulled never arrives, nor any
-    /// after it. Its tickets were never confirmed, and must not overtake their withdrawals.
-    fn keep_only_whole_messages(
-        &mut self,
-        cx: &mut Context,
-        pair: Pair,
-        is_here: impl Fn(ValueId) -> bool,
-        is_at_hand: impl Fn(ValueId) -> bool,
-    ) {
-        let (mut whole, mut has_gap) = (HeldBack::default(), false);
-        for parcel in self.take_held_back(pair) {
-            let is_message = matches!(parcel.content, Content::Body(_));
-            has_gap |= is_message && first_lacking(cx, &parcel, 0, &is_at_hand).is_some();
-            match is_message && !has_gap {
-                true => whole.parcels.push_back(parcel),
-                false => self.discard(cx, pair.1, &parcel),
-            }
-        }
-        self.open_or_hold_back(cx, pair, whole, is_here);
+    /// The sender has been expelled, so the body that its queue waits for never arrives, nor does any
+    /// message after that. Its tickets were never confirmed.
+    fn give_up_on(&mut self, cx: &mut Context, pair: Pair) {
+        self.take_held_back(pair).iter().for_each(|parcel| self.discard(cx, parcel));
+        self.update_deferral(cx, pair, |mailbox| mailbox.held_up.remove(&pair.1));
     }
 
-    fn hold_back(&mut self, pair: Pair, queue: HeldBack) {
-        self.awaited.insert((queue.awaited(), pair));
+    fn hold_back(&mut self, pair: Pair, body: ValueId, queue: VecDeque<Parcel>) {
+        self.awaited.insert((body, pair));
         self.held_back.insert(pair, queue);
     }
 
     fn take_held_back(&mut self, pair: Pair) -> VecDeque<Parcel> {
         let queue = self.held_back.remove(&pair).expect("the caller has seen it");
-        self.awaited.remove(&(queue.awaited(), pair));
-        queue.parcels
+        self.awaited.remove(&(queue[0].long_body().expect("it waits for that").value, pair));
+        queue
     }
 
     /// Lets go of a parcel that was held back.
-    fn discard(&mut self, cx: &mut Context, sender: WorkerId, parcel: &Parcel) {
-        self.note_dequeued(cx, sender, parcel);
+    fn discard(&mut self, cx: &mut Context, parcel: &Parcel) {
         cx.signal(Signal::Release(parcel.handles.clone(), parcel.holder(), HoldKind::Handle));
         self.update_mailbox(cx, parcel.receiver, |mailbox| mailbox.held_back -= 1);
-    }
-
-    fn note_dequeued(&mut self, cx: &mut Context, sender: WorkerId, parcel: &Parcel) {
-        self.bulky -= count_if_bulky(cx, parcel);
-        let carried = parcel.handles.iter().copied().filter(|handle| handle.carried).collect();
-        cx.signal(Signal::Dequeued((sender, parcel.holder()), carried));
     }
 
     fn update_mailbox(
@@ -570,20 +461,10 @@ impl Mail {
     }
 }
 
-fn count_if_bulky(cx: &Context, parcel: &Parcel) -> usize {
-    is_bulky(&parcel.handles, cx.settings().store_bytes).into()
-}
-
-/// The first of the parcel's handles, from `start` on, that is carried and has no bytes.
-fn first_lacking(
-    cx: &Context,
-    parcel: &Parcel,
-    start: usize,
-    has_bytes: impl Fn(ValueId) -> bool,
-) -> Option<usize> {
-    let lacks =
-        |index: &usize| parcel.handles[*index].carried && !has_bytes(parcel.handles[*index].value);
-    (start..parcel.handles.len()).find(lacks).filter(|_| !cx.has(Flaw::CarriedWithoutBytes))
+/// The parcel's long body, unless that is here.
+fn lacking(cx: &Context, parcel: &Parcel, is_here: impl Fn(ValueId) -> bool) -> Option<ValueId> {
+    let body = parcel.long_body()?.value;
+    (!is_here(body) && !cx.has(Flaw::DeliverWithoutBody)).then_some(body)
 }
 
 fn open(cx: &mut Context, sender: WorkerId, Parcel { receiver, handles, content, .. }: Parcel) {
@@ -634,12 +515,12 @@ mod tests {
     use crate::{Change, Handle, fixture::*};
 
     #[test]
-    fn a_parcel_waits_for_its_carried_bytes_and_only_its_senders_later_ones_wait_with_it() {
+    fn a_parcel_waits_for_its_body_and_only_its_senders_later_ones_wait_with_it() {
         let (mut mail, mut cx) = (Mail::default(), context(A));
-        mail.install(&mut cx, |_| false, |_| false);
+        mail.install(&mut cx);
         mail.add_worker(7);
-        for (byte, (sender, carried)) in (0..).zip([(1, true), (1, false), (2, false)]) {
-            let (handles, body) = (vec![Handle { carried, ..handle(1) }].into(), vec![byte].into());
+        for (byte, (sender, is_body)) in (0..).zip([(1, true), (1, false), (2, false)]) {
+            let (handles, body) = (vec![Handle { is_body, ..handle(1) }].into(), vec![byte].into());
             let parcel = Parcel { sender, receiver: 7, handles, content: Content::Body(body) };
             mail.on_parcel(&mut cx, B, parcel, |_| false);
         }
@@ -648,8 +529,8 @@ mod tests {
         assert_eq!((cx.events().into_iter().map(byte).collect(), mail.len()), (vec![2, 0, 1], 0));
     }
 
-    fn carrying(sender: u32, serials: impl Iterator<Item = u64>) -> Parcel {
-        let handles = serials.map(|serial| Handle { carried: true, ..handle(serial) }).collect();
+    fn with_body(sender: u32, serial: u64) -> Parcel {
+        let handles = vec![Handle { is_body: true, ..handle(serial) }].into();
         Parcel { sender, receiver: 7, handles, content: Content::Body(vec![0].into()) }
     }
 
@@ -669,49 +550,28 @@ mod tests {
     }
 
     #[test]
-    fn an_arrival_does_not_look_through_a_long_parcel_again() {
-        assert!(looks_until_all_are_open(1000, vec![carrying(1, 1..=1000)]) <= 2000);
-    }
-
-    #[test]
     fn an_arrival_looks_only_at_the_parcels_that_await_it() {
-        let parcels = (1..=1000).map(|n| carrying(n as u32, n..=n)).collect();
+        let parcels = (1..=1000).map(|n| with_body(n as u32, n)).collect();
         assert!(looks_until_all_are_open(1000, parcels) <= 2000);
     }
 
     #[test]
-    fn an_expelled_senders_messages_are_opened_as_far_as_their_bytes_have_come() {
+    fn an_expelled_senders_messages_are_opened_as_far_as_their_bodies_have_come() {
         let ((mut mail, mut cx), sender) = (mail_with_worker_7(), WorkerId { node: B, index: 1 });
-        [1, 2, 1]
-            .into_iter()
-            .for_each(|n| mail.on_parcel(&mut cx, B, carrying(1, n..=n), |_| false));
+        [1, 2, 3].into_iter().for_each(|n| mail.on_parcel(&mut cx, B, with_body(1, n), |_| false));
         mail.follow(&mut cx, 7, sender, true);
-        cx.change([Change::Expel(B)]);
-        mail.install(&mut cx, |_| false, |value| value == handle(1).value);
-        assert_eq!(cx.events(), []);
-        mail.on_arrived(&mut cx, handle(1).value, |_| true);
-        assert!(matches!(cx.events()[..], [Event::Deliver { .. }, Event::Exhausted { .. }]));
-        assert_eq!(mail.len(), 0);
-    }
-
-    #[test]
-    fn an_expelled_senders_messages_end_at_one_whose_bytes_are_dropped_later() {
-        let ((mut mail, mut cx), sender) = (mail_with_worker_7(), WorkerId { node: B, index: 1 });
-        for n in 1..=3 {
-            mail.on_parcel(&mut cx, B, carrying(1, n..=n), |_| false);
+        for n in [3, 1] {
+            mail.on_arrived(&mut cx, handle(n).value, |value| value != handle(2).value);
         }
-        mail.follow(&mut cx, 7, sender, true);
         cx.change([Change::Expel(B)]);
-        mail.install(&mut cx, |_| false, |_| true);
-        mail.on_set_aside(&mut cx, |_| false, |value| value != handle(2).value);
-        mail.on_arrived(&mut cx, handle(1).value, |_| true);
+        mail.install(&mut cx);
         assert!(matches!(cx.events()[..], [Event::Deliver { .. }, Event::Exhausted { .. }]));
         assert_eq!(mail.len(), 0);
     }
 
     fn mail_with_worker_7() -> (Mail, Context) {
         let (mut mail, mut cx) = (Mail::default(), context(A));
-        mail.install(&mut cx, |_| false, |_| false);
+        mail.install(&mut cx);
         mail.add_worker(7);
         (mail, cx)
     }
@@ -721,7 +581,7 @@ mod tests {
         let ((mut mail, mut cx), sender) = (mail_with_worker_7(), WorkerId { node: B, index: 1 });
         mail.follow(&mut cx, 7, sender, false);
         assert_eq!(cx.sent_to(B), [Message::Inquire { worker: 1 }]);
-        let handles = vec![Handle { carried: true, ..handle(1) }].into();
+        let handles = vec![Handle { is_body: true, ..handle(1) }].into();
         let content = Content::Body(vec![0].into());
         mail.on_parcel(&mut cx, B, Parcel { sender: 1, receiver: 7, handles, content }, |_| false);
         mail.on_gone(&mut cx, sender);
@@ -737,7 +597,7 @@ mod tests {
         mail.follow(&mut cx, 7, sender, false);
         cx.events();
         cx.change([Change::Expel(B)]);
-        mail.install(&mut cx, |_| false, |_| false);
+        mail.install(&mut cx);
         assert_eq!(cx.events(), [Event::Exhausted { receiver: cx.worker(7), sender }]);
     }
 
@@ -770,7 +630,7 @@ mod tests {
         let ((mut mail, mut cx), sender) = (mail_with_worker_7(), WorkerId { node: B, index: 1 });
         let deferred = |deferred| [Message::Deferred { sender: 1, receiver: 7, deferred }];
         for _ in 0..2 * HELD_BACK_LIMIT {
-            mail.on_parcel(&mut cx, B, carrying(1, 1..=1), |_| false);
+            mail.on_parcel(&mut cx, B, with_body(1, 1), |_| false);
         }
         assert_eq!(cx.sent_to(B), deferred(true));
         [true, false, true]

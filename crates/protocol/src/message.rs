@@ -16,18 +16,8 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
     Parcel(Parcel),
-    /// The bytes of a value that the next parcel carries.
-    Enclosure {
-        value: ValueId,
-        bytes: Body,
-    },
-    /// A parcel that asked for a receipt has arrived, with the bytes of what it carries.
+    /// A parcel that asked for a receipt has arrived, with every long body before it.
     Receipt {
-        sender: u32,
-        call: CallId,
-    },
-    /// In place of that receipt: the store could never take the values that the ticket carries.
-    TooLong {
         sender: u32,
         call: CallId,
     },
@@ -95,9 +85,6 @@ pub enum Message {
     Forgo(ValueId),
     /// It did, and won't.
     Forgone(ValueId),
-    /// Owner to follower, behind the `Keep` or the inventory that names them: these values were saved
-    /// again, and this is the id that their handles show. It is only for operators.
-    FirstIds(Vec<(ValueId, ValueId)>),
     /// Owner to follower: pull this new value, and keep it. Answered by `Kept`.
     Keep(Handle),
     Kept(ValueId),
@@ -142,6 +129,10 @@ pub enum Message {
         are_there: bool,
         /// Those of them that no keeper can read, if they were to be published.
         lost: Vec<ValueId>,
+    },
+    /// In place of that, for an open ticket: its values have one copy, and no host has room for another.
+    NoRoomForTicket {
+        token: u64,
     },
     /// Owner to follower: apply this too. Each is answered by one `Mirrored`.
     Mirror {
@@ -194,7 +185,6 @@ impl Message {
             | Self::MissingToo { value, .. }
             | Self::Lose(Handle { value, .. })
             | Self::IsLost(value) => Some(value.group()),
-            Self::FirstIds(pairs) => Some(pairs.first()?.0.group()),
             Self::Ask { handles, .. } => Some(handles.first()?.value.group()),
             _ => None,
         }
@@ -269,6 +259,11 @@ pub struct Parcel {
 }
 
 impl Parcel {
+    /// Only a message can have one, as its last handle.
+    pub fn long_body(&self) -> Option<Handle> {
+        self.handles.last().copied().filter(|last| last.is_body)
+    }
+
     /// Who holds its handles on the receiver's node.
     pub(crate) fn holder(&self) -> Holder {
         match self.content {

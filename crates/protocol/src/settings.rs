@@ -15,8 +15,8 @@ pub struct Settings {
     pub capacity: u64,
     /// All the memory of this host's store, which a disk does not add to.
     pub store_bytes: u64,
-    /// A worker that has fetched a value of up to this many bytes goes on to carry it.
-    pub carry_limit: u64,
+    /// The driver spills no value of up to this size.
+    pub small_bytes: u64,
     // Off by default: `encrypt_values` in crates/cli/src/node.rs says why, from journal/tls.md.
     /// Whether arrays are encrypted between hosts, as all else is. The whole cluster must agree on it.
     pub encrypts_values: bool,
@@ -47,7 +47,7 @@ impl Default for Settings {
             repair_after: Duration::from_secs(2),
             capacity: u64::MAX,
             store_bytes: u64::MAX,
-            carry_limit: 0,
+            small_bytes: 0,
             encrypts_values: false,
             window: Duration::from_millis(250),
             large_size: 16 << 20,
@@ -155,10 +155,8 @@ pub enum Flaw {
     LoseWhileAbsent,
     /// A new owner forgets a value that it can't read, as if it had been freed.
     ForgetUnreadable,
-    /// A carried handle is delivered and covered before its bytes have arrived.
-    CarriedWithoutBytes,
-    /// A carried value's bytes never go with its parcel.
-    NoEnclosure,
+    /// A message is delivered and covered before its long body has arrived.
+    DeliverWithoutBody,
     /// A host that has called a value lost fetches it after all, if its bytes turn up.
     TakeBackLost,
     /// An owner frees a value without telling those that expect it.

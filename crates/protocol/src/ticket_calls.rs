@@ -142,7 +142,7 @@ impl TicketCalls {
         required: Vec<ValueId>,
     ) {
         let Ticket { id, handles, .. } = ticket;
-        let is_down = |handle: &Handle| !handle.carried && cx.view().is_down(handle.value.group());
+        let is_down = |handle: &Handle| cx.view().is_down(handle.value.group());
         if !matches!(goal, Goal::EndPublished | Goal::Reopen) && handles.iter().any(is_down) {
             cx.want_view();
             return cx.finish(key, Err(Reason::Down));
@@ -169,6 +169,12 @@ impl TicketCalls {
         call.are_all_there &= are_there || call.goal == Goal::Spend;
         call.are_all_there &= !lost.iter().any(|value| call.required.contains(value));
         self.go_on_if_answered(cx, key);
+    }
+
+    pub fn on_no_room(&mut self, cx: &mut Context, token: u64) {
+        if let Some(key) = self.take_question(token).and_then(|question| question.call) {
+            self.end(cx, key, Err(Reason::BackupFull));
+        }
     }
 
     /// The worker has given up on the call. One that has begun to end or reopen a ticket runs on.
@@ -269,7 +275,7 @@ impl TicketCalls {
         self.go_on_if_answered(cx, key);
     }
 
-    /// Returns how many questions that takes. A carried handle has no owner to ask.
+    /// Returns how many questions that takes.
     fn ask_owners(
         &mut self,
         cx: &mut Context,
@@ -279,7 +285,7 @@ impl TicketCalls {
         withdraws: bool,
     ) -> usize {
         let mut by_group: BTreeMap<GroupId, Vec<Handle>> = BTreeMap::new();
-        for handle in handles.iter().filter(|handle| !handle.carried) {
+        for handle in handles {
             by_group.entry(handle.value.group()).or_default().push(*handle);
         }
         let count = by_group.len();

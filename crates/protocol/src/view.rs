@@ -62,7 +62,7 @@ pub struct Profile {
 pub struct Member {
     pub profile: Profile,
     pub draining: bool,
-    /// Names the values that are carried from birth on this node. It has no keepers.
+    /// Names the long bodies that are made on this node. It has no keepers.
     pub unlisted_group: GroupId,
 }
 

@@ -103,7 +103,7 @@ fn a_publish_that_no_keeper_has_confirmed_is_not_called_a_success() {
 
 /// Publishes a body in this group, or else unpublishes, to the end. Gives what the keepers then have.
 fn change(record: &mut Record, serial: u64, group: Option<GroupId>) -> Vec<Kept> {
-    let body = |group| Handle { value: ValueId::new(group, 1), size: 1, carried: false };
+    let body = |group| Handle { value: ValueId::new(group, 1), size: 1, is_body: false };
     let proposal = Proposal { handles: Vec::from_iter(group.map(body)), ..Proposal::default() };
     let mut change = Transaction::new(TicketId { serial, ..ID }, proposal, &Settings::default());
     while change.action(1).is_some() {

@@ -856,17 +856,16 @@ fn an_open_ticket_waits_for_a_silent_host_that_may_have_room() {
         } else {
             k.change(Change::Expel(silent));
             k.repair();
-            assert_eq!(k.results, [Ok(Outcome::Nothing)]);
+            assert_eq!(k.results, [Err(Reason::BackupFull)]);
         }
     }
 }
 
-/// What is left of bug 1000.
 #[test]
-#[should_panic(expected = "it is confirmed with a copy too few")]
-fn an_open_ticket_has_a_backup_though_every_other_host_is_full() {
+fn an_open_ticket_with_one_copy_is_refused_when_every_other_host_is_full() {
     let mut k = with_a_dead_backup(3, 2);
     begin_to_save(&mut k, false);
     refuse_for_want_of_room(&mut k);
-    assert_is_saved_only_with(&mut k, 2);
+    assert_eq!(k.results, [Err(Reason::BackupFull)]);
+    assert!(k.all.values().all(|node| node.open_tickets(&[]).next().is_none()));
 }

@@ -52,7 +52,7 @@ fn number() -> impl Strategy<Value = u64> {
 /// Any kind of message, with its lists filled from the numbers.
 fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
     let value = |n: u64| ValueId::new(GroupId(n as u32 >> 8), n);
-    let handle = |n: u64| Handle { value: value(n), size: n, carried: n & 2 > 0 };
+    let handle = |n: u64| Handle { value: value(n), size: n, is_body: n & 2 > 0 };
     let (small, call, ttl) = (n as u32, CallId(n), Some(Duration::from_nanos(n)));
     let ticket = TicketId { maker: WorkerId { node: NodeId(small), index: small }, serial: n };
     let (token, op, group) = (n, TicketOp::Save(ticket, Term::Open(ttl)), GroupId(small));
@@ -78,9 +78,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         parcel(Content::Ticket { call, ticket, ttl }),
         parcel(Content::Cancel { call, ticket }),
         parcel(Content::Withdraw(ticket)),
-        Message::Enclosure { value: value(n), bytes: n.to_le_bytes()[..].into() },
         Message::Receipt { sender: small, call },
-        Message::TooLong { sender: small, call },
         Message::Withdrawn { receiver: small, ticket },
         Message::Bounced { sender: small, receiver: 1 },
         Message::Congested { receiver: small, congested: true },
@@ -104,7 +102,6 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Keep(handle(n)),
         Message::Kept(value(n)),
         Message::Lacks(value(n)),
-        Message::FirstIds(vec![(value(n), value(n))]),
         Message::Forgo(value(n)),
         Message::Forgone(value(n)),
         Message::NoRoom(value(n)),
@@ -118,6 +115,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Free(value(n)),
         Message::Ask { token, op, handles: handles.clone() },
         Message::Ask { token, op: TicketOp::Check, handles: handles.clone() },
+        Message::NoRoomForTicket { token },
         Message::Answer { token, are_there: n.is_multiple_of(2), lost: vec![value(n)] },
         Message::Mirror {
             group,
@@ -127,7 +125,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Mirror { group, op: TicketOp::Prepare, values: Vec::new() },
         Message::Mirrored(group),
         Message::AskView,
-        Message::Expect(Handle { value: value(n), size: n, carried: false }),
+        Message::Expect(Handle { value: value(n), size: n, is_body: false }),
         Message::Unexpect(value(n)),
         Message::ChangeRequest(vec![Change::Step { group, epoch: n, step: Step::Retire }]),
         Message::Settled,

@@ -41,8 +41,8 @@ id! {
     pub struct Handle {
         pub value: ValueId,
         pub size: u64,
-        /// The bytes go wherever this handle goes, and the owner does not list its holder.
-        pub carried: bool,
+        /// It is a message's long body. That has no keepers, so its bytes go wherever this handle goes.
+        pub is_body: bool,
     }
 
     /// Pairs a call that has to wait with its outcome. Unique among one worker's open calls.
@@ -183,7 +183,6 @@ pub enum TicketKind {
 
 /// Handles on their way through a channel that Moorings cannot see.
 ///
-/// Only an addressed ticket may contain carried handles.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ticket {
     pub id: TicketId,

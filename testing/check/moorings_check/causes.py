@@ -291,11 +291,7 @@ class Causes:
         """Those that a call may need: its value's, and if `nested`, those of all inside it."""
         key = failure.subject if failure.call == "fetch" else failure.subject["key"]
         keys = self.history.nest(key) if nested else [key]
-        groups = [self.keepers.of_value(each, failure.began, failure.ended) for each in keys]
-        ticket = None if failure.call == "fetch" else self.history.tickets[failure.subject["id"]]
-        if ticket and ticket.maker and ticket.saved_again:
-            groups += self.keepers.of_owner(ticket.maker.host, ticket.made, failure.ended)
-        return groups
+        return [self.keepers.of_value(each, failure.began, failure.ended) for each in keys]
 
     def explains_fetch(self, failure: Failure) -> bool:
         (group,) = self.groups_for(failure, nested=False)

@@ -52,7 +52,6 @@ class Value:
     saved: float = inf
     inner: list[str] | None = None
     relayed: bool = False
-    carried_far: bool = False  # relayed with its bytes, through hosts that weren't recorded
     last_hop: float | None = None
     landed: bool = False
     crowd: int = 0  # how many handles wandered
@@ -76,7 +75,6 @@ class Ticket:
     issued: float = inf
     ttl_s: float = inf
     refused: bool = False
-    saved_again: bool = False  # its value was carried, so it holds a copy under an unrecorded id
     cancelling: float = inf
     cancelled: float = inf
     loaded_again: bool = False
@@ -311,7 +309,6 @@ class Reader:
         self.history, self.correction = history, correction
         self.worker: Any = None
         self.last_second = 0
-        self.last_read = ""
         self.told_lost: set[str] = set()
         self.lives: list[Worker] = []
         self.keeping: dict[tuple[int, str], tuple[float, Worker]] = {}
@@ -449,7 +446,7 @@ class Reader:
             del self.worker.holds[key]
 
     def on_read(self, at: float, key: str, began: float, wrong: str | None) -> None:
-        self.worker.last_success, self.last_read = began + self.correction_s, key
+        self.worker.last_success = began + self.correction_s
         self.history.last_read[key] = max(self.history.last_read[key], self.worker.last_success)
         if wrong:
             self.odd("misread", at, key, wrong)
@@ -482,8 +479,7 @@ class Reader:
         self.worker.heard[sender] = number
         self.worker.got.append((sender, sent_at, empty_at + self.correction_s))
 
-    def on_relay(self, at: float, key: str, carried: bool) -> None:
-        self.use(at, key).carried_far = carried
+    def on_relay(self, at: float, key: str) -> None:
         self.on_hop(at, key)
 
     def on_hop(self, at: float, key: str) -> None:
@@ -508,7 +504,6 @@ class Reader:
         ticket = self.history.tickets[id]
         ticket.key, ticket.kind, ticket.to, ticket.ttl_s = key, kind, to, ttl_s or inf
         ticket.maker, ticket.made = self.worker, at
-        ticket.saved_again = is_small(key) and key == self.last_read and not to
 
     def on_issued(self, at: float, id: str, worked: bool) -> None:
         self.history.tickets[id].issued = at

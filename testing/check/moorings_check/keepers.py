@@ -65,12 +65,6 @@ class Keepers:
         group = group_of(value.id) if value and value.id else ""
         return self.group(group, values.owner_of(key), value.born if value else -inf, began, ended)
 
-    def of_owner(self, owner: int, born: float, ended: float) -> list["Group"]:
-        """Those that a put can have used, if the record lacks its id."""
-        last = {group: self.last_listed(group, born) for group in self.listed}
-        owned = [group for group, listed in last.items() if listed and listed.hosts[0] == owner]
-        return [self.group(group, owner, born, born, ended) for group in owned or [""]]
-
     def last_listed(self, group: str, before: float) -> Listed | None:
         listings = self.listed.get(group, [])
         begun = bisect.bisect(listings, before, key=lambda listed: listed.began)

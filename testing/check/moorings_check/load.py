@@ -124,7 +124,7 @@ class Load:
         if held:
             if carried:
                 self.client.read(held)
-            self.log("relay", held.key, carried)
+            self.log("relay", held.key)
             hops = 1 + int(self.rng.uniform(0, 2 * self.mean_hops))
             self.client.held.remove(held)
             self.on_relay(held.key, held.handle, hops, self.log.now(), 0)

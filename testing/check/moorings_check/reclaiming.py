@@ -376,8 +376,6 @@ class Reclaiming:
 
     def copies(self, value: Value, deadline: float) -> int:
         """The backups, one for each host that held or expected it, and another after each fault."""
-        if value.carried_far:
-            return self.history.hosts
         faults = sum(t.start <= deadline and value.born <= t.end for t in self.causes.troubles)
         hosts = value.hosts | self.aimed_hosts(value)
         return min(self.history.hosts, self.history.copies - 1 + len(hosts) + faults)

@@ -14,8 +14,9 @@ const MOST_VIEWS: u64 = 200;
 pub struct Budget {
     pub sends: u8,
     pub fetches: u8,
-    pub carries: u8,
-    /// A worker that holds a handle may put it inside the value, or save it again if it is carried.
+    /// Each makes a long body.
+    pub wraps: u8,
+    /// A worker that holds a handle may put it inside the value.
     pub puts: u8,
     /// Each is aimed at one other member, or at them all.
     pub aimed_puts: u8,
@@ -68,10 +69,10 @@ pub struct Exploration {
 impl Budget {
     fn counter(&mut self, step: &Step) -> Option<&mut u8> {
         Some(match step {
-            Step::Work(_, Op::Send(..) | Op::SendBare(..)) => &mut self.sends,
+            Step::Work(_, Op::Send(..)) => &mut self.sends,
             Step::Work(_, Op::Fetch(_)) => &mut self.fetches,
-            Step::Work(_, Op::Carry(_)) => &mut self.carries,
-            Step::Work(_, Op::Put(_) | Op::Resave(_)) => &mut self.puts,
+            Step::Work(_, Op::Wrap) => &mut self.wraps,
+            Step::Work(_, Op::Put(_)) => &mut self.puts,
             Step::Work(_, Op::PutTo(_)) => &mut self.aimed_puts,
             Step::Work(_, Op::Abandon(_)) => &mut self.abandons,
             Step::Work(_, Op::Exit) => &mut self.exits,
@@ -123,14 +124,20 @@ impl Exploration {
         ops.extend([Op::Drop(handle), Op::Fetch(handle)]);
         if self.left.sends > 0 {
             ops.extend(self.addressees(worker).map(|to| Op::Send(to, vec![handle])));
-            let far = self.addressees(worker).filter(|to| handle.carried && to.node != worker.node);
-            ops.extend(far.map(|to| Op::SendBare(to, vec![handle])));
         }
-        if !handle.carried && self.cluster.node(worker.node).has_copy(handle.value) {
-            ops.push(Op::Carry(handle));
+        if handle.is_body {
+            // A nest would have to go between the two.
+            let beside = self.cluster.handles(worker).into_iter();
+            for other in
+                beside.filter(|it| !it.is_body && self.cluster.oracle.nest(&[*it]).is_empty())
+            {
+                ops.extend(self.addressees(worker).map(|to| Op::Send(to, vec![other, handle])));
+            }
+            return;
         }
+        ops.push(Op::Wrap);
         if self.left.puts > 0 && self.can_put(worker) {
-            ops.push(if handle.carried { Op::Resave(handle) } else { Op::Put(vec![handle]) });
+            ops.push(Op::Put(vec![handle]));
         }
         let make = |kind, ttl| Op::MakeTicket(self.cluster.ticket(worker, kind, handle), ttl);
         match self.left.ticket_kind {
@@ -138,7 +145,6 @@ impl Exploration {
             Kind::Addressed => ops.extend(
                 self.addressees(worker).map(|to| make(TicketKind::Addressed(vec![to]), None)),
             ),
-            _ if handle.carried => {}
             Kind::Open => ops.push(make(TicketKind::Open, None)),
             Kind::OpenWithTtl => ops.push(make(TicketKind::Open, Some(Duration::from_secs(1)))),
             Kind::Reusable => ops.push(make(TicketKind::Reusable, None)),

@@ -31,16 +31,12 @@ pub enum Op {
     Put(Vec<Handle>),
     /// A put with nothing inside, aimed at these hosts.
     PutTo(Vec<NodeId>),
-    Resave(Handle),
     Wrap,
     Send(WorkerId, Vec<Handle>),
-    /// The same on a link so crowded that the bytes of carried values have to be pulled.
-    SendBare(WorkerId, Vec<Handle>),
     /// Waits until what was sent to this worker has reached its host.
     FlushMail(WorkerId),
     Drop(Handle),
     Fetch(Handle),
-    Carry(Handle),
     MakeTicket(Ticket, Option<Duration>),
     Load(Ticket),
     /// Makes the worker's load of an open ticket final, once that has returned.
@@ -52,7 +48,7 @@ pub enum Op {
 
 impl Op {
     pub(crate) fn is_put(&self) -> bool {
-        matches!(self, Self::Put(_) | Self::PutTo(_) | Self::Resave(_))
+        matches!(self, Self::Put(_) | Self::PutTo(_))
     }
 }
 
@@ -175,15 +171,6 @@ impl Machine {
                 Event::Pull { value, sources, purpose, .. } => {
                     _ = self.pulls.insert(value, (sources, purpose))
                 }
-                Event::Enclose { .. }
-                    if matches!(input, Input::Work(_, _, Op::SendBare(..), _)) => {}
-                Event::Enclose { to, value } => {
-                    let message = Message::Enclosure { value, bytes: Vec::new().into() };
-                    letters.push((to, Shared::new((self.node.view().number, message))));
-                }
-                Event::Unpack { value, .. } => {
-                    _ = self.pulls.insert(value, (vec![self.node.id()], Purpose::Fetch))
-                }
                 Event::Discard(value) => {
                     self.bytes.remove(&value);
                     self.pulls.remove(&value);
@@ -238,7 +225,7 @@ fn work(
     op: Op,
     nest: &[Handle],
 ) -> Result<(), Misuse> {
-    if matches!(op, Op::Put(_) | Op::Resave(_) | Op::Fetch(_)) {
+    if matches!(op, Op::Put(_) | Op::Fetch(_)) {
         nest.iter().try_for_each(|handle| node.duplicate(worker, *handle))?;
     }
     let whole =
@@ -246,15 +233,13 @@ fn work(
     match op {
         Op::Put(_) => node.put(worker, call, SIZE)?,
         Op::PutTo(consumers) => node.put_to(worker, call, SIZE, &consumers)?,
-        Op::Resave(handle) => node.resave(worker, call, handle)?,
         Op::Wrap => node.wrap(worker, call, SIZE)?,
-        Op::Send(to, outer) | Op::SendBare(to, outer) => {
+        Op::Send(to, outer) => {
             node.send(worker, to, [&outer, nest].concat(), vec![outer.len() as u8])?;
         }
         Op::FlushMail(to) => node.flush_mail(worker, call, &[to])?,
         Op::Drop(handle) => release(node, worker, &[&[handle], nest].concat())?,
         Op::Fetch(handle) => node.fetch(worker, call, handle)?,
-        Op::Carry(handle) => node.carry(worker, handle)?,
         Op::MakeTicket(ticket, ttl) => {
             node.make_ticket(worker, call, whole(&ticket), ticket.handles.len(), ttl)?;
         }

@@ -23,17 +23,17 @@ impl Cluster {
     pub(crate) fn nest_for(&self, worker: WorkerId, op: &Op) -> Vec<Handle> {
         let nest = |handles: &[Handle]| self.oracle.nest(handles);
         let mut needed = match (op, self.nest_flaw) {
-            (Op::Send(..) | Op::SendBare(..), Some(NestFlaw::NoNestInParcel))
+            (Op::Send(..), Some(NestFlaw::NoNestInParcel))
             | (Op::MakeTicket(..) | Op::Load(_) | Op::Cancel(_), Some(NestFlaw::NoNestInTicket))
-            | (Op::PutTo(_) | Op::Wrap | Op::FlushMail(_) | Op::Carry(_), _)
+            | (Op::PutTo(_) | Op::Wrap | Op::FlushMail(_), _)
             | (Op::Abandon(_) | Op::Exit, _) => Vec::new(),
             (Op::Load(ticket) | Op::Settle(ticket) | Op::Cancel(ticket), _) => {
                 return nest(&ticket.handles);
             }
             (Op::Put(inner), _) => self.oracle.with_nest(inner),
-            (Op::Send(_, handles) | Op::SendBare(_, handles), _) => nest(handles),
+            (Op::Send(_, handles), _) => nest(handles),
             (Op::MakeTicket(ticket, _), _) => nest(&ticket.handles),
-            (Op::Resave(handle) | Op::Drop(handle) | Op::Fetch(handle), _) => nest(&[*handle]),
+            (Op::Drop(handle) | Op::Fetch(handle), _) => nest(&[*handle]),
         };
         // A flawed worker does not use what it was never given, so the flaw shows as an early free.
         if self.nest_flaw.is_some() {

@@ -226,7 +226,7 @@ fn is_ok(runner: &Runner) -> bool {
 
 fn handles_of(id: TicketId) -> [Handle; 2] {
     let value = |group| ValueId::new(GroupId(group), id.maker.node.0.into());
-    [1, 2].map(|group| Handle { value: value(group), size: 1, carried: false })
+    [1, 2].map(|group| Handle { value: value(group), size: 1, is_body: false })
 }
 
 /// Does one group's part of the task, and says whether that was the last.

@@ -71,9 +71,12 @@ impl Cluster {
         self.call(worker, Op::Fetch(handle)).map(|_| self.oracle.contents(handle).to_vec())
     }
 
-    pub fn carry(&mut self, worker: WorkerId, handle: Handle) -> Handle {
-        self.begin(worker, Op::Carry(handle));
-        Handle { carried: true, ..handle }
+    /// Makes a long body.
+    pub fn wrap(&mut self, worker: WorkerId) -> Handle {
+        match self.call(worker, Op::Wrap) {
+            Ok(Outcome::Handle(body)) => body,
+            other => panic!("a wrap ends with {other:?}"),
+        }
     }
 
     pub fn send(&mut self, from: WorkerId, to: WorkerId, handle: Handle) {
@@ -87,12 +90,6 @@ impl Cluster {
     /// Sends, and drops at once.
     pub fn pass(&mut self, from: WorkerId, to: WorkerId, handle: Handle) {
         self.send(from, to, handle);
-        self.drop(from, handle);
-    }
-
-    /// The same with a carried handle whose bytes have to be pulled.
-    pub fn pass_bare(&mut self, from: WorkerId, to: WorkerId, handle: Handle) {
-        self.begin(from, Op::SendBare(to, vec![handle]));
         self.drop(from, handle);
     }
 

@@ -123,7 +123,6 @@ impl Walk {
         // Nothing can be freed early unless whoever hands it on lets go.
         if let Some(Step::Work(worker, op)) = self.steps.last()
             && let Op::Send(_, handles)
-            | Op::SendBare(_, handles)
             | Op::Put(handles)
             | Op::MakeTicket(Ticket { handles, .. }, _) = op
             && rng.f64() < 0.7

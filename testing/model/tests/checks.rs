@@ -267,25 +267,21 @@ part!(handles_inside_values {
     largest: [nodes!(Start::Nest, fetches: 1, sends: 1, expulsions: 2)],
 });
 
-part!(carried_handles {
+part!(long_bodies {
     small: [
-        nodes!(AT_OWNER, carries: 1, sends: 1, fetches: 1, expulsions: 1) => {
-            the_bytes_must_arrive_first: CarriedWithoutBytes;
-            the_bytes_go_with_the_parcel: NoEnclosure;
+        nodes!(Start::Body, sends: 1, fetches: 1, expulsions: 1) => {
+            the_bytes_must_arrive_first: DeliverWithoutBody;
         },
-        nodes!(Start::CarriedNest, sends: 1, puts: 1),
-        nodes!(Start::CarriedNest, sends: 1, expulsions: 1),
-        nodes!(AT_THIRD, fetches: 1, carries: 1, sends: 1, evictions: 1, exits: 1),
-        nodes!(Start::CarriedOnItsWay, fetches: 1, expulsions: 1),
+        nodes!(Start::Body, sends: 2, evictions: 1, exits: 1),
+        nodes!(Start::BodyOnItsWay, fetches: 1, expulsions: 1),
     ],
     large: [
-        nodes!(AT_OWNER, carries: 1, sends: 1, fetches: 1, expulsions: 2),
-        nodes!(AT_OWNER, carries: 1, sends: 2, expulsions: 1),
-        nodes!(AT_OWNER, carries: 1, sends: 1, puts: 1, expulsions: 1),
-        nodes!(AT_OWNER, carries: 1, tickets: 1, loads: 2, expulsions: 1),
-        nodes!(Start::CarriedOnItsWay, fetches: 1, expulsions: 2),
+        nodes!(Start::Body, sends: 1, fetches: 1, expulsions: 2),
+        nodes!(Start::Body, sends: 2, expulsions: 1),
+        nodes!(Start::Body, wraps: 1, sends: 2, exits: 1),
+        nodes!(Start::BodyOnItsWay, fetches: 1, expulsions: 2),
     ],
-    largest: [nodes!(AT_OWNER, carries: 1, sends: 2, fetches: 1, exits: 1, expulsions: 1)],
+    largest: [nodes!(Start::Body, sends: 2, fetches: 1, exits: 1, expulsions: 1)],
 });
 
 part!(puts_and_backups {
@@ -326,7 +322,7 @@ part!(aimed_puts {
         nodes!(Start::AimedGroup, aimed_puts: 1, early_timers: 1, full_stores: 1),
         nodes!(Start::AimedGroup, aimed_puts: 1, deaths: 1),
         nodes!(Start::AimedGroup, aimed_puts: 1, false_alarms: 1),
-        nodes!(Start::Expected, sends: 1, fetches: 1, carries: 1, evictions: 1),
+        nodes!(Start::Expected, sends: 1, fetches: 1, evictions: 1),
         nodes!(Start::Expected, false_alarms: 1, full_stores: 1),
     ],
     large: [
@@ -480,7 +476,7 @@ part!(membership_and_silence {
 macro_rules! everything {
     ($count:expr, $start:expr, $make:ident $(, $field:ident: $value:expr)*) => {
         walks!($count, $start, ticket_kind: Kind::$make, tickets: 2, loads: 3, cancels: 1, sends: 4,
-            fetches: 3, carries: 2, puts: 2, abandons: 1, exits: 1, evictions: 1, full_stores: 1,
+            fetches: 3, wraps: 2, puts: 2, abandons: 1, exits: 1, evictions: 1, full_stores: 1,
             early_timers: 2, early_sweeps: 1, joins: 2, drains: 1, early_repairs: true, expulsions: 2,
             returns: 2, deaths: 1, false_alarms: 3 $(, $field: $value)*)
     };
@@ -502,7 +498,7 @@ part!(everything_at_random {
         everything!(20_000, Start::Nest, Reusable),
         everything!(20_000, Start::Nest, OpenWithTtl),
         everything!(20_000, Start::NestInOpenTicket, Open),
-        everything!(15_000, Start::CarriedNest, Addressed),
+        everything!(15_000, Start::Nest, Addressed),
         everything!(15_000, Start::Pair, Open, drains: 2),
         everything!(1_000, Start::Ticketed { nodes: 4, copies: 3 }, Open),
         everything!(20_000, Start::Nest, Open),
@@ -514,7 +510,7 @@ part!(everything_at_random {
     ],
     largest: [
         everything!(500_000, Start::Nest, Addressed),
-        everything!(500_000, Start::CarriedNest, Addressed),
+        everything!(500_000, Start::Nest, Addressed),
         everything!(500_000, Start::Nest, Reusable),
         everything!(500_000, Start::Nest, OpenWithTtl),
         everything!(500_000, Start::NestInOpenTicket, Open),

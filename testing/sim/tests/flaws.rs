@@ -57,9 +57,7 @@ caught! {
     seize_alone: SeizeAlone breaks Cause with steady;
     lose_while_absent: LoseWhileAbsent breaks Cause with damage;
     forget_unreadable: ForgetUnreadable breaks NotFreedEarly with damage;
-    carried_without_bytes: CarriedWithoutBytes breaks NotFreedEarly;
-    no_enclosure: NoEnclosure breaks OnceInOrder;
-    take_back_lost: TakeBackLost breaks StaysLost with relics;
+    deliver_without_body: DeliverWithoutBody breaks NotFreedEarly;
     no_unexpect: NoUnexpect breaks Reclaimed with aimed;
     expect_from_expelled: ExpectFromExpelled breaks Reclaimed with aimed;
     dead_worker_holds: DeadWorkerHolds breaks Reclaimed;

@@ -59,7 +59,7 @@ fn largest(node: &Path) -> Result<Inventory> {
 
 fn name_holders(node: &Path, value: &mut Value) {
     if let Ok(Why { value: Some(named), .. }) =
-        ask(node, Operation::Holders { value: value.id.clone() })
+        ask(node, Operation::Why { value: value.id.clone() })
     {
         *value = named;
         value.holders.truncate(HOLDERS_KEPT);

@@ -98,7 +98,7 @@ fn exchange(workers: &[Worker], overheard: &Mutex<Vec<Handle>>, done: impl Fn() 
         let bytes = pattern(round as u64, 1 + round * 7919 % 100_000);
         let mut handle = put(&workers[round % HOSTS], &bytes);
         let value: ValueId = handle.id().split_once('-').unwrap().1.parse().unwrap();
-        let named = Handle { value, size: bytes.len() as u64, carried: false };
+        let named = Handle { value, size: bytes.len() as u64, is_body: false };
         overheard.lock().unwrap().push(named);
         for next in (1..HOSTS).map(|step| &workers[(round + step) % HOSTS]) {
             let sender = handle.worker().worker_id();
@@ -267,7 +267,7 @@ fn in_a_request_that_names_the_handle_of_another_worker() {
             }
             1 => Request::Drop(handle),
             2 => Request::Duplicate(handle),
-            3 => Request::Carry(handle),
+            3 => call(Call::Resave(handle)),
             4 => call(Call::Fetch { handle, slab: None }),
             5 => call(Call::Fetch { handle, slab: Some(Slab::range(0..1)) }),
             _ => {
@@ -343,14 +343,14 @@ fn in_a_call_about_a_published_name() {
     let cluster = Cluster::start(2, &[]);
     let honest = cluster.worker(0, "honest");
     honest.publish("state", b"step 3", &[&put(&honest, b"tide")], Wait::FOREVER).unwrap();
-    let forged = Handle { value: ValueId::new(GroupId(3), 7), size: 1, carried: false };
+    let forged = Handle { value: ValueId::new(GroupId(3), 7), size: 1, is_body: false };
     let change = |name: &str, handles: &[Handle], own_name| {
         let (name, handles) = (name.into(), handles.into());
         PublishedCall::Change { name, handles, required: usize::MAX, own_name }
     };
     for call in [
         change("state", &[forged], None),
-        change("state", &[Handle { carried: true, ..forged }], None),
+        change("state", &[Handle { is_body: true, ..forged }], None),
         change("state", &[], Some("x".repeat(1000))),
         change("", &[], None),
         PublishedCall::LookUp {

@@ -145,12 +145,7 @@ impl Vandal {
                 at.map(|at| self.handles.remove(at));
                 Request::Drop(handle)
             }
-            5 => Request::Duplicate(handle),
-            6 => {
-                let held = self.handles.iter_mut().find(|held| **held == handle);
-                held.into_iter().for_each(|held| held.carried = true);
-                Request::Carry(handle)
-            }
+            5 | 6 => Request::Duplicate(handle),
             7 => Request::Unpin(self.pins.pop().unwrap_or_else(|| number(random))),
             8 | 9 => Request::Abandon(CallId(self.calls.saturating_sub(random.u64(..3)))),
             10 if seldom(random) => {
@@ -179,7 +174,7 @@ impl Vandal {
             (1, _) => Call::Resolve(Address::Name("/".repeat(random.usize(..300)))),
             (2 | 3, Some(pin)) => Call::Put { pin, site: String::new(), to: hosts(pin) },
             (4, Some(pin)) => Call::Wrap { pin },
-            (5, _) if usable => Call::Resave { handle, first_id: handle.value },
+            (5, _) if usable => Call::Resave(handle),
             (6, _) if usable => Call::Fetch { handle, slab: None },
             (7, _) if usable => {
                 let end = if seldom(random) { number(random) } else { random.u64(..=handle.size) };
@@ -278,12 +273,12 @@ impl Vandal {
     fn forged_handle(&self, random: &mut Rng, others: &[Handle]) -> Handle {
         let value = ValueId::new(GroupId(number(random) as u32), number(random));
         let known = if random.bool() { others } else { &self.handles };
-        let made_up = Handle { value, size: number(random), carried: false };
+        let made_up = Handle { value, size: number(random), is_body: false };
         let mut handle = random.choice(known).copied().unwrap_or(made_up);
         match random.u8(..10) {
             0 => handle.size = number(random),
             1 => handle.size ^= 1,
-            2 if seldom(random) => handle.carried ^= true,
+            2 if seldom(random) => handle.is_body ^= true,
             3 => handle.value = value,
             // A value that is about to be put.
             4 => {

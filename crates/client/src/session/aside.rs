@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, hash_map::Entry};
 use moorings_types::{CallId, Handle, Handles, WorkerId};
 use rustc_hash::FxHashMap;
 
-use crate::Tag;
+use crate::{Tag, packing::Layout};
 
 /// What a letter counts for beyond its body, so that tiny ones don't pile up by the million.
 const OVERHEAD_BYTES: u64 = 64;
@@ -34,7 +34,7 @@ pub(crate) struct Letter {
     pub sender: WorkerId,
     pub tag: Option<Tag>,
     pub handles: Handles,
-    pub has_nests: bool,
+    pub layout: Layout,
     pub content: Content,
 }
 
@@ -55,9 +55,8 @@ impl Letter {
     }
 
     fn weight(&self) -> u64 {
-        let carried: u64 = self.handles.iter().filter(|h| h.carried).map(|h| h.size).sum();
         let inline = if let Content::Inline(bytes) = &self.content { bytes.len() } else { 0 };
-        OVERHEAD_BYTES + inline as u64 + carried + self.stored_bytes()
+        OVERHEAD_BYTES + inline as u64 + self.stored_bytes()
     }
 
     /// All that match it, but for the one that matches anything.

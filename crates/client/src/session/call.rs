@@ -48,6 +48,18 @@ impl Session {
         Ok(Pending { session: self, id, undo: Undo::Nothing, state: State::Open })
     }
 
+    /// The same, unless `call` finds that none is needed.
+    pub fn start_if(
+        &self,
+        call: impl FnOnce() -> Result<Option<Call>>,
+    ) -> Result<Option<Pending<'_>>> {
+        let id = self.new_call_id();
+        let sent = self.request(|outbox| {
+            call()?.map(|call| outbox.push(&Request::Call(id, call), true)).transpose()
+        })?;
+        Ok(sent.map(|()| Pending { session: self, id, undo: Undo::Nothing, state: State::Open }))
+    }
+
     /// Makes a call after which the node begins a second, whose id `first` is given.
     pub fn start_two(
         &self,

@@ -76,8 +76,12 @@ fn tend_withdrawals(session: &Session) {
 
 /// The node keeps buffers pinned only while the socket is open, so it outlasts the worker.
 fn is_finished(session: &Session) -> bool {
-    session.ended().is_some()
-        && session.pins().close()
+    if session.ended().is_none() {
+        return false;
+    }
+    // Its handles are void, and may be kept for ever.
+    session.with_outbox(|outbox| outbox.carried = Default::default());
+    session.pins().close()
         && !session.leaving.load(SeqCst)
         && (session.is_disconnected() || session.with_outbox(Outbox::drain))
 }

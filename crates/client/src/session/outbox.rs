@@ -6,7 +6,7 @@ use moorings_types::{CallId, Handle, Ticket, TicketId};
 use rustc_hash::FxHashMap;
 
 use super::{pins::LARGE_BYTES, unflushed::Unflushed};
-use crate::{Result, error::refused, nest::Nests};
+use crate::{Result, carried::Carried, error::refused, nest::Nests};
 
 /// A handle's state is read and changed only under this object's lock. That is what keeps one
 /// thread's send or fetch from reaching the node after another thread's drop.
@@ -21,6 +21,7 @@ pub(crate) struct Outbox {
     /// Reused by each send, so that it allocates nothing.
     pub spare_body: Vec<u8>,
     pub nests: Nests,
+    pub carried: Carried,
     /// Those that are being made, and that the worker cancels if it leaves meanwhile.
     pub unfinished_tickets: FxHashMap<TicketId, Ticket>,
 }
@@ -35,6 +36,7 @@ impl Outbox {
             unflushed: Unflushed::default(),
             spare_body: Vec::new(),
             nests: Nests::default(),
+            carried: Carried::default(),
             unfinished_tickets: FxHashMap::default(),
         }
     }
@@ -75,23 +77,6 @@ impl Outbox {
 
     /// Takes the request only if it goes straight into the ring, where it survives this process.
     pub fn offer(&mut self, request: &Request) -> Result<bool> {
-        let fits = self.queue_if_it_fits(request)?;
-        if fits {
-            self.write(true);
-        }
-        Ok(fits)
-    }
-
-    /// Whether [`Self::offer`] would write it now.
-    pub fn would_take(&mut self, request: &Request) -> Result<bool> {
-        let fits = self.queue_if_it_fits(request)?;
-        if fits {
-            self.queue.clear();
-        }
-        Ok(fits)
-    }
-
-    fn queue_if_it_fits(&mut self, request: &Request) -> Result<bool> {
         if !self.drain() {
             return Ok(false);
         }
@@ -101,6 +86,7 @@ impl Outbox {
             self.outlet.hurry();
             return Ok(false);
         }
+        self.write(true);
         Ok(true)
     }
 

@@ -87,10 +87,6 @@ impl Dispatcher {
             Event::Pull { value, size, sources, purpose } => {
                 self.copies.want(value, size, sources, purpose, &mut self.host);
             }
-            Event::Enclose { to, value } => {
-                self.copies.blob(value).inspect(|b| self.host.enclose(to, value, b.as_slice()));
-            }
-            Event::Unpack { value, bytes } => self.copies.unpack(value, bytes, &mut self.host),
             Event::Discard(value) => self.copies.discard(value),
             Event::Withhold(value) => self.copies.withhold(value),
             Event::Serve(value) => self.copies.serve(value),

@@ -311,7 +311,6 @@ impl Dispatcher {
         }
         // Backups come before new puts, which would only want backups of their own.
         let unsaved_bytes = if self.copies.is_waiting() { self.calls.unsaved_bytes() } else { 0 };
-        self.step(Step::PlanRoom);
         for value in self.copies.take_without_room() {
             self.step(Step::SeekRoom { value, unsaved_bytes });
         }

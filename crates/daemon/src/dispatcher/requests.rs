@@ -102,7 +102,6 @@ impl Dispatcher {
             (Request::AllowInClear(pin), _) => self.workers.allow_in_clear(worker, pin)?,
             (Request::Drop(handle), Some(node)) => node.drop_handle(worker, handle)?,
             (Request::Duplicate(handle), Some(node)) => node.duplicate(worker, handle)?,
-            (Request::Carry(handle), Some(node)) => node.carry(worker, handle)?,
             (Request::Defer(sender, is_deferred), Some(node)) => {
                 node.defer(worker, sender, is_deferred)
             }

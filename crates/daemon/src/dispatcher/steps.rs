@@ -25,7 +25,6 @@ pub(super) enum Step<'a> {
     AnswerQuestion,
     Advance(CallKey),
     Abandon(CallKey),
-    PlanRoom,
     SeekRoom { value: ValueId, unsaved_bytes: u64 },
     ReviewPulls,
     StartRepairs,
@@ -80,7 +79,6 @@ impl Dispatcher {
             Step::AnswerQuestion => self.answer_oldest_question(),
             Step::Advance(call) => self.call_handler().advance(call),
             Step::Abandon(call) => self.call_handler().abandon(call),
-            Step::PlanRoom => self.copies.plan_room(host, now),
             Step::SeekRoom { value, unsaved_bytes } => self.copies.seek(value, unsaved_bytes, host),
             Step::ReviewPulls => {
                 self.copies.review_repairs(now, host);

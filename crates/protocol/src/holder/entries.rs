@@ -22,7 +22,6 @@ pub struct LocalHold {
     pub holder: Holder,
     pub handles: u32,
     pub in_transit: u32,
-    pub carried: bool,
 }
 
 /// The two ways to hold a value.
@@ -183,12 +182,11 @@ impl Entries {
         self.0.iter().step_by(5).take(8).fold(0, |sum, entry| sum ^ entry.worker)
     }
 
-    pub fn describe(&self, carried: bool) -> impl Iterator<Item = LocalHold> {
-        self.0.iter().filter(|entry| entry.is_held()).map(move |entry| LocalHold {
+    pub fn describe(&self) -> impl Iterator<Item = LocalHold> {
+        self.0.iter().filter(|entry| entry.is_held()).map(|entry| LocalHold {
             holder: entry.holder(),
             handles: entry.handles,
             in_transit: entry.in_transit(),
-            carried,
         })
     }
 

@@ -6,7 +6,7 @@
 //! whole, so once the node is listed, holders can come and go here and further handoffs are covered
 //! without asking the owner.
 //!
-//! A carried handle is not listed. Its handoffs are numbered here, and the copy that has its bytes
+//! A long body is not listed. Its handoffs are numbered here, and the copy that has its bytes
 //! holds it.
 
 mod account;
@@ -76,7 +76,7 @@ enum Standing {
 /// Holding and handing on.
 impl Holdings {
     pub fn acquire(&mut self, cx: &Context, handle: Handle, holder: Holder, kind: HoldKind) {
-        debug_assert!(!handle.carried);
+        debug_assert!(!handle.is_body);
         self.handles += u64::from(matches!((holder, kind), (Holder::Worker(_), HoldKind::Handle)));
         let hold = self.holds.get_or_default(handle.value);
         // A ticket that is being loaded is only the worker's word, so it can't overrule a handle.
@@ -90,7 +90,7 @@ impl Holdings {
     }
 
     pub fn release(&mut self, cx: &mut Context, handle: Handle, holder: Holder, kind: HoldKind) {
-        if handle.carried {
+        if handle.is_body {
             return cx.signal(Signal::Release(smallvec![handle], holder, kind));
         }
         self.reduce(cx, handle.value, holder, |entries| entries.remove(holder, kind));
@@ -360,7 +360,7 @@ impl Holdings {
         for stand_in @ StandIn { handle, sender, .. } in stand_ins {
             match view
                 .owner_of(handle.value)
-                .filter(|_| !handle.carried && !cx.has(Flaw::NoStandIn))
+                .filter(|_| !handle.is_body && !cx.has(Flaw::NoStandIn))
             {
                 Some(owner) => by_owner.entry(owner).or_default().push(stand_in),
                 None => self.release(cx, handle, sender, HoldKind::Transit),
@@ -430,7 +430,7 @@ impl Holdings {
     }
 
     pub fn holders_of(&self, value: ValueId) -> impl Iterator<Item = LocalHold> {
-        self.holds.get(&value).into_iter().flat_map(|hold| hold.entries.describe(false))
+        self.holds.get(&value).into_iter().flat_map(|hold| hold.entries.describe())
     }
 
     pub fn handoffs_to(&self, peer: NodeId) -> u64 {

@@ -70,8 +70,6 @@ pub(crate) struct Keeper {
 struct Replica {
     epoch: u64,
     values: Table<ValueId, Stored>,
-    /// For those that were saved again, the id that their handles show.
-    first_ids: BTreeMap<ValueId, ValueId>,
     role: Role,
     /// When to forget that a member had no room for the group. One that the group names is here
     /// until it confirms an inventory, since it says so only once. A newcomer starts each epoch afresh.
@@ -154,7 +152,7 @@ impl Store {
 
 impl Replica {
     fn handles(&self, test: impl Fn(ValueId, &Stored) -> bool) -> Vec<Handle> {
-        let handle = |value| Handle { value, size: self.values[&value].size, carried: false };
+        let handle = |value| Handle { value, size: self.values[&value].size, is_body: false };
         self.values.keys_where(test).into_iter().map(handle).collect()
     }
 
@@ -171,6 +169,9 @@ impl Replica {
     fn answer_once_safe(&mut self, cx: &mut Context, mut save: Save) {
         let needed = self.copies_needed(cx, &save);
         let Role::Owner(owner) = &mut self.role else { return };
+        if needed == 1 && cx.view().copies > 1 {
+            return owner.answer_save(cx, &save, Message::NoRoomForTicket { token: save.token });
+        }
         let is_short = |value: &ValueId| match self.values.get(value).map(|stored| stored.bytes) {
             Some(Bytes::Here) => 1 + owner.backups_of(*value) < needed,
             bytes => bytes == Some(Bytes::Unreadable),
@@ -187,9 +188,8 @@ impl Replica {
         }
     }
 
-    /// `copies`, or as many as there are hosts for, but not one where there should be more. Only an open
-    /// ticket does with fewer, once every other host has been found full: it ends nothing, and handing
-    /// values on may be what makes room.
+    /// `copies`, or as many as there are hosts for, and at least two. An open ticket does not wait once
+    /// every other host has been found full. It has the keepers that there are, and is refused with one.
     fn copies_needed(&self, cx: &Context, save: &Save) -> usize {
         let view = cx.view();
         let keepers = &view.groups[&save.values[0].group()].keepers;
@@ -228,11 +228,10 @@ impl Keeper {
             let is_unsaved = |v, s: &Stored| s.bytes == Bytes::Awaited || replica.is_saving(v);
             for value in replica.values.keys_where(is_unsaved) {
                 replica.values.remove(&value);
-                replica.first_ids.remove(&value);
                 self.tickets.end_all_of(value);
             }
-            let Replica { values, first_ids, .. } = std::mem::take(replica);
-            *replica = Replica { values, first_ids, ..Replica::default() };
+            *replica =
+                Replica { values: std::mem::take(&mut replica.values), ..Replica::default() };
         }
         Store { keeper: Self { lists: Lists::default(), ..self }, ..Store::default() }
     }
@@ -326,10 +325,6 @@ impl Keeper {
             let tickets = self.tickets.page(cx, id, None);
             let is_same_tenure = group.owner_since <= replica.epoch;
             let mut owner = Owner::begin(cx, id, group, [values, puts, lost], tickets);
-            if !replica.first_ids.is_empty() {
-                let pairs = replica.first_ids.iter().map(|(value, first)| (*value, *first));
-                owner.tell_followers(cx, &Message::FirstIds(pairs.collect()));
-            }
             if let Some(last) = self.owner(id).filter(|_| is_same_tenure) {
                 owner.unconfirmed = std::mem::take(&mut last.unconfirmed);
             }
@@ -368,16 +363,6 @@ impl Keeper {
         self.replicas
             .entry(group)
             .and_modify(|replica| _ = replica.values.insert(handle.value, stored));
-    }
-
-    pub fn note_first_id(&mut self, cx: &mut Context, value: ValueId, first: ValueId) {
-        if let Some(Replica { role: Role::Owner(owner), values, first_ids, .. }) =
-            self.replicas.get_mut(&value.group())
-            && values.contains_key(&value)
-        {
-            first_ids.insert(value, first);
-            owner.tell_followers(cx, &Message::FirstIds(vec![(value, first)]));
-        }
     }
 
     /// The value is freed, unless it was saved and the put's worker now holds it.
@@ -527,7 +512,7 @@ impl Keeper {
             && let Some(owner) = self.owner(value.group()).filter(|owner| !owner.is_saving(value))
         {
             owner.free(cx, value);
-            cx.signal(Signal::Freed(Handle { value, size, carried: false }));
+            cx.signal(Signal::Freed(Handle { value, size, is_body: false }));
             self.forget(cx, value);
         }
     }
@@ -647,7 +632,7 @@ impl Keeper {
     pub fn on_unreadable(&mut self, cx: &mut Context, value: ValueId) {
         if let Some(stored) = self.stored(value).filter(|stored| stored.bytes == Bytes::Here) {
             stored.bytes = Bytes::Unreadable;
-            let handle = Handle { value, size: stored.size, carried: false };
+            let handle = Handle { value, size: stored.size, is_body: false };
             self.follower(value.group()).into_iter().for_each(|f| f.on_lacking(cx, value));
             self.mend(cx, handle);
         }
@@ -672,7 +657,7 @@ impl Keeper {
         {
             // A backup is pulled only from the owner, and nothing from before may still arrive.
             if !self.follower(value.group()).is_some_and(|follower| follower.forgoes(value)) {
-                cx.signal(Signal::Keep(Handle { value, size, carried: false }, Purpose::Backup));
+                cx.signal(Signal::Keep(Handle { value, size, is_body: false }, Purpose::Backup));
             }
             cx.signal(Signal::StartOver(value));
             cx.tell(owner, Message::MissingToo { value, round });
@@ -750,7 +735,7 @@ impl Keeper {
             (Role::Owner(owner), Message::MissingToo { value, round }) => {
                 let is_lost = owner.inquiries.on_missing_too(cx, from, value, round);
                 if let Some(&Stored { size, .. }) = replica.values.get(&value).filter(|_| is_lost) {
-                    self.lose(cx, Handle { value, size, carried: false });
+                    self.lose(cx, Handle { value, size, is_body: false });
                 }
             }
             (Role::Owner(owner), Message::IsLost(value)) => {
@@ -771,10 +756,6 @@ impl Keeper {
                 if replica.values.get(&value).is_some_and(|it| it.bytes == Bytes::Unreadable) =>
             {
                 follower.forgo(cx, value);
-            }
-            (Role::Follower(_), Message::FirstIds(pairs)) => {
-                let known = pairs.into_iter().filter(|(v, _)| replica.values.contains_key(v));
-                replica.first_ids.extend(known);
             }
             (Role::Follower(_), Message::Lose(handle)) => self.lose(cx, handle),
             (Role::Follower(_), Message::Keep(handle)) => self.on_keep(cx, handle),
@@ -830,7 +811,6 @@ impl Keeper {
         self.tickets.end_all_of(value);
         if let Some(replica) = self.replicas.get_mut(&value.group()) {
             replica.values.remove(&value);
-            replica.first_ids.remove(&value);
         }
         cx.signal(Signal::Unkeep(value));
     }
@@ -880,15 +860,6 @@ impl Keeper {
             .map(|(value, stored)| (*value, stored.size))
     }
 
-    pub fn first_id(&self, value: ValueId) -> Option<ValueId> {
-        self.replicas.get(&value.group())?.first_ids.get(&value).copied()
-    }
-
-    pub fn saved_again(&self) -> impl Iterator<Item = (ValueId, ValueId)> {
-        let pairs = self.replicas.values().flat_map(|replica| &replica.first_ids);
-        pairs.map(|(value, first)| (*value, *first))
-    }
-
     pub fn is_saving(&self, value: ValueId) -> bool {
         self.replicas.get(&value.group()).is_some_and(|replica| replica.is_saving(value))
     }
@@ -935,7 +906,6 @@ impl Keeper {
     pub fn len(&self) -> usize {
         let in_replica = |replica: &Replica| {
             replica.values.len()
-                + replica.first_ids.len()
                 + match &replica.role {
                     Role::None => 0,
                     Role::Owner(owner) => owner.len(),

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use super::Node;
 use crate::{
-    Body, CallId, Content, Event, Flaw, Handle, Handles, Holder, Message, Misuse, NodeId, Outcome,
-    Parcel, Reason, ValueId, WorkerId, context::CallKey, holder::HoldKind,
+    Body, CallId, Content, Flaw, Handle, Handles, Holder, Message, Misuse, NodeId, Outcome, Parcel,
+    Reason, WorkerId, context::CallKey, holder::HoldKind,
 };
 
 impl Node {
@@ -115,16 +115,10 @@ impl Node {
         Ok(())
     }
 
-    /// Saves a carried or lost value again, under a new id. Ends with a new, listed handle.
+    /// Saves a lost value again, under a new id. Ends with a new handle.
     pub fn resave(&mut self, worker: WorkerId, call: CallId, handle: Handle) -> Result<(), Misuse> {
         self.check_holds(worker, &[handle])?;
         self.put(worker, call, self.copies.size_of(handle.value).ok_or(Misuse)?)
-    }
-
-    /// The value that the driver has just adopted is being saved again, and its handles will show this id.
-    pub fn note_first_id(&mut self, value: ValueId, first: ValueId) {
-        self.keeper.note_first_id(&mut self.cx, value, first);
-        self.route_signals();
     }
 
     /// The driver is about to tell the worker that this value, which has no keepers, is lost.
@@ -135,12 +129,12 @@ impl Node {
         Ok(())
     }
 
-    /// Makes bytes that the driver has into a value that is carried from birth, and never listed.
+    /// Makes bytes that the driver has into a long body, which is never listed.
     pub fn wrap(&mut self, worker: WorkerId, call: CallId, size: u64) -> Result<(), Misuse> {
         let key = self.check_call(worker, call, &[])?;
         let group = self.view().members[&self.id()].unlisted_group;
         let handle =
-            Handle { value: self.puts.name_value(&mut self.cx, key, group), size, carried: true };
+            Handle { value: self.puts.name_value(&mut self.cx, key, group), size, is_body: true };
         self.copies.adopt(handle);
         self.acquire(handle, Holder::Worker(worker.index), HoldKind::Handle);
         self.cx.finish(key, Ok(Outcome::Handle(handle)));
@@ -148,7 +142,7 @@ impl Node {
         Ok(())
     }
 
-    /// The sender keeps its own handles, and may drop them or go at once.
+    /// The sender keeps its own handles, and may drop them or go at once. Only the last can be a long body.
     pub fn send(
         &mut self,
         sender: WorkerId,
@@ -158,6 +152,9 @@ impl Node {
     ) -> Result<(), Misuse> {
         let handles = handles.into();
         self.check_holds(sender, &handles)?;
+        if handles.iter().rev().skip(1).any(|handle| handle.is_body) {
+            return Err(Misuse);
+        }
         if self.mail.admit(&mut self.cx, sender, receiver) {
             self.post(sender.index, receiver, handles, Content::Body(body.into()));
             self.route_signals();
@@ -189,16 +186,6 @@ impl Node {
         self.copies.fetch(&mut self.cx, key, handle);
         self.route_signals();
         Ok(())
-    }
-
-    /// Turns one of the worker's listed handles into a carried one. The value must be on this host.
-    pub fn carry(&mut self, worker: WorkerId, handle: Handle) -> Result<(), Misuse> {
-        let holder = self.check_holds(worker, &[handle])?;
-        if handle.carried || !self.copies.has(handle.value) {
-            return Err(Misuse);
-        }
-        self.acquire(Handle { carried: true, ..handle }, holder, HoldKind::Handle);
-        self.drop_handle(worker, handle)
     }
 
     pub fn duplicate(&mut self, worker: WorkerId, handle: Handle) -> Result<(), Misuse> {
@@ -263,22 +250,10 @@ impl Node {
                 self.holdings.hand_off(to.node, handle, Holder::Worker(sender));
             }
         }
-        self.enclose_carried(to.node, &handles);
         self.cx.tell(
             to.node,
             Message::Parcel(Parcel { sender, receiver: to.index, handles, content }),
         );
-    }
-
-    /// A value that was carried from birth is a long body, which is always pulled.
-    fn enclose_carried(&mut self, to: NodeId, handles: &[Handle]) {
-        let is_body =
-            |value: &ValueId| value.group() == self.view().members[&self.id()].unlisted_group;
-        let carried = handles.iter().filter(|handle| handle.carried && to != self.id());
-        let values: BTreeSet<_> = carried.map(|h| h.value).filter(|v| !is_body(v)).collect();
-        if !self.cx.has(Flaw::NoEnclosure) {
-            values.into_iter().for_each(|value| self.cx.emit(Event::Enclose { to, value }));
-        }
     }
 
     pub(super) fn check_holds(
@@ -287,7 +262,7 @@ impl Node {
         handles: &[Handle],
     ) -> Result<Holder, Misuse> {
         let holder = Holder::Worker(worker.index);
-        let holds = |&handle: &Handle| match handle.carried {
+        let holds = |&handle: &Handle| match handle.is_body {
             true => self.copies.has_handle(holder, handle),
             false => self.holdings.has_handle(holder, handle),
         };

@@ -78,7 +78,6 @@ impl Description<'_> {
             value,
             size: keeper.size_of(value).filter(|_| self.describes(value.group()))?,
             under_replicated: self.is_under_replicated(value),
-            first_id: keeper.first_id(value),
             holders: keeper.holders(cx, value),
             knows_all_holders: keeper.knows_all_holders(value),
             open_tickets: keeper.tickets_of(value, cx.now()),

@@ -6,8 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Description, Node};
 use crate::{
-    Handle, Holder, LocalHold, NodeId, RoomPlan, TicketId, ValueId, Whereabouts,
-    copies::keepers_to_ask, retreat::Contents,
+    Handle, Holder, LocalHold, NodeId, TicketId, ValueId, copies::keepers_to_ask, retreat::Contents,
 };
 
 /// A member that has not answered the caller, so that another keeper must describe its groups.
@@ -40,8 +39,6 @@ pub struct Listing {
     pub value: ValueId,
     pub size: u64,
     pub under_replicated: bool,
-    /// If it was saved again, the id that its handles show.
-    pub first_id: Option<ValueId>,
     /// Each with how long it has been listed. Only the owner knows any.
     pub holders: Vec<(NodeId, Holder, Duration)>,
     /// A new owner does not, until every member has reported.
@@ -67,8 +64,8 @@ impl Node {
     }
 
     /// No value of up to this size is ever spilled.
-    pub fn carry_limit(&self) -> u64 {
-        self.cx.settings().carry_limit
+    pub fn small_bytes(&self) -> u64 {
+        self.cx.settings().small_bytes
     }
 
     /// How many more bytes this host could keep, once its spares had made way.
@@ -102,13 +99,8 @@ impl Node {
         self.description(missing).listing(value)
     }
 
-    /// The values that this node keeps, and whose handles show another id, each before that id.
-    pub fn saved_again(&self) -> impl Iterator<Item = (ValueId, ValueId)> {
-        self.keeper.saved_again()
-    }
-
     pub fn local_holds(&self, value: ValueId) -> Vec<LocalHold> {
-        self.holdings.holders_of(value).chain(self.copies.carriers_of(value)).collect()
+        self.holdings.holders_of(value).chain(self.copies.holders_of_body(value)).collect()
     }
 
     pub fn has_copy(&self, value: ValueId) -> bool {
@@ -121,14 +113,14 @@ impl Node {
     }
 
     /// Whether a fetch through this handle needs no other host.
-    pub fn is_at_hand(&self, handle: Handle) -> bool {
+    pub fn can_fetch_alone(&self, handle: Handle) -> bool {
         self.copies.has(handle.value) && !self.copies.refuses(handle)
     }
 
-    /// False if the handle is carried, its group is lost, or a `publish` here has found that no keeper
+    /// False if the handle is a long body, its group is lost, or a `publish` here has found that no keeper
     /// can read the value.
     pub fn has_keepers(&self, handle: Handle) -> bool {
-        !handle.carried
+        !handle.is_body
             && !self.view().lost.contains(&handle.value.group())
             && !self.copies.is_lost_on_disk(handle.value)
     }
@@ -144,29 +136,9 @@ impl Node {
         self.copies.awaits_replacement(value)
     }
 
-    /// Whether a handle that travels with its bytes relies on this host's copy.
-    pub fn is_carried(&self, value: ValueId) -> bool {
-        self.copies.carriers_of(value).next().is_some()
-    }
-
-    /// Whether a parcel waits here that could fill the room for fetches before it was whole.
-    pub fn holds_back_bulky_parcel(&self) -> bool {
-        self.mail.holds_back_bulky_parcel()
-    }
-
-    /// Whether the value's bytes are wanted for parcels that have come, and for nothing else.
-    pub fn is_only_for_parcels(&self, value: ValueId) -> bool {
-        self.copies.is_only_for_parcels(value)
-    }
-
-    /// Whether only parcels that are held back need the value's bytes, which are in the store.
-    pub fn can_set_aside(&self, value: ValueId) -> bool {
-        self.copies.can_set_aside(value)
-    }
-
-    /// Which of the held-back parcels' values get room, if the store has so many bytes in use.
-    pub fn plan_room(&self, used_bytes: u64, find: impl Fn(ValueId) -> Whereabouts) -> RoomPlan {
-        RoomPlan::among(self.mail.queues(), self.cx.settings().store_bytes, used_bytes, find)
+    /// Whether this host's copy is a long body that somebody here holds. It may be the only one.
+    pub fn is_body(&self, value: ValueId) -> bool {
+        self.copies.holders_of_body(value).next().is_some()
     }
 
     /// How many handles this node has handed to a peer.
@@ -176,7 +148,7 @@ impl Node {
 
     /// Whether a peer may still need this host's bytes for one of the first `count` of those.
     pub(crate) fn owes_bytes(&self, peer: NodeId, count: u64) -> bool {
-        self.holdings.uncovered_among(peer, count).any(|handle| handle.carried)
+        self.holdings.uncovered_among(peer, count).any(|handle| handle.is_body)
     }
 
     /// The nodes to ask for a listed value that is not on this host.

@@ -16,8 +16,8 @@ pub use inspect::{Census, Listing, Missing};
 pub use published::NODE_ITSELF;
 
 use crate::{
-    Body, Change, Content, Event, Flaw, Handle, Health, Holder, Message, NodeId, Parcel, Settings,
-    Store, Time, ValueId, View, WorkerId,
+    Change, Content, Event, Flaw, Handle, Health, Holder, Message, NodeId, Parcel, Settings, Store,
+    Time, ValueId, View, WorkerId,
     context::{Context, Signal},
     copies::Copies,
     held_tickets::HeldTickets,
@@ -106,11 +106,7 @@ impl Node {
                 cx.tell(*joiner, Message::ShutOff(true));
             }
         }
-        self.mail.install(
-            cx,
-            |value| self.copies.has(value),
-            |value| self.copies.is_at_hand(value),
-        );
+        self.mail.install(cx);
         self.keeper.install(cx);
         self.puts.install(cx);
         self.ticket_calls.install(cx);
@@ -193,7 +189,7 @@ impl Node {
     }
 
     /// The driver has had to throw away its copy, which it could not read back. That must not be
-    /// the bytes of an open put, or of a value that can be carried.
+    /// the bytes of an open put, or of a long body.
     pub fn unreadable(&mut self, value: ValueId) {
         self.keeper.on_unreadable(&mut self.cx, value);
         self.copies.unreadable(&mut self.cx, value);
@@ -242,21 +238,9 @@ impl Node {
         }
     }
 
-    /// Discards a copy if it is a spare. Not one that a worker has pinned, since it may yet carry it.
+    /// Discards a copy if it is a spare.
     pub fn evict(&mut self, value: ValueId) {
         self.copies.evict(&mut self.cx, value);
-        self.route_signals();
-    }
-
-    /// Takes those of these values out of the store that [only held-back parcels need](Self::can_set_aside).
-    /// Not one that a worker has pinned, since it may yet carry it. `read` gives a value's bytes.
-    pub fn set_aside(&mut self, values: &[ValueId], read: impl Fn(ValueId) -> Body) {
-        values.iter().for_each(|&value| self.copies.set_aside(&mut self.cx, value, || read(value)));
-        self.mail.on_set_aside(
-            &mut self.cx,
-            |value| self.copies.has(value),
-            |value| self.copies.is_at_hand(value),
-        );
         self.route_signals();
     }
 
@@ -318,13 +302,7 @@ impl Node {
         let (cx, there) = (&mut self.cx, |index| WorkerId { node: from, index });
         match message {
             Message::Parcel(parcel) => self.route_parcel(from, parcel),
-            Message::Enclosure { value, bytes } => self.mail.on_enclosure(from, value, bytes),
             Message::Receipt { sender, call } => self.mail.on_receipt(cx, (sender, call), from),
-            Message::TooLong { sender, call } => {
-                for share in self.mail.on_too_long(cx, (sender, call)) {
-                    self.withdrawals.withdraw(cx, sender, share);
-                }
-            }
             Message::Withdrawn { receiver, ticket } => {
                 self.withdrawals.on_withdrawn((there(receiver), ticket))
             }
@@ -364,38 +342,28 @@ impl Node {
                 self.copies.note_lost_on_disk(&lost);
                 self.ticket_calls.on_answer(cx, token, are_there, &lost)
             }
+            Message::NoRoomForTicket { token } => self.ticket_calls.on_no_room(cx, token),
             about_a_group => self.keeper.receive(cx, from, view, about_a_group),
         }
     }
 
-    /// A parcel that this host's store could never take would hold back all that follows it. So it loses
-    /// its handles, of which a long body is one. Returns whether it has.
-    fn strip_if_too_long(&mut self, from: NodeId, parcel: &mut Parcel) -> bool {
-        let is_too_long =
-            self.copies.could_never_take(&parcel.handles, self.cx.settings().store_bytes);
-        if is_too_long {
-            for handle in std::mem::take(&mut parcel.handles) {
-                let handoff = self.holdings.receive_handoff(from);
-                self.holdings.cover(&self.cx, handoff, handle.size);
-            }
+    /// A body that this host's store could never take would hold back all that follows it. So its
+    /// message loses that, and its other handles.
+    fn strip(&mut self, from: NodeId, parcel: &mut Parcel) {
+        for handle in std::mem::take(&mut parcel.handles) {
+            let handoff = self.holdings.receive_handoff(from);
+            self.holdings.cover(&self.cx, handoff, handle.size);
         }
-        is_too_long
+        if let Content::Body(body) = &mut parcel.content {
+            body.mark_as_stripped();
+        }
     }
 
     fn route_parcel(&mut self, from: NodeId, mut parcel: Parcel) {
         let has_receiver = self.mail.has_worker(parcel.receiver);
-        let mut enclosed = self.mail.take_enclosed(from);
-        if has_receiver && self.strip_if_too_long(from, &mut parcel) {
-            match &mut parcel.content {
-                Content::Body(body) => body.mark_as_stripped(),
-                &mut Content::Ticket { call, .. } => {
-                    return self.cx.tell(from, Message::TooLong { sender: parcel.sender, call });
-                }
-                _ => {}
-            }
+        if parcel.long_body().is_some_and(|body| body.size > self.cx.settings().store_bytes) {
+            self.strip(from, &mut parcel);
         }
-        let sender = WorkerId { node: from, index: parcel.sender };
-        let waits = self.mail.must_hold_back(&self.cx, sender, &parcel, |v| self.copies.has(v));
         for &handle in &parcel.handles {
             let handoff = self.holdings.receive_handoff(from);
             if !has_receiver {
@@ -403,14 +371,8 @@ impl Node {
                 continue;
             }
             self.acquire(handle, parcel.holder(), HoldKind::Handle);
-            match handle.carried {
-                true if !waits && self.copies.has(handle.value) => {
-                    self.holdings.cover(&self.cx, handoff, handle.size)
-                }
-                true => {
-                    let (lane, bytes) = ((sender, parcel.holder()), enclosed.remove(&handle.value));
-                    self.copies.on_handoff(&mut self.cx, handle, (lane, handoff.1), bytes)
-                }
+            match handle.is_body {
+                true => self.copies.on_body(&mut self.cx, handle, handoff),
                 false => self.holdings.cover_once_listed(&self.cx, handle, handoff),
             }
         }
@@ -454,11 +416,8 @@ impl Node {
             Signal::PullAgain(value) => self.copies.pull_again(cx, value),
             Signal::StartOver(value) => self.copies.start_over(cx, value),
             Signal::Unheld(value) => self.unexpect(value),
-            Signal::CarriedBytesArrived(value) => {
+            Signal::BodyArrived(value) => {
                 self.mail.on_arrived(cx, value, |value| self.copies.has(value))
-            }
-            Signal::Dequeued(lane, handles) => {
-                handles.into_iter().for_each(|handle| self.copies.on_dequeued(cx, handle, lane));
             }
             Signal::CallLost(value) => self.copies.call_lost(cx, value),
             Signal::Keep(handle, purpose) => self.copies.keep(cx, handle, purpose),
@@ -486,16 +445,16 @@ impl Node {
         self.copies.review(&mut self.cx, value, || self.holdings.is_held(value));
     }
 
-    /// A listed handle is a hold on the value, and a carried one on this host's copy.
+    /// A listed handle is a hold on the value, and a long body one on this host's copy.
     fn acquire(&mut self, handle: Handle, holder: Holder, kind: HoldKind) {
-        match handle.carried {
-            true => self.copies.acquire(&mut self.cx, handle, holder, kind),
+        match handle.is_body {
+            true => self.copies.acquire(handle, holder, kind),
             false => self.holdings.acquire(&self.cx, handle, holder, kind),
         }
     }
 
     fn release(&mut self, handle: Handle, holder: Holder, kind: HoldKind) {
-        match handle.carried {
+        match handle.is_body {
             true => self.copies.release(&mut self.cx, handle, holder, kind),
             false => self.holdings.release(&mut self.cx, handle, holder, kind),
         }

@@ -16,10 +16,10 @@ use crate::{
 pub const NODE_ITSELF: u32 = 0;
 
 impl Node {
-    /// Whether the worker may publish these handles. A carried one has no keepers.
+    /// Whether the worker may publish these handles. A long body has no keepers.
     pub fn check_publishable(&self, worker: WorkerId, handles: &[Handle]) -> Result<(), Misuse> {
         self.check_holds(worker, handles)?;
-        if handles.iter().any(|handle| handle.carried) { Err(Misuse) } else { Ok(()) }
+        if handles.iter().any(|handle| handle.is_body) { Err(Misuse) } else { Ok(()) }
     }
 
     /// Ends with an event for [`NODE_ITSELF`]. `call` must not be open.
@@ -36,7 +36,7 @@ impl Node {
                 (Goal::Confirm(Arc::new(edition)), id, handles, 0)
             }
             KeepersTask::End(ticket) => {
-                let of = |group| Handle { value: ValueId::new(group, 0), size: 0, carried: false };
+                let of = |group| Handle { value: ValueId::new(group, 0), size: 0, is_body: false };
                 (Goal::EndPublished, ticket.id, ticket.groups.into_iter().map(of).collect(), 0)
             }
         };

@@ -75,9 +75,6 @@ impl Node {
         required: usize,
     ) -> Result<(), Misuse> {
         let Some(key) = self.check_ticket_call(worker, call, &ticket, &[])? else { return Ok(()) };
-        let lacks_bytes = |handle: &Handle| {
-            handle.carried && self.copies.size_of(handle.value) != Some(handle.size)
-        };
         if self.held_tickets.holds(worker.index, ticket.id, &ticket.handles) {
             let holder = Holder::Worker(worker.index);
             ticket
@@ -85,8 +82,6 @@ impl Node {
                 .iter()
                 .for_each(|handle| self.acquire(*handle, holder, HoldKind::Handle));
             self.cx.finish(key, Ok(Outcome::Nothing));
-        } else if ticket.handles.iter().any(lacks_bytes) {
-            self.cx.finish(key, Err(Reason::Expired));
         } else {
             let goal = if ticket.kind == TicketKind::Open { Goal::Prepare } else { Goal::Check };
             let required = self.needing_keepers(&ticket, required);
@@ -186,7 +181,7 @@ impl Node {
     /// other lost would throw away what may be its last copy.
     fn needing_keepers(&self, ticket: &Ticket, count: usize) -> Vec<ValueId> {
         let first = ticket.handles.iter().take(count);
-        first.filter(|handle| !self.is_at_hand(**handle)).map(|handle| handle.value).collect()
+        first.filter(|handle| !self.can_fetch_alone(**handle)).map(|handle| handle.value).collect()
     }
 
     /// Checks a call about a ticket, for which the worker must hold the handles `held`.
@@ -201,10 +196,11 @@ impl Node {
         held: &[Handle],
     ) -> Result<Option<CallKey>, Misuse> {
         let key = self.check_call(worker, call, held)?;
+        if ticket.handles.iter().any(|handle| handle.is_body) {
+            return Err(Misuse);
+        }
         let addressees = match &ticket.kind {
             TicketKind::Addressed(to) => to.as_slice(),
-            // Only an addressee's host can be given the bytes that a carried handle needs.
-            _ if ticket.handles.iter().any(|handle| handle.carried) => return Err(Misuse),
             _ => &[],
         };
         let (view, mut workers) = (self.cx.view(), addressees.iter().chain([&ticket.id.maker]));

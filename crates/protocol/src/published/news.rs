@@ -358,7 +358,7 @@ mod tests {
     }
 
     fn committing(record: &Record, day: u64) -> Record {
-        let body = Handle { value: ValueId::new(GroupId(1), day), size: 0, carried: false };
+        let body = Handle { value: ValueId::new(GroupId(1), day), size: 0, is_body: false };
         let ticket = Some(PublishedTicket { id: id(day), groups: [GroupId(1)].into() });
         let intent = Attempt::Intent { ticket, by_name: None };
         record.intending(id(day), intent, first_revision(1)).committing(id(day), Some(body))

@@ -306,7 +306,7 @@ impl Puts {
         let Some(group) = self.best_group(cx, put) else { return self.wait_for_a_group(cx, key) };
         let size = put.size;
         let value = self.name_value(cx, key, group);
-        let handle = Handle { value, size, carried: false };
+        let handle = Handle { value, size, is_body: false };
         cx.signal(Signal::BeginPut(handle));
         if *self.put(key).announced.get_or_insert(value) == value {
             self.aims.deliver(cx, handle, self.puts[&key].consumers.clone());
@@ -388,7 +388,7 @@ impl Puts {
         self.set_hedge(key, None);
         let put = self.puts.remove(&key).expect("a put ends only once");
         let holder = Holder::Worker(key.0);
-        let handle = saved.map(|value| Handle { value, size: put.size, carried: false });
+        let handle = saved.map(|value| Handle { value, size: put.size, is_body: false });
         if let Ok(handle) = handle {
             cx.signal(Signal::Acquire(smallvec![handle], holder, HoldKind::Handle));
             if put.announced != Some(handle.value) {
@@ -454,7 +454,7 @@ mod tests {
         assert_eq!(cx.sent_to(backup), []);
         let value = puts.puts[&CALL].attempts[1];
         puts.on_saved(&mut cx, value);
-        let saved = Handle { value, size: 100, carried: false };
+        let saved = Handle { value, size: 100, is_body: false };
         assert_eq!(cx.sent_to(backup), [crate::Message::Expect(saved)]);
     }
 

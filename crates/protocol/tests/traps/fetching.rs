@@ -1,4 +1,4 @@
-//! A fetch races a drop, a lost keeper or a carried handle.
+//! A fetch races a drop, or a lost keeper. A long body is fetched from its sender.
 
 use super::*;
 
@@ -33,20 +33,16 @@ fn a_fetch_that_is_waiting_fails_when_the_last_copy_is_lost() {
 }
 
 #[test]
-fn a_fetch_does_not_wait_for_carried_bytes_whose_sender_was_expelled() {
-    for (lose, reason) in LOSSES {
-        let (mut k, [o, b, a, _c, _d]) = cluster();
-        let v = k.put(o, &[]);
-        k.send(o, a, v);
-        k.settle();
-        let carried = k.carry(o, v);
-        k.pass_bare(o, a, carried);
-        k.deliver(o, a);
-        k.begin(a, Op::Fetch(v));
-        [o, b].into_iter().for_each(|keeper| k.step(lose(keeper.node)));
-        k.install(a);
-        assert_eq!(k.result(a), Some(Err(reason)));
-        k.come_to_rest();
+fn a_message_whose_body_went_with_its_senders_host_holds_nothing() {
+    for (lose, _) in LOSSES {
+        let (mut k, [o, _b, a, c, _d]) = cluster();
+        let (v, body) = (k.put_for(o, a), k.wrap(a));
+        k.begin(a, Op::Send(c, vec![v, body]));
+        k.deliver(a, c);
+        k.step(lose(a.node));
+        k.install(c);
+        k.assert_all_freed();
+        assert_eq!(k.handles(c), []);
     }
 }
 
@@ -79,10 +75,9 @@ fn forgetting_a_holder_does_not_break_its_neighbours_fetch() {
     k.send(a, c, v);
     k.fetch(a, v).unwrap();
     k.begin(c, Op::Fetch(v));
-    let carried = k.carry(a, v);
+    k.drop(a, v);
     k.settle_only(|step| !matches!(step, Step::Pull { .. }));
     assert_eq!(k.listed(v), [entry(c)]);
-    k.drop(a, carried);
     k.assert_last_holder(c, v);
 }
 
@@ -92,36 +87,29 @@ fn forgetting_a_holder_does_not_break_a_forward_that_is_in_flight() {
     let v = k.put_for(o, a);
     k.fetch(a, v).unwrap();
     k.send(a, c, v);
-    let carried = k.carry(a, v);
-    k.drop(a, carried);
+    k.drop(a, v);
     k.settle_with_slow_link(a, c);
     assert_eq!(k.listed(v), [entry(a)]);
     k.assert_last_holder(c, v);
 }
 
 #[test]
-fn a_forgotten_holder_forwards_the_bytes_with_the_handle() {
-    let (mut k, [o, _b, a, c]) = cluster();
-    let v = k.put_for(o, a);
-    k.fetch(a, v).unwrap();
-    let carried = k.carry(a, v);
-    k.settle();
-    assert_eq!(k.copies(v), [a.node]);
-    k.pass_bare(a, c, carried);
+fn a_sender_keeps_a_long_body_until_its_receiver_has_pulled_it() {
+    let (mut k, [_o, _b, a, c]) = cluster();
+    let body = k.wrap(a);
+    k.pass(a, c, body);
     k.settle_only(|step| !matches!(step, Step::Pull { .. }));
-    assert_eq!((k.handles(c), k.copies(v)), (vec![], vec![a.node]));
-    k.assert_last_holder(c, carried);
+    assert_eq!((k.handles(c), k.copies(body)), (vec![], vec![a.node]));
+    k.assert_last_holder(c, body);
 }
 
 #[test]
-fn a_carried_value_that_waits_for_room_outlives_the_host_that_sent_it() {
+fn a_long_body_goes_only_last_in_a_message_and_in_no_ticket() {
     let (mut k, [o, _b, a, c]) = cluster();
-    let v = k.put_for(o, a);
-    k.fetch(a, v).unwrap();
-    let carried = k.carry(a, v);
-    k.pass(a, c, carried);
-    k.settle_only(|step| !matches!(step, Step::Pull { .. }));
-    k.step(Step::Restart(a.node));
-    k.install(c);
-    k.assert_last_holder(c, carried);
+    let (v, body) = (k.put_for(o, a), k.wrap(a));
+    assert!(k.node(a.node).clone().send(a, c, vec![body, v], vec![0]).is_err());
+    for kind in [TicketKind::Open, TicketKind::Reusable, TicketKind::Addressed(vec![c])] {
+        let ticket = k.ticket(a, kind, body);
+        assert!(k.node(a.node).clone().make_ticket(a, CallId(9), ticket, 1, None).is_err());
+    }
 }

@@ -54,19 +54,20 @@ fn a_late_load_does_not_revive_a_container_whose_group_changes_hands() {
 }
 
 #[test]
-fn a_late_load_does_not_revive_a_carried_container_from_the_returning_hosts_own_copy() {
+fn a_late_load_does_not_revive_a_container_from_the_returning_hosts_own_copy() {
     let (mut k, [o, b, p, _q]) = lean(&[[1, 2], [3, 4]]);
     let (outer, inner) = nest(&mut k, o, p);
     let ticket = k.make_ticket(o, TicketKind::Reusable, outer);
-    let carried = k.carry(o, outer);
-    let addressed = k.make_ticket(o, TicketKind::Addressed(vec![o]), carried);
+    let addressed = k.make_ticket(o, TicketKind::Addressed(vec![o]), outer);
     k.expel(o);
     k.settle();
     assert_eq!(k.copies(inner), []);
     let back = come_back(&mut k, o);
     k.begin(back, Op::Load(addressed));
     k.settle_with_slow_link(b, back);
-    assert_eq!((k.result(back), k.copies(outer)), (Some(Err(Reason::Expired)), vec![back.node]));
+    assert_eq!((k.result(back), k.copies(outer)), (None, vec![back.node]));
+    k.settle();
+    assert_eq!(k.result(back), Some(Err(Reason::Expired)));
     assert_expired(&mut k, back, ticket);
 }
 

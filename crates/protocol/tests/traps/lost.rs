@@ -1,5 +1,7 @@
 //! Both keepers are dead, and some other host still has the bytes.
 
+use moorings_protocol::{Event, Message};
+
 use super::*;
 
 const LOST: Result<Outcome, Reason> = Err(Reason::ValueLost);
@@ -17,24 +19,37 @@ fn kill_keepers(k: &mut Cluster, handle: Handle) {
     k.come_to_rest();
 }
 
+/// Whether a fetch would work if a late word of an aimed put now brought the bytes from `source`.
+fn fetches_late_bytes(k: &Cluster, source: WorkerId, worker: WorkerId, v: Handle) -> bool {
+    let mut node = k.node(worker.node).clone();
+    node.receive(source.node, node.view().number, Message::Expect(v)).unwrap();
+    node.pulled(v.value);
+    assert!(node.has_copy(v.value));
+    node.fetch(worker, CallId(99), v).unwrap();
+    let mut results = std::iter::from_fn(|| node.poll_event()).filter_map(|event| match event {
+        Event::Done { result, .. } => Some(result),
+        _ => None,
+    });
+    results.next().expect("the fetch does not wait") != LOST
+}
+
 #[test]
-fn a_carried_handle_brings_nothing_back_for_a_listed_one() {
+fn late_bytes_serve_only_a_host_that_has_not_called_the_value_lost() {
     for told_by in ["fetch", "load", "make"] {
         let (mut k, [o, _b, a, c, _d]) = cluster();
         let v = put_for_both(&mut k, o, [a, c]);
-        let (carried, ticket) = (k.carry(a, v), k.make_ticket(c, TicketKind::Open, v));
+        let ticket = k.make_ticket(c, TicketKind::Open, v);
         kill_keepers(&mut k, v);
+        assert!(fetches_late_bytes(&k, a, c, v));
         let op = match told_by {
             "fetch" => Op::Fetch(v),
             "load" => Op::Load(ticket.clone()),
             _ => Op::MakeTicket(k.ticket(c, TicketKind::Open, v), None),
         };
         assert_eq!(k.call(c, op), LOST);
-        k.pass(a, c, carried);
-        k.settle();
-        assert_eq!(k.fetch(c, carried), Ok(vec![]));
+        assert!(!fetches_late_bytes(&k, a, c, v));
         assert_eq!((k.call(c, Op::Fetch(v)), k.call(c, Op::Load(ticket))), (LOST, LOST));
-        [v, carried].into_iter().for_each(|handle| k.drop(c, handle));
+        [a, c].into_iter().for_each(|worker| k.drop(worker, v));
         k.assert_all_freed();
     }
 }
@@ -44,28 +59,13 @@ fn a_host_does_not_forget_what_it_called_lost_when_it_lets_go() {
     let (mut k, [o, _b, a, c, d]) = cluster();
     let v = put_for_both(&mut k, o, [a, c]);
     k.send(a, d, v);
-    let carried = k.carry(a, v);
     k.settle();
     kill_keepers(&mut k, v);
     assert_eq!(k.call(c, Op::Fetch(v)), LOST);
     k.drop(c, v);
-    k.pass(a, c, carried);
     k.pass(d, c, v);
     k.settle();
-    assert_eq!(k.call(c, Op::Fetch(v)), LOST);
-}
-
-#[test]
-fn a_fetch_that_waits_for_carried_bytes_fails_with_the_load_that_finds_it_lost() {
-    let (mut k, [o, _b, a, c, _d]) = cluster();
-    let v = put_for_both(&mut k, o, [a, c]);
-    let (carried, ticket) = (k.carry(a, v), k.make_ticket(c, TicketKind::Open, v));
-    kill_keepers(&mut k, v);
-    k.pass(a, c, carried);
-    k.deliver(a, c);
-    k.begin(c, Op::Fetch(v));
-    assert_eq!(k.result(c), None);
-    assert_eq!(k.call(c, Op::Load(ticket)), LOST);
+    assert!(!fetches_late_bytes(&k, a, c, v));
 }
 
 #[test]
@@ -97,15 +97,13 @@ fn a_host_does_not_forget_what_it_called_lost_when_it_is_expelled() {
     let (mut k, [o, _b, a, c, d]) = cluster();
     let v = put_for_both(&mut k, o, [a, c]);
     k.send(a, d, v);
-    let carried = k.carry(a, v);
     k.settle();
     kill_keepers(&mut k, v);
     assert_eq!(k.call(c, Op::Fetch(v)), LOST);
     k.expel(c);
     let back = bring_back(&mut k, c);
-    k.pass(a, back, carried);
     k.pass(d, back, v);
     k.settle();
-    assert_eq!(k.fetch(back, carried), Ok(vec![]));
+    assert!(!fetches_late_bytes(&k, a, back, v));
     assert_eq!(k.call(back, Op::Fetch(v)), LOST);
 }

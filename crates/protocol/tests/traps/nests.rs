@@ -349,27 +349,6 @@ fn with_no_third_host_a_containers_ticket_waits_until_the_newcomer_has_the_whole
 }
 
 #[test]
-fn a_host_that_returns_with_a_container_holds_its_contents_when_it_is_handed_it_carried() {
-    let (mut k, [o, b, p, _q, a]) = cluster();
-    let (outer, inner) = nest(&mut k, o, p);
-    k.pass(o, a, outer);
-    k.settle();
-    k.fetch(a, outer).unwrap();
-    k.drop(a, inner);
-    k.expel(b);
-    k.settle_without(b);
-    let carried = k.carry(a, outer);
-    k.settle_without(b);
-    let back = come_back(&mut k, b);
-    // It keeps its old copy, and its add for the contents is slow.
-    let slow = [Step::Deliver(back.node, p.node), Step::Deliver(o.node, back.node)];
-    k.settle_only(|step| !slow.contains(step));
-    k.pass(a, back, carried);
-    k.settle_only(|step| !slow.contains(step));
-    assert_whole(&mut k, back, &[carried, inner]);
-}
-
-#[test]
 fn with_one_copy_a_slow_former_holder_does_not_bring_back_a_cancelled_ticket() {
     let mut k = Cluster::new(4, Settings { copies: 1, ..Settings::default() });
     let [o, _c, maker, a] = k.workers();

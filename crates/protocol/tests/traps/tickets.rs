@@ -126,14 +126,16 @@ fn a_cancel_that_an_expulsion_cut_short_is_finished_when_the_host_returns() {
 }
 
 #[test]
-fn a_withdrawal_does_not_overtake_a_ticket_that_waits_for_carried_bytes() {
+fn a_withdrawal_does_not_overtake_a_ticket_that_waits_behind_a_long_body() {
     let (mut k, [o, _b, c, a]) = cluster();
     let v = k.put_for(o, a);
-    k.fetch(a, v).unwrap();
-    let carried = k.carry(a, v);
-    k.begin(a, Op::MakeTicket(k.ticket(a, TicketKind::Addressed(vec![c]), carried), None));
+    let body = k.wrap(a);
+    k.pass(a, c, body);
+    k.begin(a, Op::MakeTicket(k.ticket(a, TicketKind::Addressed(vec![c]), v), None));
     k.begin(a, Op::Exit);
     k.settle_only(all_but_pulls);
+    k.settle();
+    k.drop(c, body);
     k.assert_all_freed();
 }
 

@@ -52,8 +52,10 @@ pub enum Room {
     /// over a quarter beyond it. So a full host can fetch, and resident memory never passes 2.25
     /// times the capacity.
     Fetched,
-    /// The same in place of as many bytes that have just been given up, so the quarter does not apply.
-    Exchanged,
+    /// The same, as if the store had so many bytes fewer.
+    FetchedBesides(u64),
+    /// Admitted however full the store is. The caller keeps the total of these small.
+    Reserved,
 }
 
 /// In bytes, counting whole pages.
@@ -169,11 +171,6 @@ impl Store {
 
     pub fn usage(&self) -> Usage {
         self.shared().lock().space_map.usage()
-    }
-
-    /// The bytes in use that count against [a reader's copy](Room::Fetched).
-    pub fn used_for_readers(&self) -> u64 {
-        self.shared().lock().space_map.used_for_readers()
     }
 
     /// Gives the whole warm pool back to the system before it returns.

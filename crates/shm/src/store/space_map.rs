@@ -76,11 +76,6 @@ impl SpaceMap {
         Usage { used: self.used, warm: self.warm.bytes() + self.set_aside, capacity: self.capacity }
     }
 
-    /// What counts against a reader's copy.
-    pub fn used_for_readers(&self) -> u64 {
-        self.used.saturating_sub(self.excused)
-    }
-
     /// Finds an offset for `len` bytes, which must not be 0.
     pub fn allocate(&mut self, len: u64, room: Room) -> Option<u64> {
         let Some(slots) = Slots::for_len(len) else {
@@ -127,7 +122,10 @@ impl SpaceMap {
                     self.used + bytes <= self.capacity.saturating_add(by)
                 }
                 Room::Fetched => self.used <= self.overdraft_limit() + self.excused,
-                Room::Exchanged => true,
+                Room::FetchedBesides(bytes) => {
+                    self.used <= self.overdraft_limit() + self.excused + bytes
+                }
+                Room::Reserved => true,
             }
     }
 

@@ -11,10 +11,10 @@ use crate::{Cluster, Violation};
 
 impl Cluster {
     pub fn check(&self) -> Result<(), Violation> {
-        for (node, handle @ Handle { value, carried, .. }) in self.promised() {
-            if carried {
+        for (node, handle @ Handle { value, is_body, .. }) in self.promised() {
+            if is_body {
                 ensure(self.has_bytes(node, value), || {
-                    format!("{node} carries {value} without its bytes")
+                    format!("{node} holds the body {value} without its bytes")
                 })?;
                 continue;
             }

@@ -39,8 +39,6 @@ pub(crate) struct Oracle {
     arrived: Vec<(WorkerId, WorkerId)>,
     /// Pairs of which that does not hold, since they have sent bytes that have to be pulled.
     pulling: BTreeSet<(WorkerId, WorkerId)>,
-    /// The values that were carried from birth.
-    bodies: BTreeSet<ValueId>,
     /// Some store has had no room.
     has_been_full: bool,
     /// How the last call of each worker ended. Only scripts keep these.
@@ -54,19 +52,13 @@ impl Oracle {
         let unused = (0..).map(CallId).find(|call| !is_used((worker, *call)));
         let call = unused.expect("there are ids enough");
         match op {
-            Op::Send(to, handles) | Op::SendBare(to, handles) => {
+            Op::Send(to, handles) => {
                 insert_sorted(&mut self.mail, (worker, *to));
-                let has_long_body =
-                    handles.iter().any(|handle| self.bodies.contains(&handle.value));
-                if has_long_body || matches!(op, Op::SendBare(..)) {
+                if handles.iter().any(|handle| handle.is_body) {
                     self.pulling.insert((worker, *to));
                 }
             }
             Op::Drop(handle) => remove_one(&mut self.handles, &(worker, *handle)),
-            Op::Carry(handle) => {
-                remove_one(&mut self.handles, &(worker, *handle));
-                self.give(worker, &[Handle { carried: true, ..*handle }]);
-            }
             Op::Exit => self.forget_workers(|other| other == worker),
             Op::Settle(_) => {}
             Op::Abandon(call) => _ = self.abandoned.insert((worker, *call)),
@@ -205,9 +197,6 @@ impl Cluster {
             (Op::PutTo(_) | Op::Wrap, Outcome::Handle(new)) => {
                 self.note_saved(worker, *new, Vec::new())?
             }
-            (Op::Resave(old), Outcome::Handle(new)) => {
-                self.note_saved(worker, *new, self.oracle.contents(*old).to_vec())?;
-            }
             (Op::Fetch(handle), Outcome::Fetched(value)) if *value == handle.value => {
                 let inner = self.oracle.contents(*handle).to_vec();
                 self.oracle.edit(|oracle| oracle.give(worker, &inner));
@@ -229,12 +218,11 @@ impl Cluster {
     ) -> Result<(), Violation> {
         let (view, value) = (self.node(worker.node).view(), handle.value);
         let keepers = view.group_of(value).map_or(0, |group| group.keepers.len());
-        ensure(handle.carried || keepers >= view.copies, || {
+        ensure(handle.is_body || keepers >= view.copies, || {
             format!("{value} is called saved in a group of {keepers}")
         })?;
         self.oracle.edit(|oracle| {
             oracle.give(worker, &[handle]);
-            oracle.bodies.extend(handle.carried.then_some(value));
             ensure(oracle.contents.insert(value, inner).is_none(), || {
                 format!("{value} names two values")
             })
@@ -251,7 +239,7 @@ impl Cluster {
         ensure(self.has_cause(worker, call, op, reason), || {
             format!("{worker} gets {reason:?} for no cause in {op:?}")
         })?;
-        if matches!(op, Op::Put(_) | Op::Resave(_) | Op::Fetch(_)) {
+        if matches!(op, Op::Put(_) | Op::Fetch(_)) {
             let nest = self.nest_for(worker, op);
             let was_held = self.give(worker.node, &Input::Release(worker, &nest))?;
             ensure(was_held, || format!("{worker} has lost hold of the nest of {op:?}"))?;
@@ -268,6 +256,12 @@ impl Cluster {
             (_, Reason::Behind) => view.number < self.view().number,
             (_, Reason::NoBackup) if op.is_put() => staying() < view.copies,
             (_, Reason::Draining) if op.is_put() => view.members[&worker.node].draining,
+            (_, Reason::BackupFull) if !self.oracle.has_been_full => false,
+            (Op::MakeTicket(ticket, _), Reason::BackupFull) => {
+                let handles = self.oracle.with_nest(&ticket.handles);
+                let mut groups = handles.iter().filter_map(|h| view.group_of(h.value));
+                ticket.kind == TicketKind::Open && groups.any(|group| group.keepers.len() == 1)
+            }
             (Op::MakeTicket(ticket, _), Reason::NoBackup | Reason::BackupGone) => {
                 let handles = self.oracle.with_nest(&ticket.handles);
                 let mut groups = handles.iter().filter_map(|h| view.group_of(h.value));
@@ -278,7 +272,6 @@ impl Cluster {
                             < view.copies.min(2)
                     })
             }
-            (_, Reason::BackupFull) if !self.oracle.has_been_full => false,
             (_, Reason::Abandoned | Reason::BackupFull) => {
                 self.oracle.abandoned.contains(&(worker, call))
             }
@@ -291,7 +284,7 @@ impl Cluster {
             (Op::MakeTicket(ticket, _) | Op::Load(ticket), Reason::ValueLost) => {
                 ticket.handles.iter().any(|handle| is_lost(handle, view))
             }
-            (Op::Load(ticket), Reason::Expired) => self.may_have_expired_for(worker, ticket),
+            (Op::Load(ticket), Reason::Expired) => self.may_have_expired(ticket),
             _ => false,
         }
     }
@@ -322,13 +315,13 @@ impl Cluster {
 }
 
 fn is_down(handle: &Handle, view: &View) -> bool {
-    let group = view.group_of(handle.value).filter(|_| !handle.carried);
+    let group = view.group_of(handle.value);
     group.is_some_and(|group| group.keepers.iter().all(|node| !view.members.contains_key(node)))
 }
 
 /// Each view is checked as it is made, so this means that every keeper has died.
 fn is_lost(handle: &Handle, view: &View) -> bool {
-    !handle.carried && view.lost.contains(&handle.value.group())
+    view.lost.contains(&handle.value.group())
 }
 
 fn ensure(is_true: bool, otherwise: impl FnOnce() -> Violation) -> Result<(), Violation> {

@@ -97,7 +97,7 @@ impl Cluster {
 
     fn awaits_absent_keeper(&self, ticket: &Ticket) -> bool {
         let view = self.view();
-        let listed = self.oracle.with_nest(&ticket.handles).into_iter().filter(|h| !h.carried);
+        let listed = self.oracle.with_nest(&ticket.handles).into_iter();
         listed.filter_map(|handle| view.group_of(handle.value)).any(|group| {
             let may_replace = |n: &NodeId| view.is_staying(*n) && !group.keepers.contains(n);
             group.owner.is_some()
@@ -111,11 +111,10 @@ impl Cluster {
         let spending = self.oracle.with_nest(spending);
         for (_, Handle { value, .. }) in self.promised() {
             // A waiting call holds its handles in the same way.
-            let is_loading =
-                |carried| spending.iter().any(|h| (h.value, h.carried) == (value, carried));
+            let is_loading = spending.iter().any(|handle| handle.value == value);
             for node in self.members().map(|machine| &machine.node) {
                 let mut holds = node.local_holds(value).into_iter();
-                ensure(holds.all(|hold| hold.in_transit == 0 || is_loading(hold.carried)), || {
+                ensure(holds.all(|hold| hold.in_transit == 0 || is_loading), || {
                     format!("a handoff of {value} from {} is never covered", node.id())
                 })?;
             }

@@ -121,7 +121,6 @@ impl Cluster {
         let (Op::MakeTicket(ticket, _) | Op::Load(ticket) | Op::Cancel(ticket)) = op else {
             return;
         };
-        let is_listed = ticket.handles.iter().all(|handle| !handle.carried);
         self.oracle.edit(|oracle| {
             let facts = oracle.ticket(ticket.id);
             if matches!(op, Op::Load(_)) && ticket.kind == TicketKind::Open {
@@ -137,7 +136,7 @@ impl Cluster {
                 }
                 (_, None | Some(Reason::Expired | Reason::ValueLost)) => {
                     facts.has_ended |= ticket.kind == TicketKind::Open;
-                    facts.has_expired |= failure == Some(Reason::Expired) && is_listed;
+                    facts.has_expired |= failure == Some(Reason::Expired);
                 }
                 (Op::Load(_), _) => remove_one(&mut facts.loaders, &worker),
                 _ => remove_one(&mut facts.cancellers, &worker),
@@ -146,13 +145,12 @@ impl Cluster {
     }
 
     /// Whether nothing had to keep one of the ticket's values for this worker.
-    pub(super) fn may_have_expired_for(&self, worker: WorkerId, ticket: &Ticket) -> bool {
+    pub(super) fn may_have_expired(&self, ticket: &Ticket) -> bool {
         let promised = self.promised();
         let has_let_go = self.relying_on(&self.oracle.tickets[&ticket.id]).is_empty();
         self.oracle.with_nest(&ticket.handles).iter().any(|handle| {
-            let mut relying = promised.iter().filter(|(_, other)| other == handle);
             // A late load holds a lost value whether or not it had been freed first.
-            !relying.any(|(node, _)| !handle.carried || *node == worker.node)
+            !promised.iter().any(|(_, other)| other == handle)
                 || has_let_go && is_lost(handle, self.view())
         })
     }

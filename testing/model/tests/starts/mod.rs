@@ -31,10 +31,10 @@ pub enum Start {
     Pair,
     /// Node 3 owns and holds an outer value, which has the first inside.
     Nest,
-    /// The same, and node 3's handle is carried.
-    CarriedNest,
-    /// Node 4 holds a listed handle, and a carried one has reached it ahead of its bytes.
-    CarriedOnItsWay,
+    /// Node 1 holds the value, and a long body.
+    Body,
+    /// A message with both has reached node 4 ahead of its body, and node 1 has let go.
+    BodyOnItsWay,
     /// So many nodes with every group that a real cluster would have. Node 1 holds.
     Unpruned { nodes: usize, copies: usize },
     /// Two values each have an open ticket. The last node holds the second too.
@@ -117,20 +117,17 @@ impl Start {
                 k.drop(first, value);
                 k.pass(first, workers[nodes - 1], shared);
             }
-            Self::Nest | Self::CarriedNest => {
+            Self::Nest => {
                 k.pass(first, third, value);
                 k.settle();
-                let outer = k.put(third, &[value]);
+                k.put(third, &[value]);
                 k.drop(third, value);
-                if matches!(self, Self::CarriedNest) {
-                    k.carry(third, outer);
-                }
             }
-            Self::CarriedOnItsWay => {
-                k.send(first, fourth, value);
-                k.settle();
-                let carried = k.carry(first, value);
-                k.pass_bare(first, fourth, carried);
+            Self::Body => _ = k.wrap(first),
+            Self::BodyOnItsWay => {
+                let body = k.wrap(first);
+                k.begin(first, Op::Send(fourth, vec![value, body]));
+                [value, body].into_iter().for_each(|handle| k.drop(first, handle));
                 k.deliver(first, fourth);
                 return k;
             }
@@ -155,11 +152,9 @@ impl Start {
             | Self::EmptyInRepair
             | Self::EmptyInDrain => Cluster::lean(3, &[[1, 2]], settings),
             Self::Empty => Cluster::lean(3, &[[1, 2], [1, 3]], settings),
-            Self::Nest | Self::CarriedNest | Self::NestInOpenTicket => {
-                Cluster::lean(3, &[[1, 2], [3, 2]], settings)
-            }
+            Self::Nest | Self::NestInOpenTicket => Cluster::lean(3, &[[1, 2], [3, 2]], settings),
             Self::Pair => Cluster::lean(2, &[[1, 2], [2, 1]], settings),
-            Self::CarriedOnItsWay | Self::Down => Cluster::lean(4, &[[1, 2]], settings),
+            Self::Body | Self::BodyOnItsWay | Self::Down => Cluster::lean(4, &[[1, 2]], settings),
             Self::Unpruned { nodes, copies } => {
                 Cluster::new(nodes, Settings { copies, ..settings })
             }

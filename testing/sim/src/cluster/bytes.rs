@@ -14,10 +14,6 @@ const STALLED_AFTER: Duration = Duration::from_millis(200);
 
 const LOOK_AT_LONG_PULL_EVERY: Duration = Duration::from_millis(40);
 
-/// One value in so many never goes with its parcel, nor any on a link that keeps this much.
-const TOO_LONG_TO_ENCLOSE_EVERY: u64 = 4;
-const CROWDED_LINK_BYTES: usize = 16 << 20;
-
 /// What a worker wrote. No two puts write the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tag(pub u64);
@@ -51,7 +47,7 @@ pub(super) enum Answer {
 }
 
 impl Cluster {
-    /// Writes the bytes that a put, a wrap or a resave is about to name.
+    /// Writes the bytes that a put or a wrap is about to name.
     pub fn write_draft(&mut self, machine: usize, worker: WorkerId, call: CallId, bytes: Tag) {
         self.process(machine).drafts.insert((worker, call), bytes);
     }
@@ -89,24 +85,6 @@ impl Cluster {
         let process = self.process(machine);
         process.store.insert(value, process.drafts[&(worker, call)]);
         self.notices.push_back(Notice::Adopted { machine, worker, call, value });
-    }
-
-    pub(super) fn enclose(&mut self, machine: usize, to: NodeId, value: ValueId) {
-        let process = self.process(machine);
-        let Tag(bytes) = process.store[&value];
-        if bytes % TOO_LONG_TO_ENCLOSE_EVERY == 0 || process.host.backlog(to) > CROWDED_LINK_BYTES {
-            return self.notices.push_back(Notice::NotEnclosed(value));
-        }
-        process.host.enclose(to, value, &bytes.to_le_bytes());
-    }
-
-    pub(super) fn unpack(&mut self, machine: usize, value: ValueId, bytes: &[u8]) {
-        let process = self.process(machine);
-        let bytes = Tag(u64::from_le_bytes(bytes.try_into().expect("a tag has eight bytes")));
-        process.pulls.remove(&value);
-        process.store.insert(value, bytes);
-        process.host.node_mut().into_iter().for_each(|node| node.pulled(value));
-        self.notices.push_back(Notice::Stored { machine, value });
     }
 
     pub(super) fn discard(&mut self, machine: usize, value: ValueId) {

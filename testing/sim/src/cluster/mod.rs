@@ -15,7 +15,7 @@ use std::{
 
 use fastrand::Rng;
 use moorings_protocol::{
-    Acquaintances, Body, CallId, Change, ClusterId, Event, Host, HostEvent, Mismatch, Node, NodeId,
+    Acquaintances, CallId, Change, ClusterId, Event, Host, HostEvent, Mismatch, Node, NodeId,
     Outcome, Profile, RegistryReply, Settings, Silence, Time, ValueId, View, WorkerId,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -47,10 +47,6 @@ pub enum Notice {
         machine: usize,
         value: ValueId,
     },
-    /// A parcel has gone without this carried value's bytes, as from a crowded link.
-    NotEnclosed(ValueId),
-    /// A node has taken in the message with this body, which has carried handles.
-    Arrived(Body),
     /// It gives its copy to no peer any more.
     Withheld {
         machine: usize,
@@ -533,8 +529,6 @@ impl Cluster {
             Event::Pull { value, size, sources, purpose } => {
                 self.start_pull(machine, value, size, sources, purpose);
             }
-            Event::Enclose { to, value } => self.enclose(machine, to, value),
-            Event::Unpack { value, bytes } => self.unpack(machine, value, &bytes),
             Event::Discard(value) => self.discard(machine, value),
             Event::Withhold(value) => {
                 self.process(machine).pulls.remove(&value);

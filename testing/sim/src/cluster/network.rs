@@ -2,10 +2,10 @@
 
 use std::{cell::RefCell, mem::replace, rc::Rc, time::Duration};
 
-use moorings_protocol::{Content, Message, Node, NodeId, Testimony, Time, wire};
+use moorings_protocol::{NodeId, Testimony, Time, wire};
 use rustc_hash::FxHashMap;
 
-use super::{Cluster, Input, Notice};
+use super::{Cluster, Input};
 use crate::seconds_between;
 
 /// A driver gives up on a connection when an acknowledgement has been overdue for this long.
@@ -163,9 +163,7 @@ impl Cluster {
                     if frame.received > peer.acknowledged {
                         (peer.acknowledged, peer.patient_since) = (frame.received, now);
                     }
-                    let arrival = process.host.node().and_then(|node| arrival(node, &frame));
                     works = process.host.receive(from, frame).is_ok();
-                    self.notices.extend(arrival.filter(|_| works));
                     self.take_events(machine);
                 }
                 Err(wire::Malformed) => works = false,
@@ -258,15 +256,6 @@ impl Cluster {
         }
         self.plan(target, after, Input::Segment(connection.clone(), bytes));
     }
-}
-
-/// A frame of a later view only waits, and is dropped if its sender is expelled meanwhile.
-fn arrival(node: &Node, frame: &wire::Frame) -> Option<Notice> {
-    let Some(Message::Parcel(parcel)) = &frame.message else { return None };
-    let Content::Body(body) = &parcel.content else { return None };
-    let is_taken_in = frame.view <= node.view().number;
-    (is_taken_in && parcel.handles.iter().any(|handle| handle.carried))
-        .then(|| Notice::Arrived(body.clone()))
 }
 
 #[cfg(test)]

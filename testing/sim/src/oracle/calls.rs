@@ -24,7 +24,7 @@ pub enum Goal {
     Put {
         bytes: Tag,
         size: u64,
-        carried: bool,
+        is_body: bool,
     },
     Fetch,
     /// Covers the messages to these workers up to this number.
@@ -64,21 +64,19 @@ impl Oracle {
         self.tickets[ticket].ticket.kind == TicketKind::Open
     }
 
-    /// No call waits for a group that is down, except a load that may have begun to spend, and a fetch
-    /// of bytes that may be coming with a carried handle.
+    /// No call waits for a group that is down, except a load that may have begun to spend.
     pub(super) fn check_none_waits_while_down(&self, cluster: &Cluster) -> Verdict {
         for (id, worker) in &self.workers {
             let Some(view) = cluster.node(worker.machine).map(|node| node.view()) else { continue };
             for call in worker.calls.values() {
                 // A group that went down later may have answered first, and the call waits for another.
                 let began_down = |handle: &Handle| {
-                    let group = view.group_of(handle.value).filter(|_| !handle.carried);
+                    let group = view.group_of(handle.value);
                     group.is_some_and(|g| g.owner.is_none() && g.owner_since <= call.began_in_view)
                 };
-                let is_down = |h: &Handle| !h.carried && view.is_down(h.value.group());
+                let is_down = |h: &Handle| view.is_down(h.value.group());
                 let is_stuck = match call.goal {
                     Goal::Put { .. } | Goal::Flush(..) | Goal::Cancel(_) => false,
-                    Goal::Fetch if self.values[&call.handles[0].value].was_carried => false,
                     Goal::MakeTicket(index) if !self.is_open(index) => false,
                     Goal::Load(index) if self.is_open(index) => call.handles.iter().any(began_down),
                     _ => call.handles.iter().any(began_down) || call.handles.iter().all(is_down),
@@ -124,12 +122,12 @@ impl Oracle {
         found: Option<Tag>,
     ) -> Result<Vec<Handle>, Violation> {
         match (call.goal, outcome) {
-            (Goal::Put { size, carried, .. }, Outcome::Handle(handle)) => {
+            (Goal::Put { size, is_body, .. }, Outcome::Handle(handle)) => {
                 let right = call.attempts.contains(&handle.value)
-                    && handle == Handle { size, carried, ..handle };
+                    && handle == Handle { size, is_body, ..handle };
                 ensure!(right, RightBytes, "{worker} put {size} bytes, and got {handle:?}");
                 let hosts = self.values[&handle.value].ever_stored_on.count_ones() as usize;
-                let enough = carried || hosts >= cluster.settings.copies;
+                let enough = is_body || hosts >= cluster.settings.copies;
                 ensure!(enough, Saved, "{worker} was told that {handle:?} is saved, too soon");
                 return Ok(vec![handle]);
             }
@@ -141,7 +139,7 @@ impl Oracle {
                     "{worker} read {found:?} in {value}"
                 );
                 let is_back = self.called_lost.contains(&(worker.node, value));
-                ensure!(!is_back || call.handles[0].carried, StaysLost, "{worker} read {value}");
+                ensure!(!is_back, StaysLost, "{worker} read {value}");
                 return Ok(written.inner.clone());
             }
             (Goal::Flush(receivers, last), Outcome::Nothing) => {
@@ -257,9 +255,9 @@ impl Oracle {
     fn has_cause(&self, cluster: &Cluster, worker: WorkerId, call: &Call, why: Reason) -> bool {
         let machine = self.workers[&worker].machine;
         let Some(node) = cluster.node(machine) else { return true };
-        let is_lost = |h: &Handle| !h.carried && self.lost_groups.contains(&h.value.group());
+        let is_lost = |h: &Handle| self.lost_groups.contains(&h.value.group());
         let is_down = |handle: &Handle| {
-            let group = node.view().group_of(handle.value).filter(|_| !handle.carried);
+            let group = node.view().group_of(handle.value);
             group.is_some_and(|group| group.keepers.iter().all(|keeper| self.is_lost(*keeper)))
         };
         match (&call.goal, why) {
@@ -279,6 +277,14 @@ impl Oracle {
             (Goal::Put { .. }, Reason::Draining) => self.drained.contains(&worker.node),
             (Goal::Put { .. }, Reason::BackupFull) => {
                 call.abandoned && call.attempts.iter().any(|value| cluster.refused.contains(value))
+            }
+            (&Goal::MakeTicket(index), Reason::BackupFull) => {
+                let handles = &self.tickets[index].ticket.handles;
+                let has_one_copy = |value| {
+                    node.view().group_of(value).is_some_and(|group| group.keepers.len() == 1)
+                        && cluster.refused.iter().any(|other| other.group() == value.group())
+                };
+                self.is_open(index) && handles.iter().any(|handle| has_one_copy(handle.value))
             }
             (_, Reason::Abandoned) => call.abandoned,
             (Goal::Flush(receivers, _), Reason::PeerGone) => {
@@ -307,10 +313,7 @@ impl Oracle {
             }
             (Goal::Load(index), Reason::Expired) => {
                 let state = &self.tickets[*index];
-                // Only its own share of a ticket keeps carried bytes on a worker's host.
-                let has_share = state.kept_for.contains(&worker) && self.is_live(worker);
-                (!has_share && call.handles.iter().any(|handle| handle.carried))
-                    || !self.must_hold(state, cluster.now, self.is_open(*index).into())
+                !self.must_hold(state, cluster.now, self.is_open(*index).into())
             }
             (_, Reason::Behind) => node.view().number < cluster.registry.view.number,
             _ => false,

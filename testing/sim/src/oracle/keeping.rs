@@ -22,7 +22,7 @@ impl Oracle {
     /// A worker has been given these handles.
     pub(super) fn check_usable(&self, cluster: &Cluster, to: WorkerId, got: &[Handle]) -> Verdict {
         for handle in got.iter().filter(|_| self.is_live(to)) {
-            let is_here = !handle.carried || cluster.has(self.workers[&to].machine, handle.value);
+            let is_here = !handle.is_body || cluster.has(self.workers[&to].machine, handle.value);
             ensure!(is_here, NotFreedEarly, "{to} was given {handle:?} without its bytes");
         }
         let roots = got.iter().filter(|_| self.is_live(to)).copied().collect();
@@ -30,17 +30,17 @@ impl Oracle {
         held.into_iter().try_for_each(|value| self.check_is_kept(cluster, value))
     }
 
-    pub(super) fn check_not_carried(&self, machine: usize, id: ValueId) -> Verdict {
+    pub(super) fn check_not_a_held_body(&self, machine: usize, id: ValueId) -> Verdict {
         for (worker_id, worker) in self.workers.iter().filter(|(_, w)| w.machine == machine) {
-            let carries = worker.held().any(|handle| handle.carried && handle.value == id);
-            let is_early = carries && self.is_live(*worker_id);
-            ensure!(!is_early, NotFreedEarly, "{worker_id} still carries {id}");
+            let holds = worker.held().any(|handle| handle.is_body && handle.value == id);
+            let is_early = holds && self.is_live(*worker_id);
+            ensure!(!is_early, NotFreedEarly, "{worker_id} still holds the body {id}");
         }
         Ok(())
     }
 
     pub(super) fn check_discard(&self, cluster: &Cluster, machine: usize, id: ValueId) -> Verdict {
-        self.check_not_carried(machine, id)?;
+        self.check_not_a_held_body(machine, id)?;
         let was_good = self.values[&id].damaged_on & 1 << machine == 0;
         if was_good && living_keepers(cluster, id).any(|keeper| keeper == machine) {
             let is_held = self.trace(cluster.now, Certainty::Must).contains(&id);

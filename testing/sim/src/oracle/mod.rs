@@ -87,10 +87,6 @@ pub struct Oracle {
     /// Those whose node still takes them for its workers.
     pub workers: BTreeMap<WorkerId, Worker>,
     pub mail: Mail,
-    /// The numbers of the messages with carried handles that have reached their receivers' nodes.
-    arrived: FxHashSet<u64>,
-    /// The carried values whose bytes a driver has left out of some parcel.
-    not_enclosed: FxHashSet<ValueId>,
     pub tickets: Vec<TicketState>,
     pub troubles: Vec<Trouble>,
     /// The two machines of each cut, in either order, and when it was.
@@ -159,8 +155,6 @@ impl Oracle {
             Notice::Adopted { machine, worker, call, value } => {
                 self.on_adopted(cluster.now, machine, worker, call, value)?;
             }
-            Notice::NotEnclosed(value) => _ = self.not_enclosed.insert(value),
-            Notice::Arrived(body) => _ = self.arrived.insert(roots::number_of(&body)),
             Notice::Stored { machine, value } => self.add_copy(cluster.now, machine, value),
             Notice::Discarded { machine, value } => {
                 self.remove_copy(machine, value);
@@ -169,7 +163,7 @@ impl Oracle {
             Notice::Withheld { machine, value } => self.check_discard(cluster, machine, value)?,
             Notice::WithheldDiscarded { machine, value } => {
                 self.remove_copy(machine, value);
-                self.check_not_carried(machine, value)?;
+                self.check_not_a_held_body(machine, value)?;
             }
             Notice::Damaged { machine, value } | Notice::Stalled { machine, value } => {
                 self.on_damaged(cluster, machine, value)
@@ -222,9 +216,7 @@ impl Oracle {
             ensure!(worker.calls.is_empty(), Progress, "{id} still waits for {:?}", worker.calls);
         }
         for ((sender, receiver), letters) in &self.mail {
-            let is_owed = letters.front().is_some_and(|letter| {
-                self.is_owed(*sender, *receiver) || self.is_live(*receiver) && self.is_whole(letter)
-            });
+            let is_owed = !letters.is_empty() && self.is_owed(*sender, *receiver);
             ensure!(!is_owed, OnceInOrder, "{sender} to {receiver}: {letters:?} never came");
         }
         self.check_all_is_kept(cluster)

@@ -90,7 +90,7 @@ impl Oracle {
     pub fn is_sole(&self, handle: Handle) -> bool {
         let held = self.workers.values().flat_map(Worker::held);
         let sent = self.mail.values().flatten().flat_map(|(_, bundle)| &bundle.outer);
-        !handle.carried
+        !handle.is_body
             && !self.values[&handle.value].was_bundled
             && held.chain(sent).filter(|other| **other == handle).count() == 1
     }
@@ -137,14 +137,6 @@ impl Oracle {
     /// Whether mail between these two must arrive.
     pub(super) fn is_owed(&self, sender: WorkerId, receiver: WorkerId) -> bool {
         !self.is_lost(sender.node) && self.is_live(receiver)
-    }
-
-    /// Whether a message has arrived with all that it carries, and so outlives its sender's host.
-    /// A value that was carried from birth is a long body, which is pulled.
-    pub(super) fn is_whole(&self, (number, bundle): &(u64, Bundle)) -> bool {
-        let is_pulled =
-            |id| self.values[&id].listed_size.is_none() || self.not_enclosed.contains(&id);
-        self.arrived.contains(number) && !bundle.all().any(|h| h.carried && is_pulled(h.value))
     }
 
     pub(super) fn on_delivery(
@@ -194,15 +186,15 @@ impl Oracle {
         reached
     }
 
-    /// These handles' values, and all within them. A carried handle needs no keeper.
+    /// These handles' values, and all within them. A long body needs no keeper.
     pub(super) fn reach(
         &self,
         mut handles: Vec<Handle>,
         certainty: Certainty,
     ) -> FxHashSet<ValueId> {
         let mut reached = FxHashSet::default();
-        while let Some(Handle { value, carried, .. }) = handles.pop() {
-            if (carried && certainty == Certainty::Must) || reached.insert(value) {
+        while let Some(Handle { value, is_body, .. }) = handles.pop() {
+            if (is_body && certainty == Certainty::Must) || reached.insert(value) {
                 handles.extend(&self.values[&value].inner);
             }
         }

@@ -8,7 +8,7 @@ use crate::cluster::Tag;
 #[derive(Debug)]
 pub(super) struct Value {
     pub bytes: Tag,
-    /// Absent if it was carried from birth.
+    /// Absent if it is a long body.
     pub listed_size: Option<u64>,
     /// The handles that it was put with.
     pub inner: Vec<Handle>,
@@ -22,7 +22,6 @@ pub(super) struct Value {
     pub touched: Machines,
     /// Those that have since the oracle last took stock of who holds it.
     pub touched_lately: Machines,
-    pub was_carried: bool,
     /// It has been put in a ticket or inside a value.
     pub was_bundled: bool,
     /// When it last had a reason to stay.
@@ -49,7 +48,6 @@ impl Oracle {
         for handle in handles {
             let value = self.value(handle.value);
             value.touch(by);
-            value.was_carried |= handle.carried;
         }
     }
 
@@ -62,7 +60,7 @@ impl Oracle {
         id: ValueId,
     ) -> Verdict {
         let call = self.workers.get_mut(&worker).and_then(|worker| worker.calls.get_mut(&call));
-        let Some(Call { goal: Goal::Put { bytes, size, carried }, handles, attempts, .. }) = call
+        let Some(Call { goal: Goal::Put { bytes, size, is_body }, handles, attempts, .. }) = call
         else {
             ensure!(false, RightBytes, "{id} was made for no put");
             return Ok(());
@@ -70,7 +68,7 @@ impl Oracle {
         attempts.push(id);
         let value = Value {
             bytes: *bytes,
-            listed_size: (!*carried).then_some(*size),
+            listed_size: (!*is_body).then_some(*size),
             damaged_on: 0,
             fate: Fate::Sound,
             inner: handles.clone(),
@@ -78,7 +76,6 @@ impl Oracle {
             ever_stored_on: 0,
             touched: 0,
             touched_lately: 0,
-            was_carried: false,
             was_bundled: false,
             excused_at: now,
         };

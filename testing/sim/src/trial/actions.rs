@@ -15,7 +15,6 @@ pub enum Action {
     Put,
     PutNested,
     Wrap,
-    Resave,
     /// Sends a handle, and drops it at once.
     Relay,
     /// Sends a few handles, and keeps them.
@@ -23,7 +22,6 @@ pub enum Action {
     Drop,
     Duplicate,
     Fetch,
-    Carry,
     Evict,
     Flush,
     Abandon,
@@ -39,17 +37,15 @@ pub enum Action {
 impl Action {
     pub const ESSENTIAL: [Self; 5] = [Self::Put, Self::Relay, Self::Drop, Self::Fetch, Self::Load];
 
-    pub const WEIGHTS: [(Self, f64); 19] = [
+    pub const WEIGHTS: [(Self, f64); 17] = [
         (Self::Put, 3.0),
         (Self::PutNested, 2.0),
-        (Self::Wrap, 0.5),
-        (Self::Resave, 1.0),
+        (Self::Wrap, 2.0),
         (Self::Relay, 60.0),
         (Self::Share, 3.0),
         (Self::Drop, 5.0),
         (Self::Duplicate, 0.5),
         (Self::Fetch, 4.0),
-        (Self::Carry, 4.0),
         (Self::Evict, 0.5),
         (Self::Flush, 0.5),
         (Self::Abandon, 2.0),
@@ -88,7 +84,12 @@ impl Trial {
         match action {
             Action::Relay => self.relay(actor, handle),
             Action::Share => {
-                let handles = self.some_handles(id, 0, true);
+                let mut handles = self.some_handles(id, 0);
+                if handle.is_body {
+                    // It comes last, so no nest can follow.
+                    handles.retain(|other| self.nest_of([other]).is_empty());
+                    handles.push(handle);
+                }
                 self.send(actor, handles).map(drop)
             }
             Action::Drop => self.drop(actor, handle),
@@ -96,7 +97,6 @@ impl Trial {
                 self.worker(id).handles.push(handle);
                 self.call(actor, |node| node.duplicate(id, handle))
             }
-            Action::Carry => self.carry(actor, handle),
             Action::Evict => self.call(actor, |node| {
                 node.evict(handle.value);
                 Ok(())
@@ -190,11 +190,6 @@ impl Trial {
                 let call = self.begin_put(actor, bytes, size, true, Vec::new());
                 self.call(actor, |node| node.wrap(id, call, size))
             }
-            Action::Resave if handle.carried => {
-                let (bytes, inner) = self.oracle.contents(handle.value);
-                let call = self.begin_put(actor, bytes, handle.size, false, inner.to_vec());
-                self.call(actor, |node| node.resave(id, call, handle))
-            }
             Action::Fetch => self.fetch(actor, handle),
             Action::Flush => {
                 let to: Vec<_> = (0..2).filter_map(|_| Some(self.any_receiver(actor)?.0)).collect();
@@ -258,10 +253,10 @@ impl Trial {
         actor: Actor,
         bytes: Tag,
         size: u64,
-        carried: bool,
+        is_body: bool,
         inner: Vec<Handle>,
     ) -> CallId {
-        let call = self.begin(actor, Goal::Put { bytes, size, carried }, inner);
+        let call = self.begin(actor, Goal::Put { bytes, size, is_body }, inner);
         self.cluster.write_draft(actor.1, actor.0, call, bytes);
         self.report.puts += 1;
         call
@@ -294,17 +289,6 @@ impl Trial {
             self.hold_nests(actor, Unpacking::default())?;
         }
         self.judge()
-    }
-
-    pub(super) fn carry(&mut self, actor @ (id, machine): Actor, handle: Handle) -> Verdict {
-        let is_here = self.cluster.node(machine).is_some_and(|node| node.has_copy(handle.value));
-        if handle.carried || !is_here || handle.size > self.shape.carry_limit {
-            return Ok(());
-        }
-        self.log(format_args!("{id} carries {handle:?}"));
-        self.forget(id, handle);
-        self.worker(id).handles.push(Handle { carried: true, ..handle });
-        self.call(actor, |node| node.carry(id, handle))
     }
 
     fn relay(&mut self, actor: Actor, handle: Handle) -> Verdict {
@@ -355,7 +339,7 @@ impl Trial {
         kept_for: Vec<WorkerId>,
     ) -> Verdict {
         let now = self.cluster.now;
-        let handles = self.some_handles(id, 1, matches!(kind, TicketKind::Addressed(_)));
+        let handles = self.some_handles(id, 1);
         let unspent = self.oracle.tickets.iter().filter(|t| self.oracle.is_unspent(t, now));
         if handles.is_empty() || unspent.count() >= TICKET_LIMIT {
             return Ok(());
@@ -435,16 +419,16 @@ impl Trial {
 
     /// Handles to put inside a value.
     pub(super) fn some_contents(&mut self, id: WorkerId, least: usize) -> Vec<Handle> {
-        let mut handles = self.some_handles(id, least, false);
+        let mut handles = self.some_handles(id, least);
         handles.retain(|handle| self.nest_of([handle]).len() <= NEST_LIMIT);
         handles
     }
 
-    fn some_handles(&mut self, id: WorkerId, least: usize, carried_too: bool) -> Vec<Handle> {
+    fn some_handles(&mut self, id: WorkerId, least: usize) -> Vec<Handle> {
         let held = &self.oracle.workers[&id].handles;
         (0..self.rng.usize(least..=3))
             .filter_map(|_| self.rng.choice(held).copied())
-            .filter(|handle| carried_too || !handle.carried)
+            .filter(|handle| !handle.is_body)
             .collect()
     }
 

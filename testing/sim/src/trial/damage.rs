@@ -41,11 +41,11 @@ impl Trial {
         Ok(())
     }
 
-    /// A daemon spills nothing that can be carried, and nothing that a put has pinned.
+    /// A daemon spills nothing small, and nothing that a put has pinned.
     fn may_be_on_disk(&self, machine: usize, value: ValueId) -> bool {
         let workers = self.oracle.workers.values().filter(|worker| worker.machine == machine);
         let mut calls = workers.flat_map(|worker| worker.calls.values());
-        self.oracle.listed_size(value).is_some_and(|size| size > self.shape.carry_limit)
+        self.oracle.listed_size(value).is_some_and(|size| size > self.shape.small_bytes)
             && !calls.any(|c| matches!(c.goal, Goal::Put { .. }) && c.attempts.contains(&value))
     }
 }

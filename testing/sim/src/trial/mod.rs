@@ -7,7 +7,6 @@ mod damage;
 mod faults;
 mod losses;
 mod plots;
-mod relics;
 mod room;
 mod shape;
 mod slow;
@@ -70,9 +69,6 @@ pub struct Options {
     /// Damage copies, as a disk might. A host with a disk has no fixed room.
     #[arg(long, conflicts_with_all = ["steady", "tight"])]
     pub damage: bool,
-    /// At the end, bring the bytes of lost values to the hosts that have been told so.
-    #[arg(long)]
-    pub relics: bool,
     /// Add hosts that hear the registry late, and processes that wake after they were replaced.
     #[arg(long)]
     pub laggards: bool,
@@ -108,7 +104,6 @@ impl Default for Options {
             aimed: false,
             tight: false,
             damage: false,
-            relics: false,
             laggards: false,
             slow: false,
             plain_ending: false,
@@ -276,9 +271,6 @@ impl Trial {
         if options.steady {
             self.hold_a_fault_steady()?;
             self.heal()?;
-        }
-        if options.relics {
-            self.bring_lost_bytes()?;
         }
         if !options.plain_ending {
             self.read_tickets()?;

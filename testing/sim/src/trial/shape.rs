@@ -33,8 +33,8 @@ pub struct Shape {
     pub is_aimed: bool,
     /// The chance that damage follows an action.
     pub damage_chance: f64,
-    /// Only larger values can be damaged, and only the others carried.
-    pub carry_limit: u64,
+    /// Only larger values can be damaged.
+    pub small_bytes: u64,
     /// The machines that mostly lose a trial of speed.
     pub slow: Vec<usize>,
 }
@@ -67,7 +67,7 @@ impl Shape {
             large_bodies: if rng.u8(..20) == 0 { 0.005 } else { 0.0 },
             is_aimed: false,
             damage_chance: 0.0,
-            carry_limit: u64::MAX,
+            small_bytes: u64::MAX,
             slow: Vec::new(),
         }
     }
@@ -88,7 +88,7 @@ impl Shape {
     }
 
     pub fn suit_to_damage(&mut self, rng: &mut Rng) {
-        (self.damage_chance, self.carry_limit) = (log_uniform(rng, 0.003, 0.3), 16 << 10);
+        (self.damage_chance, self.small_bytes) = (log_uniform(rng, 0.003, 0.3), 16 << 10);
         self.actions.push((Action::Fetch, 10.0));
     }
 

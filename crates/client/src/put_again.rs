@@ -1,0 +1,76 @@
+//! Saving a value under a new id, which its handles don't show.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use moorings_ipc::{Call, MAX_CARRIED_BYTES};
+
+use crate::{Handle, Result, Value, Wait, Worker, put::Room, session::Pending};
+
+/// Enough to keep the backups busy. Far more would queue for so long that each was tried elsewhere too.
+const MAX_PARALLEL_PUTS: usize = 1024;
+
+const WHAT: &str = "a value to be put again";
+
+/// Whether one body can't take the bytes of all these.
+pub(crate) fn carry_too_much(handles: &[&Handle]) -> bool {
+    handles.iter().map(|handle| handle.carried_bytes()).sum::<u64>() > MAX_CARRIED_BYTES
+}
+
+impl Worker {
+    /// Copies that no other thread can drop or carry in the middle of a call. Those whose bytes would
+    /// be too many for one body are listed again.
+    pub(crate) fn copies_for_a_body(&self, handles: &[&Handle], wait: Wait) -> Result<Vec<Handle>> {
+        let mut copies = handles.iter().map(|it| it.duplicate()).collect::<Result<Vec<_>>>()?;
+        let mut room = MAX_CARRIED_BYTES;
+        let beyond = copies.iter_mut().filter(|handle| {
+            room.checked_sub(handle.carried_bytes()).map(|left| room = left).is_none()
+        });
+        self.put_again(beyond, wait)?;
+        Ok(copies)
+    }
+
+    /// Saves each that its keepers have lost, from this host's spare. Says whether there was any.
+    pub(crate) fn save_lost(&self, handles: &mut [Handle], wait: Wait) -> Result<bool> {
+        let listed = |all: &[Handle]| all.iter().map(Handle::listed).collect::<Result<Vec<_>>>();
+        let before = listed(handles)?;
+        self.put_again(handles.iter_mut().filter(|handle| !handle.is_carried()), wait)?;
+        Ok(listed(handles)? != before)
+    }
+
+    fn put_again<'a>(
+        &self,
+        handles: impl Iterator<Item = &'a mut Handle>,
+        wait: Wait,
+    ) -> Result<()> {
+        let mut by_value = BTreeMap::<_, Vec<_>>::new();
+        handles.for_each(|handle| by_value.entry(handle.stored_as()).or_default().push(handle));
+        let (mut unstarted, mut started) = (by_value.into_values(), VecDeque::new());
+        let mut overrun = None;
+        loop {
+            for alike in unstarted.by_ref().take(MAX_PARALLEL_PUTS - started.len()) {
+                started.push_back((self.start_again(alike[0], wait)?, alike));
+            }
+            let Some(((_room, call), alike)) = started.pop_front() else { return Ok(()) };
+            // Each call may overrun the deadline a little, but not all of them in turn.
+            overrun.get_or_insert_with(|| wait.with_grace().start()).next_sleep(WHAT)?;
+            let saved = alike[0].saved_again(call.finish(WHAT, wait)?)?;
+            for handle in alike {
+                *handle = saved.duplicate()?;
+            }
+        }
+    }
+
+    fn start_again(&self, handle: &Handle, wait: Wait) -> Result<(Option<Room>, Pending<'_>)> {
+        let (room, call) = match handle.listed()? {
+            Some(listed) => (None, Call::Resave(listed)),
+            None => {
+                let (bytes, site) = (handle.bytes()?, &format!("{}, put again", handle.id()));
+                let parts = [&*bytes];
+                // With no description, since the bytes may end in pickles that must be encrypted.
+                let (room, call) = self.copy_first(Value { site, ..Value::new(&parts) }, wait)?;
+                (Some(room), call)
+            }
+        };
+        Ok((room, self.session().start(|| Ok(call))?))
+    }
+}

@@ -273,12 +273,13 @@ part!(long_bodies {
             the_bytes_must_arrive_first: DeliverWithoutBody;
         },
         nodes!(Start::Body, sends: 2, evictions: 1, exits: 1),
+        nodes!(AT_OWNER, wraps: 1, sends: 1, exits: 1),
         nodes!(Start::BodyOnItsWay, fetches: 1, expulsions: 1),
     ],
     large: [
         nodes!(Start::Body, sends: 1, fetches: 1, expulsions: 2),
         nodes!(Start::Body, sends: 2, expulsions: 1),
-        nodes!(Start::Body, wraps: 1, sends: 2, exits: 1),
+        nodes!(AT_OWNER, wraps: 1, sends: 1, expulsions: 1),
         nodes!(Start::BodyOnItsWay, fetches: 1, expulsions: 2),
     ],
     largest: [nodes!(Start::Body, sends: 2, fetches: 1, exits: 1, expulsions: 1)],

@@ -31,9 +31,9 @@ pub enum Start {
     Pair,
     /// Node 3 owns and holds an outer value, which has the first inside.
     Nest,
-    /// Node 1 holds the value, and a long body.
+    /// Node 1 holds only a long body.
     Body,
-    /// A message with both has reached node 4 ahead of its body, and node 1 has let go.
+    /// A message with the value and a long body has reached node 4, which has yet to pull that.
     BodyOnItsWay,
     /// So many nodes with every group that a real cluster would have. Node 1 holds.
     Unpruned { nodes: usize, copies: usize },
@@ -123,7 +123,10 @@ impl Start {
                 k.put(third, &[value]);
                 k.drop(third, value);
             }
-            Self::Body => _ = k.wrap(first),
+            Self::Body => {
+                k.drop(first, value);
+                k.wrap(first);
+            }
             Self::BodyOnItsWay => {
                 let body = k.wrap(first);
                 k.begin(first, Op::Send(fourth, vec![value, body]));
@@ -150,11 +153,12 @@ impl Start {
             | Self::AimedGroup
             | Self::Expected
             | Self::EmptyInRepair
+            | Self::Body
             | Self::EmptyInDrain => Cluster::lean(3, &[[1, 2]], settings),
             Self::Empty => Cluster::lean(3, &[[1, 2], [1, 3]], settings),
             Self::Nest | Self::NestInOpenTicket => Cluster::lean(3, &[[1, 2], [3, 2]], settings),
             Self::Pair => Cluster::lean(2, &[[1, 2], [2, 1]], settings),
-            Self::Body | Self::BodyOnItsWay | Self::Down => Cluster::lean(4, &[[1, 2]], settings),
+            Self::BodyOnItsWay | Self::Down => Cluster::lean(4, &[[1, 2]], settings),
             Self::Unpruned { nodes, copies } => {
                 Cluster::new(nodes, Settings { copies, ..settings })
             }

@@ -102,7 +102,7 @@ def test_a_child_that_is_forked_at_exit_keeps_its_array(tools, cluster, tmp_path
     tools.run(tools.compile_c(PROGRAMS / "fork_at_exit.c", tmp_path), node=cluster.nodes[0])
 
 
-@pytest.mark.parametrize("step", ["fill_if_new", "_get_or_create_tracker_id"])
+@pytest.mark.parametrize("step", ["fill_copy", "_get_or_create_tracker_id"])
 def test_a_fork_while_another_thread_makes_or_pickles_a_class(cluster, step):
     program = """
         import os, signal, sys, threading, moorings

@@ -122,6 +122,7 @@ test-rust:
 	$(TEST_RUST)
 
 test-package test-python test-heavy: build library .venv/requirements-test.txt
+prepare test-python: .tools/other-python/requirements.txt
 
 test-package:
 	$(PYTEST) -m builds
@@ -131,6 +132,10 @@ test-python:
 
 test-heavy:
 	$(PYTEST) -m "heavy and not builds"
+
+# Without a second Python, the tests that need it say that they were left out. With CI=true they fail.
+.tools/other-python/requirements.txt: pyproject.toml | $(BIN)/python
+	-scripts/install-other-python
 
 clean:
 	rm -rf .venv .tools build python/moorings/*.so python/*.egg-info

@@ -2,6 +2,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import sys
 import uuid
 
 import pytest
@@ -10,7 +11,7 @@ import moorings
 
 pytest.register_assert_rewrite("support", "toolchain")
 
-from support import CORES, ROOT, note_left_out  # noqa: E402
+from support import CORES, ROOT, note_left_out, other_python  # noqa: E402
 from toolchain import Toolchain  # noqa: E402
 
 
@@ -105,6 +106,11 @@ def interrupt():
     before = signal.signal(signal.SIGUSR1, signal.default_int_handler)
     yield lambda: signal.raise_signal(signal.SIGUSR1)
     signal.signal(signal.SIGUSR1, before)
+
+
+@pytest.fixture(params=["this Python", "the other Python"])
+def python(request):
+    return sys.executable if request.param == "this Python" else other_python()
 
 
 @pytest.fixture(scope="session")

@@ -132,6 +132,13 @@ def arbiter_of(launcher):
     return found
 
 
+def other_python():
+    """One of another minor version, with Moorings. Either it or this one is 3.14."""
+    if not ((folder := ROOT / ".tools" / "other-python") / "requirements.txt").exists():
+        leave_out("needs a second Python: run scripts/install-other-python")
+    return folder / "bin" / "python"
+
+
 def eventually(condition, seconds=RECLAIM_SECONDS, explain=lambda: ""):
     deadline = time.monotonic() + seconds
     while not (result := condition()):

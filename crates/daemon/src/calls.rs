@@ -82,6 +82,7 @@ pub enum Waiting {
         since: Time,
         then: Option<NextPut>,
         purpose: PinUse,
+        is_for_a_body: bool,
     },
     Saving {
         blob: Arc<Blob>,
@@ -108,7 +109,6 @@ pub enum Waiting {
         /// How long either may be quiet while it keeps the other from room. It doubles with each
         /// round, so that a slow one gets to finish.
         patience: Duration,
-        since: Time,
     },
     /// The protocol has it. A ticket's call is kept in case it must be made again in a later view.
     Peers(Option<Call>),
@@ -138,9 +138,9 @@ impl Waiting {
         }
     }
 
-    pub fn part(handle: Handle, part: Slab, since: Time) -> Self {
+    pub fn part(handle: Handle, part: Slab) -> Self {
         let (pull, lacking, reading) = Default::default();
-        Self::Part { handle, part, pull, lacking, reading, patience: FIRST_TURN, since }
+        Self::Part { handle, part, pull, lacking, reading, patience: FIRST_TURN }
     }
 }
 

@@ -38,7 +38,6 @@ mod questions;
 mod reading;
 mod repairs;
 pub mod report;
-mod rounds;
 mod session;
 mod spare_room;
 mod spill_order;

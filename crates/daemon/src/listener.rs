@@ -32,7 +32,7 @@ use crate::{
     inbox::{Inbox, Input},
     names::{Claim, LOG_WAIT},
     operations,
-    workers::{Newcomer, mailbox_carried_bytes},
+    workers::{Newcomer, mailbox_body_bytes},
 };
 
 const MAX_HELLO_BYTES: usize = 4096;
@@ -51,7 +51,6 @@ pub struct Listener {
 struct Porter {
     inbox: Inbox,
     log: Log,
-    searches: operations::Searches,
     settings: Settings,
     carry_limit: u64,
     mailbox_bytes: u64,
@@ -80,10 +79,9 @@ impl Listener {
         let porter = Arc::new(Porter {
             inbox,
             log,
-            searches: Default::default(),
             settings: config.settings.clone(),
             carry_limit: config.carry_limit,
-            mailbox_bytes: mailbox_carried_bytes(config.memory_bytes),
+            mailbox_bytes: mailbox_body_bytes(config.memory_bytes),
             descriptors: descriptors.collect::<io::Result<_>>()?,
         });
         thread::Builder::new().name("listener".into()).spawn(move || {
@@ -156,8 +154,8 @@ impl Porter {
         match postcard::from_bytes::<Hello>(&body).map_err(io::Error::other)?.purpose {
             Purpose::Operate(operation) => {
                 let commander = Commander(Arc::new(stream));
-                let Self { inbox, log, searches, .. } = self;
-                let answer = operations::perform(inbox, log, searches, operation, &commander);
+                let Self { inbox, log, .. } = self;
+                let answer = operations::perform(inbox, log, operation, &commander);
                 let answer = answer.map_err(|failure| log.standing().explain(failure));
                 (&*commander.0).write_all(&framed(&answer))
             }

@@ -20,6 +20,8 @@ pub struct Status {
     pub undescribed: u64,
     /// Values that are held, and whose keepers are all silent or absent. Each is counted once.
     pub unavailable: u64,
+    /// Whether `unavailable` is only the least that there can be, as it is while any group is unavailable.
+    pub unavailable_is_at_least: bool,
     /// Groups whose keepers are all silent or absent. What only open tickets, or workers on such hosts,
     /// hold in them is not counted.
     pub unavailable_groups: u64,
@@ -267,8 +269,6 @@ pub struct Inventory {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Value {
     pub id: String,
-    /// If it was saved again, the id that its handles show.
-    pub first_id: Option<String>,
     pub nbytes: u64,
     pub owner: String,
     pub backups: Vec<String>,
@@ -349,8 +349,6 @@ pub struct Why {
     pub stored: bool,
     pub value: Option<Value>,
     pub out_of_reach: Option<OutOfReach>,
-    /// The other values whose handles show this id. If the first has been freed, one of them is `value`.
-    pub saved_again: Vec<Value>,
 }
 
 /// What is known of a value that no keeper can describe, or that is lost.

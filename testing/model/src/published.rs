@@ -126,7 +126,7 @@ impl Published {
         let node = NodeId(self.runners.len() as u32 + 1);
         let id = TicketId { maker: WorkerId { node, index: 0 }, serial: 1 };
         let handle =
-            |group| Handle { value: ValueId::new(group, node.0.into()), size: 1, carried: false };
+            |group| Handle { value: ValueId::new(group, node.0.into()), size: 1, is_body: false };
         let has_handles = matches!(wish, Wish::Publish | Wish::PublishByName);
         let handles = if has_handles { GROUPS.map(handle).to_vec() } else { Vec::new() };
         let by = named_worker(node, Some(wish)).inspect(|worker| self.claim(*worker, *worker));

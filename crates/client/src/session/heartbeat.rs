@@ -38,7 +38,8 @@ fn run(session: &Session) {
         }
         session.leave_mark_to_children();
         tend_withdrawals(session);
-        let sleep = if drain(session) { session.welcome.heartbeat } else { Duration::ZERO };
+        let longest = session.end_lingering().min(session.welcome.heartbeat);
+        let sleep = if drain(session) { longest } else { Duration::ZERO };
         if session.is_disconnected() {
             // Again and again, since other workers let go in their own time.
             let began = Instant::now();
@@ -51,6 +52,7 @@ fn run(session: &Session) {
         }
     }
     tend_withdrawals(session);
+    session.end_lingering();
     // Letting go frees what nobody has locked, and a dying node's lock can outlast its socket.
     if dead_nodes_arena.is_some() {
         session.connection.close();
@@ -74,8 +76,12 @@ fn tend_withdrawals(session: &Session) {
 
 /// The node keeps buffers pinned only while the socket is open, so it outlasts the worker.
 fn is_finished(session: &Session) -> bool {
-    session.ended().is_some()
-        && session.pins().close()
+    if session.ended().is_none() {
+        return false;
+    }
+    // Its handles are void, and may be kept for ever.
+    session.with_outbox(|outbox| outbox.carried = Default::default());
+    session.pins().close()
         && !session.leaving.load(SeqCst)
         && (session.is_disconnected() || session.with_outbox(Outbox::drain))
 }

@@ -2,7 +2,7 @@
 
 use super::{Host, HostEvent, TURNS};
 use crate::{
-    Event, Flaw, LinkError, Message, NodeId, ValueId,
+    Event, Flaw, LinkError, Message, NodeId,
     context::QUEUE_KEPT,
     link::{Link, Place},
     reach::LOOK_EVERY,
@@ -75,14 +75,6 @@ impl Host {
             _ => None,
         });
         self.node.as_ref().inspect(|node| node.expect(handles.map(|handle| handle.value)));
-    }
-
-    /// The answer to an [`Event::Enclose`].
-    pub fn enclose(&mut self, to: NodeId, value: ValueId, bytes: &[u8]) {
-        let Some(view) = self.node.as_ref().map(|node| node.view().number) else { return };
-        if self.links.entry(to).or_default().can_enclose(bytes.len()) {
-            self.transmit(to, view, Some(Message::Enclosure { value, bytes: bytes.into() }));
-        }
     }
 
     pub fn sent_mail(&self) -> SentMail {
@@ -170,7 +162,7 @@ impl Host {
     }
 
     fn transmit(&mut self, to: NodeId, view: u64, message: Option<Message>) {
-        let is_parcel = matches!(message, Some(Message::Parcel(_) | Message::Enclosure { .. }));
+        let is_parcel = matches!(message, Some(Message::Parcel(_)));
         let link = self.links.entry(to).or_default();
         let length = link.push(view, message);
         if !is_parcel {

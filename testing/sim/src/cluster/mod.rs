@@ -15,8 +15,8 @@ use std::{
 
 use fastrand::Rng;
 use moorings_protocol::{
-    Body, CallId, Change, Event, Host, HostEvent, Mismatch, Node, NodeId, Outcome, Profile,
-    Settings, Silence, Time, ValueId, View, WorkerId, table::FromLog,
+    CallId, Change, Event, Host, HostEvent, Mismatch, Node, NodeId, Outcome, Profile, Settings,
+    Silence, Time, ValueId, View, WorkerId, table::FromLog,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -47,10 +47,6 @@ pub enum Notice {
         machine: usize,
         value: ValueId,
     },
-    /// A parcel has gone without this carried value's bytes, as from a crowded link.
-    NotEnclosed(ValueId),
-    /// A node has taken in the message with this body, which has carried handles.
-    Arrived(Body),
     /// It gives its copy to no peer any more.
     Withheld {
         machine: usize,
@@ -524,8 +520,6 @@ impl Cluster {
             Event::Pull { value, size, sources, purpose } => {
                 self.start_pull(machine, value, size, sources, purpose);
             }
-            Event::Enclose { to, value } => self.enclose(machine, to, value),
-            Event::Unpack { value, bytes } => self.unpack(machine, value, &bytes),
             Event::Discard(value) => self.discard(machine, value),
             Event::Withhold(value) => {
                 self.process(machine).pulls.remove(&value);

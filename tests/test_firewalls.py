@@ -66,7 +66,7 @@ def test_a_host_that_restarts_behind_a_firewall_founds_no_second_cluster(
 
 @isolated
 def test_names_work_soon_after_a_long_silent_cut_has_healed(start, connect, tmp_path):
-    """By then TCP would try the old connections again only after 11 s more."""
+    """By then TCP has backed off so far that only new connections are quick enough."""
     cluster = start(2)
     worker = connect(cluster.nodes[0])
     cut_off([cluster.arbiter], cluster.nodes)

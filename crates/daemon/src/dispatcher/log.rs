@@ -53,14 +53,18 @@ impl Dispatcher {
         }
     }
 
-    /// Call it when an entry has been applied, and now and then in case none comes.
-    pub(super) fn note_silences(&mut self) {
+    /// Call it after a beat, and now and then while any has lapsed, since the beats may have stopped.
+    pub(super) fn note_lapsed(&mut self) {
         let members = self.view.iter().flat_map(|view| view.members.keys().copied());
         let lapsed = BTreeSet::from_iter(members.filter(|peer| self.host.is_away(*peer)));
         for peer in lapsed.symmetric_difference(&self.lapsed) {
             self.transport.set_lapsed(*peer, lapsed.contains(peer));
         }
         self.lapsed = lapsed;
+    }
+
+    fn note_silences(&mut self) {
+        self.note_lapsed();
         let silent: Vec<NodeId> = self.host.silent_peers().map(|(node, _)| node).collect();
         let Some(node) = self.host.node() else { return };
         let advice = report::advice_when_outnumbered(silent.len(), node.view().members.len());

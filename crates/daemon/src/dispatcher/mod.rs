@@ -253,7 +253,9 @@ impl Dispatcher {
             self.expel(worker, "has been silent for too long");
         }
         self.ask_who_ran_on();
-        self.step(Step::NoteSilences);
+        if !self.lapsed.is_empty() {
+            self.note_lapsed();
+        }
         // Saved values come first, since one death would lose those that are being repaired.
         self.start_repairs();
         self.copies.allocator.precedence.forget_unless(|call| self.calls.is_open(call));

@@ -17,7 +17,6 @@ pub(super) enum Step<'a> {
     EndReading { reading: Reading, outcome: io::Result<()>, is_writable: bool },
     WriteLinks,
     TellLog,
-    NoteSilences,
     Leave,
     Input(Input),
     Request { worker: WorkerId, request: Request<'a> },
@@ -72,7 +71,6 @@ impl Dispatcher {
             Step::WriteLinks => self.links.write(host, now),
             Step::TellLog => self.tell_log(),
             Step::Leave => self.leave(),
-            Step::NoteSilences => self.note_silences(),
             Step::Input(input) => self.on_input(input),
             Step::Request { worker, request } => self.on_request(worker, request)?,
             Step::MailboxFull(worker, is_full) => {

@@ -17,7 +17,7 @@ A restore that waited for absent keepers would not do. It is promised to work wh
 
 **Given up.** The keeper does not retreat if that would undo something that it confirmed in the lost views: a new open ticket, a change to a published name, or a group that it handed on. Nor does it if it has a ticket in a group that the members have taken for lost. It stays stalled with all that it has.
 Neither side can tell the other from dead hosts, and each is promised to go on, so both can confirm changes to one name, or tickets in two groups of one id. No view can follow from both. That is an argument: no merging of histories was written.
-The operator [has to choose](../docs/cluster.md#an-emptied-or-damaged-registry).
+The operator has to choose.
 Nor does it retreat if a host that it knew has ended, or if another keeper joined with it. The first version of the fix did both, by asking only the members of the registry's view, and that [lost data](bug-1540-a-keeper-retreats-onto-a-rival.md).
 Not tried: keepers that agree to retreat together, and excusing a host whose process is known to have ended.
 

@@ -55,5 +55,5 @@ view leaves it out. The view goes before the leases, or a node that is behind co
 checks that nothing was written and no node has exited, restores, and checks every value and name. It replaces the test that expected the nodes to exit.
 
 A seal can't show that a record is the latest to a node that has seen nothing newer, and whoever can write can undo a renewal. Closing
-either would take agreement among the nodes themselves, which is what etcd is there to provide. [Security](../docs/security.md#the-registry) leaves both to its access control.
-The commands for that in [the guide](../docs/cluster.md#keeping-others-out-of-etcd) were tried by hand on one member of etcd 3.4.23, without the flags for peers.
+either would take agreement among the nodes themselves, which is what etcd is there to provide. The page on security leaves both to its access control.
+The commands for that in the guide were tried by hand on one member of etcd 3.4.23, without the flags for peers.

@@ -1,7 +1,7 @@
 //! What is held and that no keeper describes, for operators.
 //!
 //! Each node knows what its own workers and tickets hold. What a published name holds is known only to
-//! its keepers, but the registry has its body and the groups of its other values. So a name that needs a
+//! its keepers, but the log has its body and the groups of its other values. So a name that needs a
 //! group shows that at least one value there is held.
 
 use std::collections::BTreeSet;

@@ -27,7 +27,7 @@ pub const MAX_INLINE_BODY: usize = 32 << 10;
 /// The node closes the connection of a worker that announces a longer frame.
 pub const MAX_FRAME: usize = 64 << 20;
 
-/// The longest name, of a worker or published, which is as long as the registry allows.
+/// The longest name, of a worker or published.
 pub const MAX_NAME_BYTES: usize = 240;
 
 /// Refuses a name that can't be published.
@@ -215,7 +215,7 @@ impl Request<'_> {
 pub enum Call {
     /// Gives `Worker`, and later [`Notice::Gone`] when that worker goes. Waits for an unknown name.
     Resolve(Address),
-    /// The same, but it fails as soon as the registry has said that nobody has a name, and with
+    /// The same, but it fails as soon as the log has said that nobody has a name, and with
     /// `PeerGone` only when that is certain.
     Holder(Address),
     /// Gives `Pinned` with room to write in, with any old contents. Waits while the store is full.

@@ -29,7 +29,7 @@ That mended the case. But it lost values after a short outage of a rack, held up
 
 **Fourth fix.** That rule is back, with the log's silences as its evidence, and an answer to each of its faults. Only a newcomer that was named while the owner was isolated joins without replacing, so a repair that was under way ends as before (1611).
 The rule about racks applies only to a surplus keeper, so ordinary repairs are unchanged (1621). `a_larger_rack_that_comes_back_host_by_host_never_lacks_a_copy` replays bug 1610, which no test had, and fails without that rule.
-`an_owner_that_hears_few_hosts_adds_a_keeper_beside_one_that_the_beats_miss` shows the fix.
+`an_owner_that_hears_few_hosts_adds_a_keeper_beside_one_that_the_beats_miss` shows the fix. The test with real nodes passes too, as `test_an_owner_with_jammed_links_repairs_beside_a_silent_backup`.
 
 **Cost.** One more kind of request, in wire version 33. Each report of a crawl costs two handshakes and 10 kB. A survey costs a handshake with every member, at most once in 5 s, and each that is walled off is tried again every few seconds.
 A host that is paused, or too busy to answer a survey in 1 s, counts as slow until it does, so a repair may leave it.

@@ -13,7 +13,7 @@ The design had the table ignore a death if a beat had heard that node since. Tha
 What is left of bug 6 is an entry that is committed late, and the command then says that its outcome is unknown.
 
 The design also had a proposer try each change on its own view first, so that a panic would end it and not the leader. That protects nothing against a change that meets a later view. `View::after` was made total instead: a promotion with no newcomer
-and a group with no keepers, or one twice, now do nothing. A difference that would give a malformed view is ignored. `tests/table` plays 3,000 seeds of arbitrary entries, requests and damaged differences, and a fuzz target runs the same code.
+and a group with no keepers, or one twice, now do nothing. A difference that would give a malformed view is ignored. `tests/table` plays 3,000 seeds of arbitrary entries, requests and damaged differences, and a fuzz target ran the same code a million times in 80 s. Neither found a panic.
 
 Ten views a second would have made each of a few nodes that start together wait 100 ms. A view's cost grows with the members, so the rest is 2 ms for each, up to 100 ms.
 

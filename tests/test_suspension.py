@@ -313,9 +313,8 @@ def test_a_worker_that_is_suspended_first_may_go_on_before_its_node(start, hosts
         assert worker.communicate("\n")[0] == "100000\n"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 800")
-def test_a_worker_is_expelled_though_its_lone_node_was_stopped_for_part_of_its_pause(start):
-    """But this is also a suspension, whose processes stop and go on within a second."""
+def test_a_workers_silence_does_not_count_while_no_host_runs(start):
+    """Bug 800. It is also a suspension, whose processes stop and go on within a second."""
     node = start(1, expel_after=6, copies=1).nodes[0]
     with script(SLEEPER, node.address) as worker:
         assert worker.stdout.readline() == "ready\n"
@@ -324,8 +323,7 @@ def test_a_worker_is_expelled_though_its_lone_node_was_stopped_for_part_of_its_p
             with paused(node.pid):
                 time.sleep(5)
             time.sleep(1)
-        if worker.communicate("\n")[0] != "expelled\n":
-            pytest.fail("a pause of over the limit is survived")
+        assert worker.communicate("\n")[0] == "100000\n"
 
 
 HASTY = """

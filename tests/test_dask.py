@@ -1515,18 +1515,73 @@ def no_backup(cluster, user):
 
 
 @pytest.mark.parametrize("kind", ["queue", "variable", "metadata"])
-def test_an_item_whose_handle_cannot_be_saved_is_refused(start, connect, kind):
+def test_an_item_whose_handle_is_carried_needs_no_backup(start, connect, kind):
     cluster = start(2, carry_limit=MB, expel_after=2)
     user = connect(cluster.nodes[0])
     with Client(n_workers=0, dashboard_address=":0") as client:
         moorings.dask.attach(client)
-        with pass_on(make(1)) as handle:
-            with no_backup(cluster, user), pytest.raises(moorings.NotSaved):
+        with pass_on(make(1)) as handle, no_backup(cluster, user):
+            offer(client, kind, [handle])
+        assert is_right(ask(client, kind)[0], 1)
+        offer(client, kind, "the next")
+        await_empty(user)
+
+
+def kept_elsewhere(start, connect):
+    """A cluster, the hosts that don't keep some value, a worker there, its handle, and a fault."""
+    cluster = start(5, expel_after=2, carry_limit=1)
+    with connect(cluster.nodes[0]) as maker:
+        away = keepers(first := maker.put(noise(SIZE, 1)), cluster)
+        rest = [index for index, node in enumerate(cluster.nodes) if node not in away]
+        maker.send(user := connect(cluster.nodes[rest[0]]), first)
+        handle = user.recv(timeout=SECONDS).body
+
+    @contextlib.contextmanager
+    def keepers_absent():
+        with paused(*(node.pid for node in away)):
+            eventually(lambda: len(user.stats()["absent"]) == len(away), SECONDS)
+            yield
+        eventually(lambda: not user.stats()["absent"], SECONDS)
+
+    return cluster, rest, user, handle, keepers_absent
+
+
+@pytest.mark.parametrize("kind", ["queue", "variable", "metadata"])
+def test_an_item_whose_keepers_are_absent_is_refused(start, connect, kind):
+    _, _, user, handle, keepers_absent = kept_elsewhere(start, connect)
+    with Client(n_workers=0, dashboard_address=":0") as client:
+        moorings.dask.attach(client)
+        with handle:
+            with keepers_absent(), pytest.raises(moorings.Unavailable):
                 offer(client, kind, [handle])
             offer(client, kind, [handle])
         assert is_right(ask(client, kind)[0], 1)
         offer(client, kind, "the next")
         await_empty(user)
+
+
+@pytest.mark.parametrize("end", ["returns", "raises"])
+def test_a_task_that_ends_while_its_handles_keepers_are_absent_keeps_it(
+    start, connect, tmp_path, end
+):
+    def task(handle):
+        (tmp_path / "begun").touch()
+        eventually((tmp_path / "go").exists, SECONDS)
+        if end == "raises":
+            raise KeyError(handle)
+        return handle
+
+    cluster, rest, _, handle, keepers_absent = kept_elsewhere(start, connect)
+    with dask_on(cluster, hosts=rest[1:]) as client:
+        future = client.submit(task, handle, workers=["left"])
+        eventually((tmp_path / "begun").exists, SECONDS)
+        with keepers_absent():
+            (tmp_path / "go").touch()
+            with contextlib.suppress(TimeoutError):
+                wait(future, 4 * SETTLE_SECONDS)
+            client.run(spill)
+        got = future.exception(SECONDS).args[0] if end == "raises" else future.result(SECONDS)
+        assert is_right(got, 1)
 
 
 @pytest.mark.parametrize("batch", [False, 2])
@@ -1747,6 +1802,17 @@ def test_a_carried_handle_that_dask_has_pickled_lets_go_when_it_is_dropped(start
         await_empty(user)
 
 
+def test_more_carried_handles_than_a_worker_may_carry_pass_through_a_task(start, connect):
+    cluster = start(3, carry_limit=MB)
+    user = connect(cluster.nodes[0])
+    with dask_on(cluster) as client:
+        made = client.map(lambda seed: pass_on(make(seed)), range(30))
+        gathered = client.submit(list, made, workers=["right"])
+        assert all(map(is_right, gathered.result(SECONDS), range(30)))
+        del made, gathered
+        await_empty(user)
+
+
 def cannot_be_saved(worker):
     try:
         worker.cancel(worker.dumps(worker.put(1), reusable=True))
@@ -1930,7 +1996,7 @@ def test_a_nodes_restart_in_a_shuffle_in_memory_loses_nothing(start, connect):
         assert all(map(is_right, future.result(SECONDS).flat, range(8)))
 
 
-def test_a_shuffle_of_carried_handles_waits_for_a_backup(start, connect, tmp_path):
+def test_a_shuffle_of_carried_handles_outlasts_the_loss_of_their_backup(start, connect, tmp_path):
     def carried(seed):
         cells = tiles(seed)
         for handle in cells.flat:

@@ -532,6 +532,7 @@ def test_no_number_of_losses_lets_a_ticket_that_has_ended_hold_its_value(
 ):
     """But a host that is cut off lists what it last knew."""
     events = {0: ticket_waits()[0], 3: [[45, *ending]], 4: []}
+    at += 5 * (back and ending[0] == "loaded")  # its cancel has that long to arrive
     events[host].append([at + 1.5, "open", at, ["v1"]])
     cuts = [Fault("cut", 10 + 20 * n, 80 + 20 * n, [n], registry=True) for n in range(3)]
     assert violations(events, cuts) == ["ticket back"] * back
@@ -552,7 +553,7 @@ def test_no_number_of_losses_lets_a_ticket_that_has_ended_hold_its_value(
         ([cut_off(3, 46, 90), death(3, 91, 95)], 150, True),
     ],
 )
-def test_a_load_leaves_its_ticket_only_if_its_host_is_lost_before_it_is_settled(
+def test_a_load_leaves_its_ticket_only_if_its_host_is_lost_before_its_cancel_arrives(
     violations, faults, at, is_excused
 ):
     events = {
@@ -561,6 +562,26 @@ def test_a_load_leaves_its_ticket_only_if_its_host_is_lost_before_it_is_settled(
         4: [listed(at, {"n0 n1": ["v1"]}), [at, "open", at, ["v1"]]],
     }
     assert violations(events, faults) == ([] if is_excused else ["still listed", "ticket back"])
+
+
+@pytest.mark.parametrize(
+    ("faults", "at", "is_excused"),
+    [
+        ([], 46, True),
+        ([], 51, False),
+        ([cut_off(1, 44, 55)], 56, True),
+        ([cut_off(1, 44, 55)], 75, False),
+    ],
+)
+def test_a_loaded_ticket_may_be_listed_until_its_cancel_can_have_arrived(
+    violations, faults, at, is_excused
+):
+    events = {
+        0: ticket_waits()[0],
+        3: [[45, "loaded", "t", "first"]],
+        4: [[at, "open", at, ["v1"]]],
+    }
+    assert violations(events, faults) == ([] if is_excused else ["ticket back"])
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,6 @@ import pytest
 
 import moorings
 from support import SETTLE_SECONDS, eventually
-from test_late_news import interrupt  # noqa: F401
 from test_old_registry import restore
 from test_registry_tampering import Intruder
 from test_restore_races import SEAL_BYTES, Gate
@@ -349,17 +348,3 @@ class Stop(Gate):
                         self.opened.wait()
                 sink.sendall(data)
             sink.shutdown(socket.SHUT_RDWR)
-
-
-@pytest.mark.xfail(strict=True, raises=moorings.Refused, reason="bug 1554")
-def test_a_take_over_that_is_interrupted_once_announced_is_undone(start, connect, etcd, interrupt):  # noqa: F811
-    disk = Intruder(etcd)
-    cluster = start(2, registry=disk.url)
-    holder = connect(cluster.nodes[0], "member")
-    with contextlib.closing(Stop(disk, holder)) as gate, ThreadPoolExecutor() as pool:
-        node = gate.add_node(cluster)
-        with gate.holding() as reached, pytest.raises(KeyboardInterrupt):
-            pool.submit(lambda: reached.wait(20) and interrupt())
-            moorings.connect(node.address, name="member", replace=True)
-        time.sleep(3)
-        holder.publish("state", 1)

@@ -1,8 +1,6 @@
 """What reaches the members late, or comes to nothing, misleads no restore of published names."""
 
 import contextlib
-import signal
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -185,35 +183,3 @@ def test_a_change_whose_worker_is_closed_does_not_say_that_it_was_refused(day_1,
     assert isinstance(error, moorings.Unavailable)
     with pytest.raises(moorings.Refused):
         worker.unpublish("other")
-
-
-@pytest.fixture
-def interrupt():
-    """Any thread may call it, to raise `KeyboardInterrupt` in the main one."""
-    before = signal.signal(signal.SIGUSR1, signal.default_int_handler)
-    yield lambda: signal.raise_signal(signal.SIGUSR1)
-    signal.signal(signal.SIGUSR1, before)
-
-
-@pytest.mark.xfail(strict=True, raises=moorings.NotFound, reason="bug 1400")
-def test_a_change_that_is_interrupted_after_its_commit_is_undone(day_1, gate, interrupt):
-    other, _, worker = day_1
-    with ThreadPoolExecutor() as pool, gate.holding(*UNPUBLISHING) as reached:
-        pool.submit(lambda: reached.wait(20) and interrupt())
-        with pytest.raises(KeyboardInterrupt):
-            worker.unpublish("state")
-    time.sleep(3)
-    assert other.lookup("state") == "day 1"
-
-
-@pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 1553")
-def test_a_cancel_that_is_interrupted_is_undone(start, connect, interrupt):
-    first, second = start(2, carry_limit=1).nodes
-    worker = connect(first)
-    with worker.put(b"tide") as handle:
-        ticket = worker.dumps(handle)
-    with paused(second.pid), pytest.raises(KeyboardInterrupt):
-        threading.Timer(2, interrupt).start()
-        worker.cancel(ticket)
-    time.sleep(1)
-    assert worker.loads(ticket).fetch() == b"tide"

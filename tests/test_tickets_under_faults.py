@@ -157,7 +157,7 @@ def outlive_the_last_host(start, connect, survivor, ending, nested, is_in_time=F
             worker.cancel(ended, timeout=10)
         else:
             with worker.loads(ended, timeout=10) as handle:
-                # Keepers confirm in order, so this outwaits the settlement, and with it bug 96.
+                # Keepers confirm in order, so this outwaits the load's cancel.
                 worker.cancel(worker.dumps(handle, timeout=10), timeout=10)
     last.restart()
     reader = connect(last)

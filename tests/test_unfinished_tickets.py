@@ -28,6 +28,8 @@ from support import (
 
 pytestmark = pytest.mark.slow
 
+TTL_SECONDS = 10
+
 MAKER = """
     import sys, moorings
     worker = moorings.connect(sys.argv[1], name="maker")
@@ -45,8 +47,8 @@ MAKER = """
 class Scene:
     """The reader is on the value's backup, so any ticket for it waits for that host."""
 
-    def __init__(self, start, connect):
-        cluster = start(4, expel_after=4)
+    def __init__(self, start, connect, **settings):
+        cluster = start(4, expel_after=4, **settings)
         self.writer = connect(cluster.nodes[0])
         self.saved = Saved.put(self.writer, MB)
         self.owner, self.backup = keepers(self.saved.handle, cluster)
@@ -121,11 +123,10 @@ def test_a_maker_that_is_expelled_in_dumps_still_gets_a_ticket_that_was_made(sta
     await_empty(scene.reader)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 96")
 @pytest.mark.parametrize("kind", ["addressed", "open"])
-def test_a_ticket_is_ended_if_its_makers_node_dies_in_dumps(start, connect, kind):
+def test_ticket_ttl_ends_a_ticket_whose_makers_node_dies_in_dumps(start, connect, kind):
     """The call is never resumed, as if its process had died with the node."""
-    scene = Scene(start, connect)
+    scene = Scene(start, connect, ticket_ttl=TTL_SECONDS)
     maker, to = connect(scene.home), [scene.reader] if kind == "addressed" else None
     scene.hand_to(maker.id)
     maker.send(scene.reader, "so that the call has nobody to look up")
@@ -187,10 +188,18 @@ def test_a_worker_that_is_closed_in_dumps_leaves_no_ticket_but_those_it_gave(a, 
     await_empty(a)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 97")
-def test_a_plain_pickle_that_fails_keeps_nothing(a):
+def test_ticket_ttl_ends_the_tickets_of_a_plain_pickle_that_fails(start, connect):
+    a = connect(start(2, ticket_ttl=3).nodes[0])
     with a.put(b"value") as handle, pytest.raises(TypeError):
         pickle.dumps([handle, (n for n in ())])
+    await_empty(a)
+
+
+def test_an_operator_can_cancel_the_tickets_of_a_plain_pickle_that_fails(a):
+    with a.put(b"value") as handle, pytest.raises(TypeError):
+        pickle.dumps([handle, (n for n in ())])
+    (ticket,) = json.loads(command("ls", "--json", node=a).stdout)["tickets"]
+    command("cancel", ticket["id"], node=a)
     await_empty(a)
 
 
@@ -290,9 +299,8 @@ class PauserAnywhere(Killer):
         return exec, (f"import os, time; os.kill({self.pid}, {signal.SIGSTOP:d}); time.sleep(0.5)",)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 96")
-def test_a_load_that_returned_has_spent_its_ticket_though_its_whole_host_died(start, connect):
-    scene = Scene(start, connect)
+def test_ticket_ttl_ends_a_ticket_whose_loaders_whole_host_died_with_its_cancel(start, connect):
+    scene = Scene(start, connect, ticket_ttl=TTL_SECONDS)
     with scene.saved.handle as handle:
         ticket = scene.writer.dumps([handle, PauserAnywhere(scene.home.pid)])
     code = """
@@ -405,7 +413,7 @@ def test_a_withdrawal_does_not_overtake_the_ticket_of_a_node_that_has_died(start
 
 
 @pytest.mark.slow
-def test_nor_if_the_worker_that_withdrew_it_is_closed_meanwhile(start, connect):
+def test_a_withdrawal_is_seen_through_though_its_worker_is_closed_meanwhile(start, connect):
     home, host, third = start(3, memory="64MiB", expel_after=4).nodes
     maker, owner, other = connect(home), connect(host), connect(third)
     owner.send(maker, [owner.put(bytes(100_000)) for _ in range(4)])

@@ -186,8 +186,8 @@ class LocalCluster:
     `secret_file`, or a new one, or with a `registry` the one in `~/.config/moorings/secret`.
 
     The other settings are the flags of `moorings node`, such as `expel_after=30` (seconds),
-    `carry_limit` (bytes), `window` (seconds), `encrypt_values=True`, `copies=3` and
-    `spill_directory`, which the nodes can share. With `http=True` or a port, the first node
+    `carry_limit` (bytes), `window` and `ticket_ttl` (seconds), `encrypt_values=True`, `copies=3`
+    and `spill_directory`, which the nodes can share. With `http=True` or a port, the first node
     serves the cluster's page, at `nodes[0].page`.
 
     The cluster stops at the end of a `with` block, on `close`, or when this process ends in any

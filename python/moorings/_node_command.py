@@ -108,6 +108,9 @@ def add_options(add: Callable[..., object]) -> None:
     add("--encrypt-values", action="store_true", help="encrypt arrays too, as all else is")
     add("--expel-after", metavar="SECONDS", help="how long a worker or a node may be silent")
     add("--carry-limit", metavar="SIZE", help="the largest value that travels with its handle")
+    # Off: lost tickets end by themselves (nothing to measure), but so do late ones. For when you
+    # know how long a ticket can wait. See journal/a-load-is-a-check.md.
+    add("--ticket-ttl", metavar="SECONDS", help="the default deadline of tickets and pickles")
     # Off: the cluster can be watched (a gain that was not measured), but it opens a port, and a
     # refresh holds a node with 100,000 values for 18 to 33 ms. For when someone is looking. See
     # journal/watching.md.

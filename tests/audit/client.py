@@ -6,6 +6,7 @@ has one holder. Tickets go through folders, a channel that no fault touches.
 
 import asyncio
 import contextlib
+import copy
 import heapq
 import itertools
 import os
@@ -53,6 +54,11 @@ class Agenda:
         with self.lock:
             if self.heap and self.heap[0][0] <= now() + early_by:
                 return heapq.heappop(self.heap)[2]
+
+
+def loaded(handle):
+    """After a fault, a plain pickle gives a stand-in, which loads or raises as it is used."""
+    return handle if isinstance(handle, moorings.Handle) else copy.copy(handle)
 
 
 class Life:
@@ -401,11 +407,11 @@ class Life:
                     self.worker.cancel(data, timeout=TIMEOUT)
             return
         with self.call("loads", ticket=ticket) as got:
-            is_pickle = kind == "pickle"
-            items = (
-                pickle.loads(data) if is_pickle else self.either_way("loads", data, timeout=TIMEOUT)
-            )
-            if items[-1][0].holder != self.worker.id:
+            if kind == "pickle":
+                items = [(loaded(handle), label) for handle, label in pickle.loads(data)]
+            else:
+                items = self.either_way("loads", data, timeout=TIMEOUT)
+            if any(handle.holder != self.worker.id for handle, _ in items):
                 # With no live worker, `pickle.loads` connects one, which the record doesn't know.
                 return got.update(is_stray=True)
             got.update(got=ids(items))

@@ -345,8 +345,8 @@ class History:
     def settlement(self, load):
         """From when the open ticket that this load has spent may hold nothing.
 
-        If the loader's host is expelled before the keepers have heard that the load is final, they
-        open the ticket again until it is back. If it dies, that is for good, which is bug 96.
+        If the loader's host is expelled before its cancel has reached the keepers, they have the
+        ticket until it is back. If it dies, that is for good.
         """
         born, heard_by, was_away = self.workers[load.worker], load.end + GRACE, False
         for fault in self.faults:
@@ -371,8 +371,8 @@ class History:
             return withdrawn
         ends = [call.end for call in self.cancels[made.ticket] if call.ok]
         if made.ttl:
-            # An addressee that gives a load up starts it afresh. A stopped node counts no time.
-            due = max([made.end, *(c.end for c in loads if made.to and not c.ok)]) + made.ttl
+            # A stopped node counts no time.
+            due = made.end + made.ttl
             for stop in (fault for fault in self.faults if fault.kind in ("frozen", "suspended")):
                 due += (stop.end - stop.start) * stop.overlaps(made.start, due)
             ends.append(due)

@@ -189,8 +189,10 @@ class Judge:
         uses = [each for each in history.loads[made.ticket] if each is not load]
         if made.to or made.kind == "reusable":
             uses = [each for each in uses if each.worker == load.worker and made.to]
-        # A load that failed has spent nothing, even if its host was lost.
-        uses = [use for use in uses if use.error not in (*WAITS, "Cancelled", "Expelled")]
+        # A load that failed has spent nothing, even if its host was lost. But each handle of a
+        # plain pickle is final at once, and a stand-in that is let go of spends its ticket.
+        if made.kind != "pickle":
+            uses = [use for use in uses if use.error not in (*WAITS, "Cancelled", "Expelled")]
         return (
             any(use.start < load.end for use in uses + history.cancels[made.ticket])
             or (made.ttl and made.start + made.ttl < load.end)

@@ -186,11 +186,12 @@ pub unsafe extern "C" fn moorings_loads(
     answer(message, || {
         // SAFETY: the caller's promise.
         let data = unsafe { items(data.cast::<u8>(), nbytes, "data")? };
-        let loaded = worker.get()?.begin_load(data, true, wait(timeout))?;
+        let wait = wait(timeout);
+        let loaded = worker.get()?.begin_load(data, true, wait)?;
         if body::decode(loaded.payload).is_none() {
             return Err(only_for_python("was not loaded"));
         }
-        loaded.receipt.keep()?;
+        loaded.receipt.spend(wait)?;
         unpack(loaded.payload.to_vec(), loaded.handles, "")
     })
 }

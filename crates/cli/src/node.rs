@@ -84,6 +84,13 @@ pub struct Options {
     /// After a fetch, a value up to this size travels with its handle, up to 1 MiB for each worker.
     #[arg(long, value_name = "SIZE", default_value = "16KiB")]
     carry_limit: ByteSize,
+    // Gains an end for tickets whose bytes were lost; there is nothing to measure. Off, since lost
+    // bytes look like bytes in flight, so it also ends a ticket that is merely late. Turn it on when
+    // you know how long a ticket can wait. See journal/a-load-is-a-check.md.
+    /// The deadline of a ticket or a pickled handle that is made on this host with no ttl of its
+    /// own. Reusable tickets get none.
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    ticket_ttl: Option<Duration>,
     /// How long changes to holder lists are gathered before they are sent.
     #[arg(long, value_name = "SECONDS", default_value = "0.25", value_parser = seconds)]
     window: Duration,
@@ -254,6 +261,10 @@ impl Options {
     fn into_config(self, secret_file: &Path) -> Result<Config> {
         ensure!(self.expel_after.as_secs_f64() >= 0.5, "--expel-after must be at least 0.5 s");
         ensure!(self.window.as_secs() < 2, "--window must be under 2 s, or memory comes back late");
+        ensure!(
+            self.ticket_ttl != Some(Duration::ZERO),
+            "--ticket-ttl must be over 0 s; leave it out for no deadline"
+        );
         let listen = self.listen()?;
         let has_port =
             |address: &str| address.rsplit_once(':').is_some_and(|a| a.1.parse::<u16>().is_ok());
@@ -279,6 +290,7 @@ impl Options {
                 expel_after: self.expel_after,
                 copies: if self.no_backups { 1 } else { self.copies.into() },
                 encrypts_values: self.encrypt_values,
+                ticket_ttl: self.ticket_ttl,
                 window: self.window,
                 #[cfg(debug_assertions)]
                 flaw: self.flaw,

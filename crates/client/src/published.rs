@@ -205,7 +205,7 @@ impl Worker {
             return Ok(());
         }
         let ticket = Ticket { id: edition.0, kind: TicketKind::Reusable, handles: handles.into() };
-        let load = self.session().start(|| Ok(Call::Load { ticket, required: 0, ttl: None }))?;
+        let load = self.session().start(|| Ok(Call::Load { ticket, required: 0 }))?;
         let mut load = load.or_undo(Undo::Drop(handles.into()));
         while !load.is_answered_within(LOOK_AGAIN_AFTER, WHAT, wait)? {
             match self.current_edition(

@@ -145,9 +145,8 @@ impl CallHandler<'_> {
                 self.workers.tally.handoffs += ticket.handles.len() as u64;
                 Waiting::Peers(Some(call))
             }
-            Call::Load { ref ticket, required, ttl } => {
+            Call::Load { ref ticket, required } => {
                 node.load(worker, id, ticket.clone(), required)?;
-                self.calls.loads.begin(key, ticket, ttl);
                 Waiting::Peers(Some(call))
             }
             Call::Cancel(ref ticket) => {
@@ -239,7 +238,6 @@ impl CallHandler<'_> {
             self.with_publications(|all, means| all.abandon_calls(|key| key.0 == worker, means));
             self.names.release(worker, self.workers.claimed_name_of(worker));
             if let Some(node) = self.host.node_mut() {
-                self.calls.loads.settle_all_of(worker, self.workers.kept_loads_of(worker), node);
                 node.dismiss_worker(worker);
             }
         }
@@ -359,9 +357,6 @@ impl CallHandler<'_> {
     }
 
     fn answer(&mut self, key @ (worker, id): CallKey, answer: Result<Outcome, Failure>) {
-        if let Some(node) = self.host.node_mut() {
-            self.calls.loads.on_answer(key, answer.is_ok(), node);
-        }
         match (self.calls.close(key), self.host.node_mut(), &answer) {
             // The call made this handle for itself, so the worker holds it.
             (Some(Waiting::Part { handle, .. }), Some(node), _) => {

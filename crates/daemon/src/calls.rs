@@ -8,7 +8,7 @@ use moorings_shm::Blob;
 use moorings_transport::{Pull, PullId};
 use rustc_hash::FxHashMap;
 
-use crate::{absence::Absence, loads::Loads, reading::Reading, session::PinUse};
+use crate::{absence::Absence, reading::Reading, session::PinUse};
 
 /// Beyond the time to expel a silent host: enough to fail over, and for memory to come back.
 pub const TIME_TO_RECOVER: Duration = Duration::from_secs(15);
@@ -124,7 +124,6 @@ struct OpenCalls {
 
 pub struct Calls {
     /// These outlast their calls.
-    pub loads: Loads,
     expel_after: Duration,
     by_worker: FxHashMap<WorkerId, OpenCalls>,
     count: usize,
@@ -136,7 +135,7 @@ pub struct Calls {
 impl Calls {
     pub fn new(expel_after: Duration) -> Self {
         let (by_worker, pulls, for_room) = Default::default();
-        Self { loads: Loads::default(), expel_after, by_worker, count: 0, pulls, for_room }
+        Self { expel_after, by_worker, count: 0, pulls, for_room }
     }
 
     pub fn is_empty(&self) -> bool {

@@ -26,7 +26,6 @@ mod heirs;
 mod inbox;
 mod links;
 mod listener;
-mod loads;
 pub mod memory;
 mod mends;
 mod name_lease;

@@ -4,7 +4,6 @@ use std::{
     collections::VecDeque,
     io,
     ops::Range,
-    ops::RangeInclusive,
     os::{fd::OwnedFd, unix::net::UnixStream},
     sync::Arc,
     time::Duration,
@@ -136,10 +135,6 @@ impl Workers {
 
     pub fn is_member(&self, worker: WorkerId) -> bool {
         self.sessions.get(&worker).is_some_and(Session::is_member)
-    }
-
-    pub fn kept_loads_of(&self, worker: WorkerId) -> impl Iterator<Item = RangeInclusive<u64>> {
-        self.sessions.get(&worker).into_iter().flat_map(|session| session.shared.kept_loads())
     }
 
     pub fn name_of(&self, worker: WorkerId) -> Option<String> {

@@ -19,7 +19,7 @@ use moorings_types::{
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 21;
+pub const VERSION: u32 = 22;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
@@ -174,12 +174,8 @@ pub enum Request<'a> {
     /// The caller has stopped waiting. A call that can be stopped fails with the reason why it was
     /// waiting; any other ends in its own time, and the worker lets go of what it brings.
     Abandon(CallId),
-    /// Whether the program has been given what a [`Call::Load`] brought. If not, or if the worker goes
-    /// without saying, the load is taken back. The worker drops the handles that it got by itself.
-    Settle {
-        load: CallId,
-        is_kept: bool,
-    },
+    /// Ends this worker's share of an addressed ticket that it has loaded.
+    CancelShare(TicketId),
     /// Sends a staged message now, or forgets it.
     Release {
         staged: CallId,
@@ -236,8 +232,8 @@ pub enum Call {
     MakeTicket { ticket: Ticket, required: usize, ttl: Option<Duration> },
     /// Gives `Nothing` once the worker holds one of each of the ticket's handles. The first `required`
     /// are those that the program named. The rest are in their nests, and may have been lost.
-    /// Unless the ticket is reusable, [`Request::Settle`] must follow. `ttl` is what it was made with.
-    Load { ticket: Ticket, required: usize, ttl: Option<Duration> },
+    /// The ticket stays in force: the worker cancels it, or its share, last of all.
+    Load { ticket: Ticket, required: usize },
     /// Gives `Nothing` once the ticket holds nothing.
     Cancel(Ticket),
     /// Drops every handle and frees the worker's name. Gives `Nothing`.

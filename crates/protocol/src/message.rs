@@ -239,16 +239,11 @@ mod shared_terms {
 /// How long keepers hold a ticket.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Term {
-    /// Until its first load, or for the time that it has left.
+    /// Until it is cancelled, or for the time that it has left.
     Open(Option<Duration>),
     /// Until its name means something else.
     Published(Arc<Label>),
-    /// It holds nothing, but is open again if each of these loads is taken back.
-    Spent(Option<Duration>, Vec<Load>),
 }
-
-/// One load of an open ticket: a worker's call.
-pub type Load = (WorkerId, CallId);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Parcel {
@@ -360,29 +355,24 @@ impl ListUpdate {
 pub enum TicketOp {
     /// Makes an open or a published ticket.
     Save(TicketId, Term),
-    /// Ends one for good, whether it was loaded, cancelled or has expired.
+    /// Ends one for good, whether it was cancelled or has expired.
     End(TicketId),
     /// Only asks whether the values are still there.
     Check,
-    /// The same, answered only when all that must confirm an `End` have shown that they can.
-    Prepare,
+    /// Changes nothing. It is mirrored so that an answer waits for the followers.
+    Nothing,
     /// Ends a ticket for all its values in the group. The handle that comes with this only names the group.
     EndInGroup(TicketId),
     /// Notes that a published ticket has become current, unless it has ended.
     Confirm(Arc<Edition>),
-    /// Makes an open ticket hold nothing, unless this load is taken back.
-    Spend(TicketId, Load),
-    /// Takes that back. A ticket that has ended, or that another load has spent, stays so.
-    Reopen(TicketId, Load),
 }
 
 impl TicketOp {
-    /// The ticket that it makes, spends, reopens or ends.
+    /// The ticket that it makes or ends.
     pub(crate) fn ticket(&self) -> Option<TicketId> {
         match self {
-            Self::Check | Self::Prepare | Self::Confirm(_) => None,
+            Self::Check | Self::Nothing | Self::Confirm(_) => None,
             Self::Save(id, _) | Self::End(id) | Self::EndInGroup(id) => Some(*id),
-            Self::Spend(id, _) | Self::Reopen(id, _) => Some(*id),
         }
     }
 }

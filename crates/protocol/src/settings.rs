@@ -20,6 +20,8 @@ pub struct Settings {
     // Off by default: `encrypt_values` in crates/cli/src/node.rs says why, from journal/tls.md.
     /// Whether arrays are encrypted between hosts, as all else is. The whole cluster must agree on it.
     pub encrypts_values: bool,
+    /// The time limit of an open or addressed ticket that is made on this host with none.
+    pub ticket_ttl: Option<Duration>,
     /// How long changes to holder lists are gathered. Zero sends each one at once.
     pub window: Duration,
     /// Changes to a value of at least this many bytes don't wait for the window...
@@ -49,6 +51,7 @@ impl Default for Settings {
             store_bytes: u64::MAX,
             small_bytes: 0,
             encrypts_values: false,
+            ticket_ttl: None,
             window: Duration::from_millis(250),
             large_size: 16 << 20,
             early_flushes_per_s: 40,
@@ -115,8 +118,8 @@ pub enum Flaw {
     FreeWhileRebuilding,
     /// A put returns before the backup has the bytes.
     SavedWithoutBackup,
-    /// A load spends its ticket before the loader is listed.
-    SpendBeforeListed,
+    /// A load asks about its values before the loader is listed.
+    AskBeforeListed,
     /// A host that is expelled empties its store.
     WipeWhenExpelled,
     /// A newcomer takes over from a silent owner.

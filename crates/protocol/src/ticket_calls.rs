@@ -4,9 +4,7 @@
 //! values could be freed at any moment. So the node first lists the loader, and then asks each owner,
 //! on the same link, whether the values are still there. If they are, the add was in time.
 //!
-//! An open ticket is spent only in a second round, when every owner has answered the first. So a
-//! load that meets a silent host has spent nothing, and can be tried again. If its worker gives up or
-//! goes later than that, a third round opens the ticket again.
+//! That changes nothing, so a load that meets a silent host, or whose worker goes, can be tried again.
 //!
 //! Invariants: a question stays until it is answered in the epoch in which it was put, and is put
 //! again in each new one. Every [`TicketOp`] can be repeated without harm. A call's `unanswered` is
@@ -22,7 +20,6 @@ use crate::{
     Ticket, TicketId, TicketOp, ValueId,
     context::{CallKey, Context, Signal, calls_of},
     holder::HoldKind,
-    message::Load,
     published::Edition,
 };
 
@@ -37,23 +34,18 @@ pub(crate) struct TicketCalls {
     inherited: Vec<Withdrawal>,
 }
 
-/// A ticket that owners may still have, though no worker was given it, or a load of it is final. Only
-/// this host knows that.
+/// A ticket that owners may still have, though no worker was given it, or one has cancelled it. Only this
+/// host knows that.
 pub(crate) type Withdrawal = (TicketId, Vec<Handle>);
 
 /// Why a call is asking.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Goal {
     Make(Term),
-    /// To load an addressed, reusable or published ticket, which the load does not end.
+    /// To load an addressed, reusable or published ticket.
     Check,
-    /// The first round of loading an open ticket, which changes nothing.
-    Prepare,
-    /// The second round. The first has decided the result.
-    Spend,
-    /// To take back a spending that no program has had the good of. It holds the values meanwhile,
-    /// even if the worker goes, unless their owners say that the ticket has ended.
-    Reopen,
+    /// The same for an open one, which is ended if it can never be loaded.
+    CheckOpen,
     CancelOpen,
     Confirm(Arc<Edition>),
     /// Nobody could try again, so this waits for a group that is down, and meanwhile asks the others.
@@ -81,9 +73,6 @@ struct Question {
     op: TicketOp,
     handles: Vec<Handle>,
     epoch: Option<u64>,
-    /// It ends a ticket that is not wanted, and so outlives an expulsion. A load that is under way
-    /// does not: its loader gets nothing then, and another may still try.
-    withdraws: bool,
 }
 
 impl Question {
@@ -99,21 +88,18 @@ impl Call {
         if holds { self.handles.as_slice().into() } else { Handles::new() }
     }
 
-    /// Whether it is a load that has been let through, and may have spent part of its ticket.
-    fn is_spending(&self) -> bool {
-        self.goal == Goal::Spend && self.are_all_there
+    /// Whether it stops when its worker gives up or goes. An end that has begun runs on.
+    fn can_stop(&self) -> bool {
+        matches!(self.goal, Goal::Make(_) | Goal::Check | Goal::CheckOpen)
     }
 
-    fn op(&self, load: Load) -> TicketOp {
+    fn op(&self) -> TicketOp {
         match &self.goal {
             Goal::Make(term) => TicketOp::Save(self.ticket, term.clone()),
             Goal::Confirm(edition) => TicketOp::Confirm(edition.clone()),
             Goal::EndPublished => TicketOp::EndInGroup(self.ticket),
-            Goal::Check => TicketOp::Check,
-            Goal::Prepare => TicketOp::Prepare,
-            Goal::Spend if self.is_spending() => TicketOp::Spend(self.ticket, load),
-            Goal::Reopen => TicketOp::Reopen(self.ticket, load),
-            Goal::Spend | Goal::CancelOpen => TicketOp::End(self.ticket),
+            Goal::Check | Goal::CheckOpen => TicketOp::Check,
+            Goal::CancelOpen => TicketOp::End(self.ticket),
         }
     }
 }
@@ -127,7 +113,7 @@ impl TicketCalls {
     pub fn into_withdrawals(self) -> Vec<Withdrawal> {
         let half_made = self.calls.into_values().filter(|call| matches!(call.goal, Goal::Make(_)));
         let half_ended = self.questions.into_values().filter_map(|question| match question.op {
-            TicketOp::End(ticket) if question.withdraws => Some((ticket, question.handles)),
+            TicketOp::End(ticket) => Some((ticket, question.handles)),
             _ => None,
         });
         half_made.map(|call| (call.ticket, call.handles)).chain(half_ended).collect()
@@ -143,11 +129,15 @@ impl TicketCalls {
     ) {
         let Ticket { id, handles, .. } = ticket;
         let is_down = |handle: &Handle| cx.view().is_down(handle.value.group());
-        if !matches!(goal, Goal::EndPublished | Goal::Reopen) && handles.iter().any(is_down) {
+        if goal != Goal::EndPublished && handles.iter().any(is_down) {
+            // The cancel that follows a load may have no worker left to repeat it.
+            if goal == Goal::CancelOpen && !self.is_ending(id) {
+                self.withdraw(cx, id, &handles);
+            }
             cx.want_view();
             return cx.finish(key, Err(Reason::Down));
         }
-        let call = Call {
+        let mut call = Call {
             goal,
             ticket: id,
             handles,
@@ -157,7 +147,9 @@ impl TicketCalls {
             are_all_there: true,
         };
         cx.signal(Signal::Acquire(call.held(), Holder::Worker(key.0), HoldKind::Transit));
-        self.begin_round(cx, key, call);
+        call.unanswered = self.ask_owners(cx, Some(key), call.op(), &call.handles);
+        self.calls.insert(key, call);
+        self.end_if_answered(cx, key);
     }
 
     pub fn on_answer(&mut self, cx: &mut Context, token: u64, are_there: bool, lost: &[ValueId]) {
@@ -166,9 +158,9 @@ impl TicketCalls {
         };
         let call = self.calls.get_mut(&key).expect("a question outlives no call that it names");
         call.unanswered -= 1;
-        call.are_all_there &= are_there || call.goal == Goal::Spend;
+        call.are_all_there &= are_there;
         call.are_all_there &= !lost.iter().any(|value| call.required.contains(value));
-        self.go_on_if_answered(cx, key);
+        self.end_if_answered(cx, key);
     }
 
     pub fn on_no_room(&mut self, cx: &mut Context, token: u64) {
@@ -177,20 +169,11 @@ impl TicketCalls {
         }
     }
 
-    /// The worker has given up on the call. One that has begun to end or reopen a ticket runs on.
+    /// The worker has given up on the call.
     pub fn abandon(&mut self, cx: &mut Context, key: CallKey) {
-        let can_stop =
-            |call: &Call| matches!(call.goal, Goal::Make(_) | Goal::Check | Goal::Prepare);
-        if self.calls.get(&key).is_some_and(can_stop) {
+        if self.calls.get(&key).is_some_and(Call::can_stop) {
             self.end(cx, key, Err(Reason::Abandoned));
-        } else if self.calls.get(&key).is_some_and(Call::is_spending) {
-            self.reopen(cx, key);
         }
-    }
-
-    /// The load that spent this ticket will not be taken back, so its keepers must forget it.
-    pub fn end_spent(&mut self, cx: &mut Context, ticket: &Ticket) {
-        self.ask_owners(cx, None, TicketOp::End(ticket.id), &ticket.handles, true);
     }
 
     pub fn is_ending(&self, ticket: TicketId) -> bool {
@@ -198,45 +181,29 @@ impl TicketCalls {
             || self.questions.values().any(|question| question.op == TicketOp::End(ticket))
     }
 
-    fn reopen(&mut self, cx: &mut Context, key: CallKey) {
-        let call = self.calls.remove(&key).expect("the caller has just found it");
-        while self.take_question_of(key).is_some() {}
-        self.begin_round(cx, key, Call { goal: Goal::Reopen, ..call });
-    }
-
     /// What the worker's calls held is released now, since an answer may be long in coming. A ticket
     /// that it was making is withdrawn, and one that it was loading stays open.
     pub fn remove_worker(&mut self, cx: &mut Context, worker: u32) {
         for key in self.calls.range(calls_of(worker)).map(|(key, _)| *key).collect::<Vec<_>>() {
-            if self.calls[&key].is_spending() {
-                self.reopen(cx, key);
-            }
-            let Some(call) = self.calls.get_mut(&key).filter(|c| c.goal != Goal::Reopen) else {
-                continue;
-            };
+            let call = self.calls.get_mut(&key).expect("it was there a moment ago");
             cx.signal(Signal::Release(call.held(), Holder::Worker(worker), HoldKind::Transit));
             call.has_worker = false;
-            if matches!(call.goal, Goal::Make(_) | Goal::Check | Goal::Prepare) {
-                self.end(cx, key, Err(Reason::Abandoned));
-            }
+            self.abandon(cx, key);
         }
     }
 
     /// Asks again, under new tokens, wherever the epoch has moved. An answer to the old question must
-    /// not end the call: the ticket could then be spent while the repeated `Save` is on its way.
+    /// not end the call: the ticket could then be ended while the repeated `Save` is on its way.
     pub fn install(&mut self, cx: &mut Context) {
         for (ticket, handles) in std::mem::take(&mut self.inherited) {
-            self.ask_owners(cx, None, TicketOp::End(ticket), &handles, true);
+            self.withdraw(cx, ticket, &handles);
         }
         let view = cx.view().clone();
         let is_stranded = |question: &&Question| view.is_down(question.group());
         let stranded =
             self.questions.values().filter(is_stranded).filter_map(|question| question.call);
         for key in stranded.collect::<Vec<_>>() {
-            // Part of the ticket may be spent already, so that load can't be tried again, and waits.
-            let waits =
-                |call: &Call| matches!(call.goal, Goal::Spend | Goal::Reopen | Goal::EndPublished);
-            if self.calls.get(&key).is_some_and(|call| !waits(call)) {
+            if self.calls.get(&key).is_some_and(|call| call.goal != Goal::EndPublished) {
                 self.end(cx, key, Err(Reason::Down));
             }
         }
@@ -267,12 +234,9 @@ impl TicketCalls {
         self.calls.len() + self.questions.len() + self.awaited.len()
     }
 
-    fn begin_round(&mut self, cx: &mut Context, key: CallKey, mut call: Call) {
-        let withdraws = call.goal == Goal::CancelOpen;
-        let op = call.op((cx.worker(key.0), key.1));
-        call.unanswered = self.ask_owners(cx, Some(key), op, &call.handles, withdraws);
-        self.calls.insert(key, call);
-        self.go_on_if_answered(cx, key);
+    /// Ends a ticket with nobody waiting. The questions outlast this node's expulsion.
+    fn withdraw(&mut self, cx: &mut Context, ticket: TicketId, handles: &[Handle]) {
+        self.ask_owners(cx, None, TicketOp::End(ticket), handles);
     }
 
     /// Returns how many questions that takes.
@@ -282,7 +246,6 @@ impl TicketCalls {
         call: Option<CallKey>,
         op: TicketOp,
         handles: &[Handle],
-        withdraws: bool,
     ) -> usize {
         let mut by_group: BTreeMap<GroupId, Vec<Handle>> = BTreeMap::new();
         for handle in handles {
@@ -290,7 +253,7 @@ impl TicketCalls {
         }
         let count = by_group.len();
         for handles in by_group.into_values() {
-            self.ask(cx, Question { call, op: op.clone(), handles, epoch: None, withdraws });
+            self.ask(cx, Question { call, op: op.clone(), handles, epoch: None });
         }
         count
     }
@@ -312,7 +275,7 @@ impl TicketCalls {
                     op: question.op.clone(),
                     handles: question.handles.clone(),
                 };
-                if matches!(question.op, TicketOp::Save(..)) || cx.has(Flaw::SpendBeforeListed) {
+                if matches!(question.op, TicketOp::Save(..)) || cx.has(Flaw::AskBeforeListed) {
                     cx.tell(owner, message);
                 } else {
                     cx.signal(Signal::SendAfterBooks(owner, message));
@@ -335,15 +298,10 @@ impl TicketCalls {
         Some(question)
     }
 
-    fn go_on_if_answered(&mut self, cx: &mut Context, key: CallKey) {
+    fn end_if_answered(&mut self, cx: &mut Context, key: CallKey) {
         let call = &self.calls[&key];
         if call.unanswered > 0 {
             return;
-        }
-        if call.goal == Goal::Prepare {
-            // A ticket that can never be loaded is ended too, or it would hold its other values.
-            let call = self.calls.remove(&key).expect("it was there a moment ago");
-            return self.begin_round(cx, key, Call { goal: Goal::Spend, ..call });
         }
         let is_lost = |value: &ValueId| cx.view().lost.contains(&value.group());
         let lost = call.required.iter().copied().find(is_lost);
@@ -353,7 +311,6 @@ impl TicketCalls {
         }
         let result = match call.goal {
             Goal::CancelOpen | Goal::Confirm(_) | Goal::EndPublished => Ok(Outcome::Nothing),
-            Goal::Reopen => Err(Reason::Abandoned),
             // Ahead of `Expired`, since an earlier load that found it lost has let the others go.
             _ if lost.is_some() => Err(Reason::ValueLost),
             Goal::Make(_) if !call.are_all_there => Err(Reason::ValueLost),
@@ -374,14 +331,12 @@ impl TicketCalls {
         let holder = Holder::Worker(key.0);
         match (&call.goal, &result) {
             // Some owners may have saved the ticket, and no worker has it to cancel.
-            (Goal::Make(_), Err(_)) => {
-                self.ask_owners(cx, None, TicketOp::End(call.ticket), &call.handles, true);
+            (Goal::Make(_), Err(_)) => self.withdraw(cx, call.ticket, &call.handles),
+            // It can never be loaded, and would hold its other values for good.
+            (Goal::CheckOpen, Err(Reason::Expired | Reason::ValueLost)) => {
+                self.withdraw(cx, call.ticket, &call.handles);
             }
-            // No worker settles a load that has failed, and this one is final.
-            (Goal::Spend, Err(Reason::ValueLost)) if call.is_spending() => {
-                self.ask_owners(cx, None, TicketOp::End(call.ticket), &call.handles, true);
-            }
-            (Goal::Check | Goal::Spend, Ok(_)) => {
+            (Goal::Check | Goal::CheckOpen, Ok(_)) => {
                 cx.signal(Signal::Acquire(call.held(), holder, HoldKind::Handle));
             }
             _ => {}
@@ -428,15 +383,31 @@ mod tests {
     }
 
     #[test]
-    fn a_load_spends_only_after_an_answer_from_the_present_epoch() {
-        let (mut calls, mut cx) = begin(Goal::Prepare);
+    fn a_load_ends_only_with_an_answer_from_the_present_epoch() {
+        let (mut calls, mut cx) = begin(Goal::CheckOpen);
         cx.step(Step::TakeOver(B));
         calls.install(&mut cx);
         calls.on_answer(&mut cx, 1, true, &[]);
-        assert_eq!(questions(&mut cx), [(A, 1, TicketOp::Prepare), (B, 2, TicketOp::Prepare)]);
+        assert_eq!(questions(&mut cx), [(A, 1, TicketOp::Check), (B, 2, TicketOp::Check)]);
+        assert!(calls.is_open(CALL));
         calls.on_answer(&mut cx, 2, true, &[]);
-        let load = (cx.worker(CALL.0), CALL.1);
-        assert_eq!(questions(&mut cx), [(B, 3, TicketOp::Spend(TICKET, load))]);
+        assert!(cx.signals().contains(&Signal::Done(CALL, Ok(Outcome::Nothing))));
+        assert_eq!(calls.len(), 0);
+    }
+
+    #[test]
+    fn a_cancel_that_finds_its_group_down_is_made_once_when_the_group_returns() {
+        let (mut calls, mut cx) = (TicketCalls::default(), context(C));
+        let profile = cx.view().members[&B].profile.clone();
+        cx.change([Change::Expel(A), Change::Expel(B)]);
+        let ticket = Ticket { id: TICKET, kind: TicketKind::Open, handles: vec![handle(1)] };
+        for _ in 0..2 {
+            calls.begin(&mut cx, CALL, Goal::CancelOpen, ticket.clone(), Vec::new());
+            assert!(cx.signals().contains(&Signal::Done(CALL, Err(Reason::Down))));
+        }
+        cx.change([Change::Join(profile)]);
+        calls.install(&mut cx);
+        assert_eq!(questions(&mut cx), [(NodeId(5), 2, TicketOp::End(TICKET))]);
     }
 
     #[test]

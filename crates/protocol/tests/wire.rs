@@ -122,7 +122,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
             op: TicketOp::End(ticket),
             values: list.iter().map(|n| value(*n)).collect(),
         },
-        Message::Mirror { group, op: TicketOp::Prepare, values: Vec::new() },
+        Message::Mirror { group, op: TicketOp::Nothing, values: Vec::new() },
         Message::Mirrored(group),
         Message::AskView,
         Message::Expect(Handle { value: value(n), size: n, is_body: false }),

@@ -14,7 +14,6 @@ pub mod fork;
 #[cfg(test)]
 mod interleavings;
 pub mod janitor;
-mod kept_loads;
 mod mapping;
 mod marks;
 mod pin_table;

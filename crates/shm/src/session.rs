@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    ops::{Range, RangeInclusive},
+    ops::Range,
     os::fd::{BorrowedFd, OwnedFd},
     sync::{
         Arc,
@@ -13,7 +13,6 @@ use std::{
 
 use crate::{
     Bellpull, Corrupt, RING_BYTES, Signal, Wake, boottime, boottime_offset_ns,
-    kept_loads::KeptLoads,
     mapping::{READ_WRITE, Shareable, Shared},
     pins::PinsTaken,
     ring::Ring,
@@ -39,8 +38,6 @@ struct Standing {
     woke_boottime_ns: AtomicU64,
     /// Zero, [`UNDECIDED`], or one more than the bytes of requests that count though it was expelled.
     expelled: AtomicU64,
-    /// Zero, or one more than its id. If the node takes it before the worker does, that load is kept.
-    load_being_noted: AtomicU64,
     /// For those who wait for a delivery or a notice, whichever comes first.
     news: Signal,
 }
@@ -60,7 +57,6 @@ struct Layout {
     requests: Ring,
     to_worker: [Ring; 2],
     pins_taken: PinsTaken,
-    kept_loads: KeptLoads,
 }
 
 const DELIVERIES: usize = 0;
@@ -247,12 +243,6 @@ impl NodeSession {
     pub fn last_taken_in_slot_of(&self, pin: u64) -> u64 {
         self.shared.pins_taken.last_in_slot_of(pin)
     }
-
-    /// What [`Outlet::note_kept_load`] was given. Read it once, after the worker's last requests.
-    pub fn kept_loads(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
-        let last = self.shared.standing.load_being_noted.swap(0, SeqCst).checked_sub(1);
-        self.shared.kept_loads.runs().chain(last.map(|load| load..=load))
-    }
 }
 
 /// The worker's end of a session, apart from the positions in its rings.
@@ -397,27 +387,6 @@ impl Outlet {
             mark => mark,
         };
         (1..=self.written).contains(&mark)
-    }
-
-    /// For a load that is final, though the request that says so has found no room. False if the
-    /// node has expelled this worker, and will take the load back.
-    pub fn note_kept_load(&self, load: u64) -> bool {
-        let Layout { standing, kept_loads, .. } = &*self.session.shared;
-        standing.load_being_noted.store(load.wrapping_add(1), SeqCst);
-        fence(SeqCst);
-        let is_member = !self.session.is_expelled();
-        if is_member {
-            kept_loads.add(load);
-        }
-        let is_taken = standing.load_being_noted.swap(0, SeqCst) == 0;
-        is_member || is_taken
-    }
-
-    /// Those requests have all been written now.
-    pub fn forget_kept_loads(&self) {
-        if !self.was_cut_off() {
-            self.session.shared.kept_loads.clear();
-        }
     }
 
     /// Makes all that has been written urgent.

@@ -157,15 +157,6 @@ fn the_nodes_last_look_gets_what_the_worker_takes_to_have_counted() {
 }
 
 #[test]
-fn a_note_of_a_kept_load_says_whether_the_node_gets_it() {
-    let (_bell, mut node, worker, _) = session();
-    assert!(worker.requests.note_kept_load(7));
-    node.expel();
-    assert!(node.kept_loads().flatten().eq([7]));
-    assert!(!worker.requests.note_kept_load(8), "its ticket would be loaded twice");
-}
-
-#[test]
 fn both_sides_agree_on_writes_that_race_the_expulsion() {
     for round in 0..2000 {
         let (_bell, mut node, WorkerEnds { mut requests, .. }, _file) = session();
@@ -217,14 +208,4 @@ fn the_node_knows_which_pins_are_taken_in_whatever_order_and_however_many() {
             assert_eq!(is_kept, is_taken, "{pin:x} among {at_once}");
         }
     }
-}
-
-/// Bug 1105: the node takes back a load that is neither in the ring nor in these notes.
-#[test]
-#[should_panic(expected = "its ticket would be open again")]
-fn every_kept_load_is_noted_though_other_calls_come_between() {
-    let (_bell, node, worker, _file) = session();
-    let loads = (0..1_150_000).map(|load| 2 * load);
-    loads.clone().for_each(|load| _ = worker.requests.note_kept_load(load));
-    assert!(node.kept_loads().flatten().eq(loads), "its ticket would be open again");
 }

@@ -61,6 +61,7 @@ def node_settings(options: argparse.Namespace, hosts: int) -> dict[str, Any]:
         "encrypt_values",
         "expel_after",
         "carry_limit",
+        "ticket_ttl",
         "http",
         "log_directory",
     )

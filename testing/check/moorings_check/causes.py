@@ -139,11 +139,10 @@ class Causes:
                 sentences.append((moment, fault))
         return min(sentences, key=lambda sentence: sentence[0])
 
-    def settled_by(self, loader: Worker, returned: float) -> float:
-        """From when the open ticket that a load has spent may hold nothing.
+    def cancel_heard_by(self, loader: Worker, returned: float) -> tuple[float, bool]:
+        """When the cancel that ends a load has reached the keepers, and if its host had been away.
 
-        If the loader's host is expelled before the keepers have heard that the load is final, they
-        open the ticket again until it is back. If it dies, that is for good, which is bug 96.
+        An expelled host sends it when it is back. One that dies never does.
         """
         dooms = self.dooms(loader)
         spans = [(t.start, t.silent_until if t.fatal else t.end, t) for t in self.troubles]
@@ -154,10 +153,18 @@ class Causes:
                 break
             if trouble and trouble in dooms:
                 if trouble.fatal:
-                    return inf
+                    return inf, True
                 heard_by, was_away = max(heard_by, end + RECLAIM_S), True
             heard_by = max(heard_by, end + SETTLE_S)
-        return heard_by if was_away else returned
+        return heard_by, was_away
+
+    def may_hold_up_cancel(self, loader: Worker, returned: float) -> bool:
+        """A host that had long been silent is neither the loader's nor the owner that answered."""
+        return any(
+            t.active(returned, returned + 1)
+            and (t.start > returned - SETTLE_S or t.partial or t in self.on_host[loader.host])
+            for t in self.troubles
+        )
 
     def stalled(self, worker: Worker, began: float, ended: float) -> bool:
         pauses = (t for t in self.on_host[worker.host] if t.fault.kind == "pause-host")

@@ -1,5 +1,6 @@
 """What a worker does with values: every way there is to make one, hand it on and let it go."""
 
+import copy
 import math
 import os
 import pickle
@@ -26,6 +27,8 @@ class Load:
     def __init__(self, client: Client, plan: Plan):
         self.client, self.plan, self.log, self.rng = client, plan, client.log, client.rng
         self.finishing = False
+        # Stand-ins whose first use has failed, by their pickles. Letting one go would spend it.
+        self.unloaded: dict[bytes, Any] = {}
         self.kept: dict[int, tuple[str, Any]] = {}
         self.mean_hops = max(1.0, plan.handoffs_per_s / (plan.puts_per_s * RELAY_SHARE))
 
@@ -215,6 +218,12 @@ class Load:
             self.client.later(self.rng.uniform(0, 4), self.redeem, ticket, data, "again")
 
     def _loads(self, ticket: dict[str, str], data: bytes, timeout):
-        if ticket["kind"] == "pickled":
-            return pickle.loads(data)
-        return self.client.worker.loads(data, timeout=timeout)
+        if ticket["kind"] != "pickled":
+            return self.client.worker.loads(data, timeout=timeout)
+        packed = self.unloaded.get(data) or pickle.loads(data)
+        if isinstance(packed[2], moorings.Handle):
+            return packed
+        self.unloaded[data] = packed
+        handle = copy.copy(packed[2])
+        self.unloaded.pop(data)[2].drop()
+        return *packed[:2], handle

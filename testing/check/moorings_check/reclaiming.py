@@ -212,10 +212,17 @@ class Reclaiming:
         issued = min(ticket.issued, self.gone[maker.id])
         return min(spent, ticket.cancelled, issued + ticket.ttl_s)
 
-    def spent_by(self, ticket: Ticket) -> float:
-        loads = [*ticket.loaded.items(), *ticket.found_lost.items()]
-        settled = (self.causes.settled_by(self.history.workers[id], at) for id, at in loads)
-        return min(settled, default=inf)
+    def spent_by(self, ticket: Ticket, is_for_listing: bool = False) -> float:
+        """It may be listed until its cancel arrives, but the value's 15 s begin with the load."""
+        ends = []
+        for id, at in [*ticket.loaded.items(), *ticket.found_lost.items()]:
+            loader = self.history.workers[id]
+            heard_by, was_away = self.causes.cancel_heard_by(loader, at)
+            if was_away or is_for_listing and self.causes.may_hold_up_cancel(loader, at):
+                ends.append(heard_by)
+            else:
+                ends.append(at + SETTLE_S * is_for_listing)
+        return min(ends, default=inf)
 
     def places(self, value: Value) -> set[int] | None:
         """The hosts that own it, back it up or may have fetched it. None if that could be any."""
@@ -286,9 +293,9 @@ class Reclaiming:
                     yield began, f"name still kept: {name} has {names.count(name)} tickets"
 
     def revived_tickets(self) -> Iterator[Finding]:
-        """Only a lost loader excuses one. The load makes at most one ticket for a value."""
+        """Only a cancel that has yet to arrive excuses one. A value has at most one ticket."""
         ended = {
-            key: min(ticket.cancelled, self.spent_by(ticket))
+            key: min(ticket.cancelled, self.spent_by(ticket, is_for_listing=True))
             for ticket in self.history.tickets.values()
             for key in self.history.nest(ticket.key)
         }

@@ -25,8 +25,6 @@ pub struct Budget {
     pub tickets: u8,
     pub ticket_kind: Kind,
     pub loads: u8,
-    /// A load of an open ticket that is not settled stands for one whose worker is slow to do that.
-    pub settlements: u8,
     pub cancels: u8,
     /// Rounds of an operator's cancel while other things are going on. At rest they always happen.
     pub early_sweeps: u8,
@@ -78,7 +76,6 @@ impl Budget {
             Step::Work(_, Op::Exit) => &mut self.exits,
             Step::Work(_, Op::MakeTicket(..)) => &mut self.tickets,
             Step::Work(_, Op::Load(_)) => &mut self.loads,
-            Step::Work(_, Op::Settle(_)) => &mut self.settlements,
             Step::Work(_, Op::Cancel(_)) => &mut self.cancels,
             Step::Expel(_) | Step::CommitAnd(Change::Expel(_)) => &mut self.expulsions,
             Step::Return(_) => &mut self.returns,
@@ -173,8 +170,6 @@ impl Exploration {
         handles.into_iter().for_each(|handle| self.uses_of(worker, handle, &mut ops));
         for facts in oracle.tickets.values().filter(|facts| facts.is_made) {
             ops.extend((self.left.loads > 0).then(|| Op::Load(facts.ticket.clone())));
-            let may_settle = self.left.settlements > 0 && facts.unsettled.contains(&worker);
-            ops.extend(may_settle.then(|| Op::Settle(facts.ticket.clone())));
             let may_cancel = self.left.cancels > 0
                 && (facts.ticket.id.maker == worker || self.left.lasting_tickets);
             ops.extend(may_cancel.then(|| Op::Cancel(facts.ticket.clone())));

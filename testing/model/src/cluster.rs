@@ -152,7 +152,7 @@ impl Cluster {
         self.give(node, &Input::CancelHere(ticket)).expect("no promise is broken");
     }
 
-    /// Every step that the network and the nodes could take now.
+    /// Every step that the network and the nodes could take now, and the ends of workers' loads.
     pub fn owed_steps(&self) -> Vec<Step> {
         let mut steps: Vec<Step> =
             self.letters.iter().map(|l| Step::Deliver(l.0.0, l.0.1)).collect();
@@ -169,6 +169,7 @@ impl Cluster {
                 steps.extend(sources.iter().map(|&source| Step::Pull { node, value, source }));
             }
         }
+        steps.extend(self.owed_spendings());
         steps
     }
 
@@ -345,7 +346,6 @@ impl Cluster {
     /// `dead` is the node, if any, whose death the changes report.
     fn publish(&mut self, changes: Vec<Change>, dead: Option<NodeId>) -> Result<(), Violation> {
         self.registry.edit(|registry| registry.publish(changes));
-        self.note_down_groups();
         self.check_new_view(dead)
     }
 
@@ -395,7 +395,6 @@ impl Cluster {
             }
         }
         effect.for_workers.iter().try_for_each(|event| self.observe(event))?;
-        self.note_settlements(from);
         Ok(!effect.refused)
     }
 

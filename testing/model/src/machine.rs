@@ -39,8 +39,8 @@ pub enum Op {
     Fetch(Handle),
     MakeTicket(Ticket, Option<Duration>),
     Load(Ticket),
-    /// Makes the worker's load of an open ticket final, once that has returned.
-    Settle(Ticket),
+    /// The cancel that a worker owes once its node has answered its load of an open ticket.
+    Spend(Ticket),
     Cancel(Ticket),
     Abandon(CallId),
     Exit,
@@ -247,11 +247,10 @@ fn work(
             node.load(worker, call, whole(&ticket), ticket.handles.len())?;
             // A load that finds the worker's share has ended already.
             if matches!(ticket.kind, TicketKind::Addressed(_)) {
-                node.confirm_load(worker, &whole(&ticket));
+                node.cancel_share(worker, ticket.id);
             }
         }
-        Op::Settle(ticket) => node.confirm_load(worker, &whole(&ticket)),
-        Op::Cancel(ticket) => node.cancel(worker, call, whole(&ticket))?,
+        Op::Spend(ticket) | Op::Cancel(ticket) => node.cancel(worker, call, whole(&ticket))?,
         Op::Abandon(call) => node.abandon(worker, call),
         Op::Exit => node.remove_worker(worker),
     }

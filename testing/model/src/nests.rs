@@ -24,10 +24,13 @@ impl Cluster {
         let nest = |handles: &[Handle]| self.oracle.nest(handles);
         let mut needed = match (op, self.nest_flaw) {
             (Op::Send(..), Some(NestFlaw::NoNestInParcel))
-            | (Op::MakeTicket(..) | Op::Load(_) | Op::Cancel(_), Some(NestFlaw::NoNestInTicket))
+            | (
+                Op::MakeTicket(..) | Op::Load(_) | Op::Spend(_) | Op::Cancel(_),
+                Some(NestFlaw::NoNestInTicket),
+            )
             | (Op::PutTo(_) | Op::Wrap | Op::FlushMail(_), _)
             | (Op::Abandon(_) | Op::Exit, _) => Vec::new(),
-            (Op::Load(ticket) | Op::Settle(ticket) | Op::Cancel(ticket), _) => {
+            (Op::Load(ticket) | Op::Spend(ticket) | Op::Cancel(ticket), _) => {
                 return nest(&ticket.handles);
             }
             (Op::Put(inner), _) => self.oracle.with_nest(inner),

@@ -13,6 +13,7 @@ impl Step {
             Self::Deliver(from, to) | Self::Pull { node: to, source: from, .. } => {
                 from == node || to == node
             }
+            Self::Work(worker, _) => worker.node == node,
             Self::Flush(actor, _) | Self::Install(actor, _) | Self::Propose(actor, _) => {
                 actor == node
             }

@@ -212,10 +212,13 @@ part!(open_and_reusable_tickets {
     small: [
         nodes!(AT_OWNER, ticket_kind: Kind::Open, tickets: 1, loads: 1, expulsions: 1) => {
             a_ticket_must_reach_the_backup: TicketWithoutBackup;
-            a_loader_must_be_listed_first: SpendBeforeListed;
+            a_loader_must_be_listed_first: AskBeforeListed;
         },
         nodes!(IN_TICKET, loads: 1, expulsions: 1, early_repairs: true) => {
             an_answer_must_wait_for_an_absent_keeper: IgnoreAbsent;
+        },
+        nodes!(AT_OWNER, ticket_kind: Kind::Open, tickets: 1, loads: 1, expulsions: 1,
+            early_repairs: true) => {
             an_earlier_epoch_must_not_count: NoEpoch;
         },
         nodes!(AT_OWNER, ticket_kind: Kind::Reusable, tickets: 1, loads: 1, expulsions: 1) => {
@@ -223,7 +226,7 @@ part!(open_and_reusable_tickets {
         },
         nodes!(IN_TICKET, loads: 1, abandons: 1, expulsions: 1, full_stores: 1),
         nodes!(IN_TICKET, loads: 1, exits: 1),
-        nodes!(IN_TICKET, loads: 1, settlements: 1, expulsions: 1, returns: 1),
+        nodes!(IN_TICKET, loads: 1, expulsions: 1, returns: 1),
         nodes!(IN_TICKET, early_sweeps: 2, expulsions: 2),
         nodes!(AT_THIRD, ticket_kind: Kind::Open, tickets: 1, abandons: 1, expulsions: 1),
         nodes!(AT_OWNER, ticket_kind: Kind::OpenWithTtl, tickets: 1, loads: 1, early_timers: 2,

@@ -37,7 +37,7 @@ caught! {
     no_barrier: NoBarrier breaks NotFreedEarly;
     free_while_rebuilding: FreeWhileRebuilding breaks NotFreedEarly;
     saved_without_backup: SavedWithoutBackup breaks Saved;
-    spend_before_listed: SpendBeforeListed breaks NotFreedEarly;
+    ask_before_listed: AskBeforeListed breaks NotFreedEarly;
     wipe_when_expelled: WipeWhenExpelled breaks NotFreedEarly;
     newcomer_owns: NewcomerOwns breaks Saved;
     no_cover_when_down: NoCoverWhenDown breaks Progress with losses;

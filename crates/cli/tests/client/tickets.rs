@@ -150,9 +150,9 @@ fn a_ticket_that_was_loaded_too_late_is_still_listed_and_ends_as_any_other() {
 }
 
 /// An open ticket's load is called off if its node hears in time that the caller has given up. So
-/// this caller is interrupted, and only once the ticket has been spent.
+/// this caller is interrupted, and only once its node has answered.
 #[test]
-fn an_open_ticket_that_an_interrupted_load_spent_can_be_loaded_again_or_cancelled() {
+fn an_open_ticket_whose_load_was_interrupted_can_be_loaded_again_or_cancelled() {
     let cluster = Cluster::start(2, &[]);
     let (maker, loader) = (cluster.worker(0, "maker"), cluster.worker(1, "loader"));
     let ask = |operation| operate(Some(&cluster.address(0)), operation, patient()).unwrap();
@@ -164,12 +164,12 @@ fn an_open_ticket_that_an_interrupted_load_spent_can_be_loaded_again_or_cancelle
     for end in ends {
         let data = ticket(&maker, Terms::default());
         cluster.signal(1, Signal::STOP);
-        let once_spent = || {
+        let once_answered = || {
             cluster.signal(1, Signal::CONT);
             let_windows_pass();
             true
         };
-        assert!(loader.loads(&data, patient().unless(&once_spent)).is_err());
+        assert!(loader.loads(&data, patient().unless(&once_answered)).is_err());
         let_windows_pass();
         assert_listed(&cluster, &data);
         end(&data);

@@ -193,7 +193,6 @@ impl Vandal {
             (11 | 12, _) => Call::Load {
                 ticket: self.forged_ticket(random, others),
                 required: number(random) as usize,
-                ttl: None,
             },
             (13, _) => Call::Cancel(self.forged_ticket(random, others)),
             (14, _) if seldom(random) => Call::Leave,

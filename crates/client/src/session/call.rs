@@ -99,7 +99,7 @@ impl Session {
         }
     }
 
-    /// Cancels a ticket that no program was given, or that has been loaded, without waiting.
+    /// Cancels a ticket that no program was given, without waiting.
     pub fn withdraw(&self, ticket: Ticket) {
         if !self.is_inherited() {
             self.notices().undo(Undo::Cancel(ticket), self);
@@ -118,10 +118,6 @@ impl Session {
 }
 
 impl Pending<'_> {
-    pub fn id(&self) -> CallId {
-        self.id
-    }
-
     pub fn or_undo(mut self, undo: Undo) -> Self {
         self.undo = undo;
         self

@@ -16,6 +16,7 @@ mod orphans;
 mod outbox;
 mod peers;
 mod pins;
+mod spending;
 mod spin;
 pub(crate) mod unflushed;
 

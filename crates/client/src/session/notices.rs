@@ -176,6 +176,13 @@ impl Notices {
         self.pass_on_withdrawals(session);
     }
 
+    /// For a cancel that has been written. If its node dies first, another worker repeats it.
+    pub(super) fn see_through(&mut self, cancel: CallId, ticket: Ticket, session: &Session) {
+        self.abandoned.insert(cancel, Undo::Nothing);
+        self.withdrawing.insert(cancel, Orphan { ticket, may_be_overtaken: false });
+        self.pass_on_withdrawals(session);
+    }
+
     fn call_unawaited(&mut self, call: Call, session: &Session) -> CallId {
         let id = session.new_call_id();
         session.tell(&Request::Call(id, call), true);

@@ -2,7 +2,7 @@
 
 use moorings_ipc::{MAX_FRAME, Request, frame};
 use moorings_shm::{Outlet, RING_BYTES};
-use moorings_types::{CallId, Handle, Ticket, TicketId};
+use moorings_types::{Handle, Ticket, TicketId};
 use rustc_hash::FxHashMap;
 
 use super::{pins::LARGE_BYTES, unflushed::Unflushed};
@@ -15,8 +15,6 @@ pub(crate) struct Outbox {
     /// Encoded requests. Those from `sent` on did not fit in the ring.
     queue: Vec<u8>,
     sent: usize,
-    /// The queue has a request that keeps a load.
-    has_kept_loads: bool,
     pub unflushed: Unflushed,
     /// Reused by each send, so that it allocates nothing.
     pub spare_body: Vec<u8>,
@@ -32,7 +30,6 @@ impl Outbox {
             outlet,
             queue: Vec::new(),
             sent: 0,
-            has_kept_loads: false,
             unflushed: Unflushed::default(),
             spare_body: Vec::new(),
             nests: Nests::default(),
@@ -46,18 +43,6 @@ impl Outbox {
         self.encode(request)?;
         self.write(urgent);
         Ok(())
-    }
-
-    /// A load that is kept stays so even if this process dies before the ring has room.
-    /// False if it came after the worker's expulsion, and so does not count.
-    pub fn settle(&mut self, load: CallId, is_kept: bool) -> Result<bool> {
-        self.push(&Request::Settle { load, is_kept }, true)?;
-        if self.was_cut_off() {
-            return Ok(false);
-        }
-        let needs_note = is_kept && !self.is_empty();
-        self.has_kept_loads |= needs_note;
-        Ok(!needs_note || self.outlet.note_kept_load(load.0))
     }
 
     #[inline]
@@ -121,9 +106,6 @@ impl Outbox {
             self.sent = 0;
             self.queue.clear();
             self.queue.shrink_to(RING_BYTES);
-            if std::mem::take(&mut self.has_kept_loads) {
-                self.outlet.forget_kept_loads();
-            }
         } else if self.sent > self.queue.len() / 2 {
             self.queue.drain(..std::mem::take(&mut self.sent));
         }

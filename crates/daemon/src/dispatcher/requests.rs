@@ -109,9 +109,7 @@ impl Dispatcher {
                 node.follow(worker, sender, self.names.is_gone(sender, node))
             }
             (Request::Call(id, call), _) => self.call_handler().on_call((worker, id), call)?,
-            (Request::Settle { load, is_kept }, Some(node)) => {
-                self.calls.loads.settle((worker, load), is_kept, node)
-            }
+            (Request::CancelShare(ticket), Some(node)) => node.cancel_share(worker, ticket),
             (Request::Overslept, _) => self.workers.look_at_once(),
             (Request::Abandon(id), _) => self.call_handler().abandon((worker, id)),
         }

@@ -141,7 +141,6 @@ impl Store {
         let values = self.values().map(|handle| handle.value);
         let unwanted = values.filter(|value| !view.knows_group(value.group())).collect();
         self.keeper.replicas.retain(|group, _| view.knows_group(*group));
-        self.keeper.tickets.retreat_to(view);
         for (&value, &size) in &kept.values {
             let replica = self.keeper.replicas.entry(value.group()).or_default();
             replica.values.entry(value).or_insert(Stored { size, bytes: Bytes::Unreadable });
@@ -238,7 +237,6 @@ impl Keeper {
 
     pub fn install(&mut self, cx: &mut Context) {
         let (view, me) = (cx.view().clone(), cx.me());
-        self.tickets.install(cx);
         self.lists.install(cx);
         let is_named = |id: &GroupId| view.groups.get(id).is_some_and(|group| group.names(me));
         for id in self.replicas.keys().copied().filter(|id| !is_named(id)).collect::<Vec<_>>() {
@@ -452,19 +450,12 @@ impl Keeper {
         let named = || handles.iter().map(|handle| handle.value).collect();
         let (op, values) = match op {
             TicketOp::Save(..) if are_there => (op, named()),
-            TicketOp::End(_)
-            | TicketOp::Confirm(_)
-            | TicketOp::Spend(..)
-            | TicketOp::Reopen(..) => (op, named()),
+            TicketOp::End(_) | TicketOp::Confirm(_) => (op, named()),
             TicketOp::EndInGroup(id) => (TicketOp::End(id), self.tickets.values_of(id, group)),
-            _ => (TicketOp::Prepare, Vec::new()),
+            _ => (TicketOp::Nothing, Vec::new()),
         };
-        let has_ended = matches!(op, TicketOp::Reopen(id, _) if !self.tickets.has_any(id, &values));
         let Some(owner) = self.owner(group) else { return };
         let answer = Message::Answer { token, are_there, lost: Vec::new() };
-        if has_ended {
-            return cx.tell(asker, answer);
-        }
         if is_yes {
             return owner.answer_yes(cx, asker, answer);
         }
@@ -480,7 +471,6 @@ impl Keeper {
                 let save = Save { ticket, is_published, asker, token, values, cursor: 0 };
                 self.replica(group).answer_once_safe(cx, save);
             }
-            TicketOp::Reopen(id, _) => owner.answer_reopening(cx, asker, token, id),
             _ => owner.answer(cx, asker, answer),
         }
         self.apply(cx, &op, &values);
@@ -786,12 +776,7 @@ impl Keeper {
                     self.tickets.end(value, *id);
                     self.free_if_unheld(cx, value);
                 }
-                TicketOp::Spend(id, load) => {
-                    self.tickets.spend(cx, value, *id, *load);
-                    self.free_if_unheld(cx, value);
-                }
-                TicketOp::Reopen(id, load) => self.tickets.reopen(value, *id, *load),
-                TicketOp::Check | TicketOp::Prepare => {}
+                TicketOp::Check | TicketOp::Nothing => {}
             }
         }
     }

@@ -4,13 +4,7 @@
 //! has an entry for it instead, and a value with an entry is not freed. A published ticket is kept in
 //! the same way, with a label.
 //!
-//! A load may never return to its program, so it does not remove an entry, but marks it as spent. A
-//! spent entry holds nothing. It goes when the loader's node ends it, or with its value. If that
-//! node is expelled first, nobody can tell whether the load returned, so its mark is struck out.
-//!
 //! Invariants: `expiries` has exactly the entries that have a time limit, and `sightings` those that are confirmed.
-//! Every mark is a member's, so
-//! keepers that have the same view agree, in whatever order they heard of the mark and the expulsion.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,11 +14,9 @@ use std::{
 };
 
 use crate::{
-    EntryKey, GroupId, NodeId, Term, TicketEntry, TicketId, TicketPage, Time, ValueId, View,
-    WorkerId,
+    EntryKey, GroupId, NodeId, Term, TicketEntry, TicketId, TicketPage, Time, ValueId, WorkerId,
     context::Context,
     deadline::Deadline,
-    message::Load,
     published::{Edition, Label, Sighting},
 };
 
@@ -43,7 +35,6 @@ struct Entry {
     since: Time,
     deadline: Deadline,
     label: Option<Arc<Label>>,
-    spent_by: BTreeSet<Load>,
 }
 
 impl OpenTickets {
@@ -52,16 +43,13 @@ impl OpenTickets {
         let now = cx.now();
         let since = self.entries.get(&(value, id)).map_or(now, |entry| entry.since);
         self.end(value, id);
-        let (ttl, label, spent_by) = match term {
-            Term::Open(ttl) => (ttl, None, BTreeSet::new()),
-            Term::Published(label) => (None, Some(label), BTreeSet::new()),
-            Term::Spent(ttl, loads) => {
-                (ttl, None, loads.into_iter().filter(|load| counts(cx, load)).collect())
-            }
+        let (ttl, label) = match term {
+            Term::Open(ttl) => (ttl, None),
+            Term::Published(label) => (None, Some(label)),
         };
         let deadline = Deadline::after(ttl, now);
         self.sightings.extend(label.as_ref().and_then(|label| label.sighting()));
-        self.entries.insert((value, id), Entry { since, deadline, label, spent_by });
+        self.entries.insert((value, id), Entry { since, deadline, label });
         self.expiries.extend(deadline.time().map(|at| (at, value, id)));
     }
 
@@ -72,28 +60,6 @@ impl OpenTickets {
             Arc::make_mut(label).confirmed = Some(edition.clone());
             self.sightings.extend(label.sighting());
         }
-    }
-
-    pub fn spend(&mut self, cx: &Context, value: ValueId, id: TicketId, load: Load) {
-        if counts(cx, &load) {
-            self.entries.entry((value, id)).and_modify(|entry| _ = entry.spent_by.insert(load));
-        }
-    }
-
-    /// Takes back the loads of expelled nodes. Their holds go later, at the barrier.
-    pub fn install(&mut self, cx: &Context) {
-        self.entries.values_mut().for_each(|entry| entry.spent_by.retain(|load| counts(cx, load)));
-    }
-
-    /// Takes back the loads of nodes that joined after this view, whose ids may be given out again.
-    pub fn retreat_to(&mut self, view: &View) {
-        for entry in self.entries.values_mut() {
-            entry.spent_by.retain(|(loader, _)| view.knows_node(loader.node));
-        }
-    }
-
-    pub fn reopen(&mut self, value: ValueId, id: TicketId, load: Load) {
-        self.entries.entry((value, id)).and_modify(|entry| _ = entry.spent_by.remove(&load));
     }
 
     pub fn end(&mut self, value: ValueId, id: TicketId) {
@@ -121,27 +87,20 @@ impl OpenTickets {
         }
     }
 
-    /// Whether any of these has an entry for the ticket, spent or not.
-    pub fn has_any(&self, id: TicketId, values: &[ValueId]) -> bool {
-        values.iter().any(|value| self.entries.contains_key(&(*value, id)))
-    }
-
     pub fn holds(&self, value: ValueId) -> bool {
         self.of(value).next().is_some()
     }
 
-    /// Each of the value's unspent tickets, and when this node first had it.
+    /// Each of the value's tickets, and when this node first had it.
     pub fn of(&self, value: ValueId) -> impl Iterator<Item = (TicketId, Time)> {
-        let unspent = self.entries_of(value).filter(|(_, entry)| entry.spent_by.is_empty());
-        unspent.map(|(key, entry)| (key.1, entry.since))
+        self.entries_of(value).map(|(key, entry)| (key.1, entry.since))
     }
 
     pub fn page(&self, cx: &Context, group: GroupId, after: Option<EntryKey>) -> TicketPage {
         let now = cx.now();
         let term = |entry: &Entry| match &entry.label {
             Some(label) => Term::Published(label.clone()),
-            None if entry.spent_by.is_empty() => Term::Open(entry.deadline.ttl(now)),
-            None => Term::Spent(entry.deadline.ttl(now), entry.spent_by.iter().copied().collect()),
+            None => Term::Open(entry.deadline.ttl(now)),
         };
         let mut rest = self.in_group(group, after).map(|(&(value, id), e)| (value, id, term(e)));
         let entries = rest.by_ref().take(cx.settings().page_limit).collect();
@@ -153,7 +112,7 @@ impl OpenTickets {
         self.in_group(group, None).filter(|(key, _)| key.1 == id).map(|(key, _)| key.0).collect()
     }
 
-    /// The values that have an entry for this ticket, spent or not, in order.
+    /// The values that have an entry for this ticket, in order.
     pub fn all_values_of(&self, id: TicketId) -> impl Iterator<Item = ValueId> {
         self.entries.keys().filter(move |key| key.1 == id).map(|key| key.0)
     }
@@ -167,13 +126,11 @@ impl OpenTickets {
         self.sightings.range((start, Bound::Unbounded))
     }
 
-    /// Every unspent entry with its age, in the order of their values.
+    /// Every entry with its age, in the order of their values.
     pub fn iter(&self, now: Time) -> impl Iterator<Item = (ValueId, TicketId, Duration)> {
-        let unspent = self.entries.iter().filter(|(_, entry)| entry.spent_by.is_empty());
-        unspent.map(move |(key, entry)| (key.0, key.1, now.saturating_sub(entry.since)))
+        self.entries.iter().map(move |(key, entry)| (key.0, key.1, now.saturating_sub(entry.since)))
     }
 
-    /// Of every entry, spent or not.
     pub fn keys(&self) -> impl Iterator<Item = EntryKey> {
         self.entries.keys().copied()
     }
@@ -201,14 +158,10 @@ impl OpenTickets {
     }
 }
 
-fn counts(cx: &Context, (loader, _): &Load) -> bool {
-    cx.is_member(loader.node)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{CallId, Change, fixture::*};
+    use crate::fixture::*;
 
     #[test]
     fn an_inventory_ends_the_tickets_of_its_group_that_it_does_not_name() {
@@ -222,20 +175,5 @@ mod tests {
         tickets.save(page.entries[0].clone(), &cx);
         assert_eq!(values.map(|value| tickets.holds(value)), [false, true, true]);
         assert_eq!(tickets.next_expiry(), Some((Duration::from_secs(5), values[2], TICKET)));
-    }
-
-    #[test]
-    fn an_expelled_nodes_load_spends_nothing_however_a_keeper_hears_of_it() {
-        let (mut tickets, mut cx) = (OpenTickets::default(), context(B));
-        let load = (WorkerId { node: C, index: 1 }, CallId(0));
-        let values @ [early, late, inventoried] = [1, 2, 3].map(|serial| handle(serial).value);
-        tickets.save((early, TICKET, Term::Spent(None, vec![load])), &cx);
-        tickets.save((late, TICKET, Term::Open(None)), &cx);
-        assert!(!tickets.holds(early));
-        cx.change([Change::Expel(C)]);
-        tickets.install(&cx);
-        tickets.spend(&cx, late, TICKET, load);
-        tickets.save((inventoried, TICKET, Term::Spent(None, vec![load])), &cx);
-        assert_eq!(values.map(|value| tickets.holds(value)), [true; 3]);
     }
 }

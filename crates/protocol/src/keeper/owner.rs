@@ -34,8 +34,6 @@ pub(super) struct Owner {
     answers: BTreeMap<u64, Vec<Answer>>,
     /// Those of them that call a value lost.
     losses_to_tell: BTreeSet<(NodeId, ValueId)>,
-    /// Those that say a load has been taken back: each ticket, who asked, and the token.
-    reopenings: BTreeSet<(TicketId, NodeId, u64)>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -65,8 +63,6 @@ struct Answer {
     message: Message,
     /// The open ticket that it confirms, if it does.
     saved: Option<TicketId>,
-    /// Its place among the reopenings, if it has one.
-    reopening: Option<(TicketId, NodeId, u64)>,
 }
 
 impl Owner {
@@ -98,7 +94,6 @@ impl Owner {
             changes: VecDeque::new(),
             answers: BTreeMap::new(),
             losses_to_tell: BTreeSet::new(),
-            reopenings: BTreeSet::new(),
         };
         owner.tell_followers(
             cx,
@@ -129,7 +124,7 @@ impl Owner {
     pub fn lose(&mut self, cx: &mut Context, handle: Handle) {
         self.tell_followers(cx, &Message::Lose(handle));
         self.followers.iter_mut().for_each(|follower| follower.stop_lacking(handle.value));
-        self.mirror(cx, TicketOp::Prepare, Vec::new());
+        self.mirror(cx, TicketOp::Nothing, Vec::new());
     }
 
     /// A fetch asks again and again, and is answered once.
@@ -143,12 +138,6 @@ impl Owner {
     pub fn mirror(&mut self, cx: &mut Context, op: TicketOp, values: Vec<ValueId>) {
         if let TicketOp::End(id) = &op {
             self.unconfirmed.remove(id);
-            let askers = (*id, NodeId(0), 0)..=(*id, NodeId(u32::MAX), u64::MAX);
-            while let Some(&key @ (_, asker, token)) = self.reopenings.range(askers.clone()).next()
-            {
-                self.reopenings.remove(&key);
-                cx.tell(asker, Message::Answer { token, are_there: true, lost: Vec::new() });
-            }
         }
         self.mirrors_sent += 1;
         if !self.followers.is_empty() {
@@ -159,33 +148,19 @@ impl Owner {
 
     /// Sends an answer once the followers have confirmed all that was mirrored so far.
     pub fn answer(&mut self, cx: &mut Context, asker: NodeId, message: Message) {
-        self.queue(cx, Answer { asker, message, saved: None, reopening: None });
+        self.queue(cx, Answer { asker, message, saved: None });
     }
 
     /// The same for an answer without which no worker can be given the ticket.
     pub fn answer_save(&mut self, cx: &mut Context, save: &Save, message: Message) {
         let saved = (!save.is_published).then_some(save.ticket);
-        self.queue(cx, Answer { asker: save.asker, message, saved, reopening: None });
-    }
-
-    /// The asker holds the ticket's values until this answer, lest a later owner take them for spent.
-    /// So it goes at once if the ticket ends first.
-    pub fn answer_reopening(&mut self, cx: &mut Context, asker: NodeId, token: u64, id: TicketId) {
-        let (message, key) =
-            (Message::Answer { token, are_there: true, lost: Vec::new() }, (id, asker, token));
-        self.reopenings.insert(key);
-        self.queue(cx, Answer { asker, message, saved: None, reopening: Some(key) });
+        self.queue(cx, Answer { asker: save.asker, message, saved });
     }
 
     /// Says that some values are here. That changes nothing, so it waits only for the inventory: a
     /// keeper that has not had it may have obeyed an earlier owner's `Free`.
     pub fn answer_yes(&mut self, cx: &mut Context, asker: NodeId, message: Message) {
-        self.answers.entry(0).or_default().push(Answer {
-            asker,
-            message,
-            saved: None,
-            reopening: None,
-        });
+        self.answers.entry(0).or_default().push(Answer { asker, message, saved: None });
         self.release_answers(cx);
     }
 
@@ -368,10 +343,7 @@ impl Owner {
             awaited.map(|follower| follower.mirrors_confirmed).min().unwrap_or(u64::MAX);
         if self.is_informed() || cx.has(Flaw::AnswerBeforeInventory) {
             while let Some(due) = self.answers.first_entry().filter(|due| *due.key() <= confirmed) {
-                for Answer { asker, message, saved, reopening } in due.remove() {
-                    if reopening.is_some_and(|key| !self.reopenings.remove(&key)) {
-                        continue;
-                    }
+                for Answer { asker, message, saved } in due.remove() {
                     saved.and_then(|id| self.unconfirmed.remove(&id));
                     if let Message::Lost(value) = message {
                         self.losses_to_tell.remove(&(asker, value));
@@ -422,7 +394,7 @@ mod tests {
         owner.on_synced(&mut cx, B);
         for step in 0..2 * COUNT {
             if step < COUNT {
-                owner.mirror(&mut cx, TicketOp::Prepare, Vec::new());
+                owner.mirror(&mut cx, TicketOp::Nothing, Vec::new());
                 owner.answer(&mut cx, D, YES);
             } else {
                 owner.on_mirrored(&mut cx, B);

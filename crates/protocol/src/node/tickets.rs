@@ -5,11 +5,12 @@
 //!
 //! | ticket | is stored by | until |
 //! | --- | --- | --- |
-//! | addressed | each addressee's node | that worker loads it or is gone |
+//! | addressed | each addressee's node | that worker cancels its share or is gone |
 //! | reusable | its maker's node | the maker is gone |
-//! | open | the keepers of each of its values | the first load |
+//! | open | the keepers of each of its values | a cancel |
 //!
-//! Any of them also ends when it is cancelled, or when its time limit passes.
+//! Any of them also ends when it is cancelled, or when its time limit passes. A load ends none: the
+//! worker cancels the ticket, or its share, once its program is about to have the handles.
 
 use std::time::Duration;
 
@@ -37,6 +38,9 @@ impl Node {
         let Some(key) = self.check_ticket_call(worker, call, &ticket, &ticket.handles)? else {
             return Ok(());
         };
+        // A reusable one ends with its maker.
+        let ttl =
+            ttl.or(self.cx.settings().ticket_ttl.filter(|_| ticket.kind != TicketKind::Reusable));
         match &ticket.kind {
             TicketKind::Addressed(to) => {
                 let content = Content::Ticket { call, ticket: ticket.id, ttl };
@@ -65,8 +69,8 @@ impl Node {
     }
 
     /// Ends once the worker holds one of each of the ticket's handles. A value that is lost fails
-    /// the load only if it is among the first `required`, and this host can't fetch it. An addressee
-    /// keeps its share of the ticket until the load [is confirmed](Self::confirm_load).
+    /// the load only if it is among the first `required`, and this host can't fetch it. The ticket
+    /// stays as it was, unless it is an open one that can never be loaded.
     pub fn load(
         &mut self,
         worker: WorkerId,
@@ -83,7 +87,7 @@ impl Node {
                 .for_each(|handle| self.acquire(*handle, holder, HoldKind::Handle));
             self.cx.finish(key, Ok(Outcome::Nothing));
         } else {
-            let goal = if ticket.kind == TicketKind::Open { Goal::Prepare } else { Goal::Check };
+            let goal = if ticket.kind == TicketKind::Open { Goal::CheckOpen } else { Goal::Check };
             let required = self.needing_keepers(&ticket, required);
             self.ticket_calls.begin(&mut self.cx, key, goal, ticket, required);
         }
@@ -91,39 +95,9 @@ impl Node {
         Ok(())
     }
 
-    /// Takes back a load that has ended well, but that no program has had the good of. The worker
-    /// must still hold the ticket's handles. An addressed ticket's `ttl` starts afresh, unless it has
-    /// ended meanwhile. The load of an open one ends again, as abandoned.
-    pub fn unload(
-        &mut self,
-        worker: WorkerId,
-        call: CallId,
-        ticket: Ticket,
-        ttl: Option<Duration>,
-    ) -> Result<(), Misuse> {
-        let key = self.check_call(worker, call, &ticket.handles)?;
-        let is_held = self.held_tickets.holds(worker.index, ticket.id, &ticket.handles);
-        match ticket.kind {
-            TicketKind::Addressed(_) if is_held => self.hold_ticket(worker, ticket, ttl),
-            TicketKind::Addressed(_) | TicketKind::Reusable => {}
-            TicketKind::Open => {
-                self.ticket_calls.begin(&mut self.cx, key, Goal::Reopen, ticket, Vec::new())
-            }
-        }
-        self.route_signals();
-        Ok(())
-    }
-
-    /// A load that has ended well will not be taken back. Without this, an open ticket's keepers would
-    /// open it again if this node were expelled.
-    pub fn confirm_load(&mut self, worker: WorkerId, ticket: &Ticket) {
-        match ticket.kind {
-            TicketKind::Addressed(_) => {
-                self.held_tickets.end(&mut self.cx, worker.index, ticket.id)
-            }
-            TicketKind::Reusable => {}
-            TicketKind::Open => self.ticket_calls.end_spent(&mut self.cx, ticket),
-        }
+    /// Ends what this node holds of a ticket for one addressee. The others can still load it.
+    pub fn cancel_share(&mut self, worker: WorkerId, ticket: TicketId) {
+        self.held_tickets.end(&mut self.cx, worker.index, ticket);
         self.route_signals();
     }
 
@@ -132,7 +106,8 @@ impl Node {
         self.ticket_calls.is_ending(ticket)
     }
 
-    /// Ends once the ticket holds nothing.
+    /// Ends once the ticket holds nothing. If that fails because a group is down, an open ticket still
+    /// ends when the group returns.
     pub fn cancel(&mut self, worker: WorkerId, call: CallId, ticket: Ticket) -> Result<(), Misuse> {
         let Some(key) = self.check_ticket_call(worker, call, &ticket, &[])? else { return Ok(()) };
         let content = Content::Cancel { call, ticket: ticket.id };

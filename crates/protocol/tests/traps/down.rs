@@ -44,22 +44,20 @@ fn a_keeper_that_was_wrongly_called_dead_brings_nothing_back() {
 }
 
 #[test]
-fn a_load_that_has_begun_to_spend_waits_for_a_keeper_to_return() {
+fn a_load_that_has_returned_holds_its_value_when_a_keeper_returns() {
     let (mut k, [o, b, a, _c]) = cluster();
     let (v, ticket) = only_in_ticket(&mut k, o);
-    k.begin(a, Op::Load(ticket));
-    for (from, to) in [(a, o), (o, b), (b, o), (o, a), (a, o)] {
-        k.deliver(from, to);
-    }
+    load_without_cancelling(&mut k, a, ticket.clone());
+    k.begin(a, Op::Spend(ticket));
+    k.deliver(a, o);
     [o, b].into_iter().for_each(|keeper| k.expel(keeper));
     catch_up(&mut k);
-    assert_eq!(k.result(a), None);
     bring_back(&mut k, o);
     k.assert_last_holder(a, v);
 }
 
 #[test]
-fn a_load_that_has_not_begun_to_spend_fails_when_the_group_goes_down() {
+fn a_load_that_is_under_way_fails_when_the_group_goes_down() {
     let (mut k, [o, b, a, _c]) = cluster();
     let (v, ticket) = only_in_ticket(&mut k, o);
     k.begin(a, Op::Load(ticket.clone()));
@@ -102,14 +100,16 @@ fn a_load_that_finds_one_group_down_does_not_spend_the_tickets_other_values() {
 }
 
 #[test]
-fn a_cancel_is_refused_meanwhile_and_the_next_lasts_through_a_failover() {
+fn a_cancel_that_fails_meanwhile_takes_effect_later_and_lasts_through_a_failover() {
     let (mut k, [o, b, _p, _q, a]) = cluster();
-    let (v, ticket) = only_in_ticket(&mut k, o);
+    let v = k.put_for(o, a);
+    let ticket = k.make_ticket(a, TicketKind::Open, v);
     cut_off(&mut k, [o, b]);
     assert_down(&mut k, a, Op::Cancel(ticket.clone()));
     bring_back(&mut k, b);
-    assert_eq!(k.call(a, Op::Cancel(ticket.clone())), Ok(Outcome::Nothing));
+    k.settle();
     expel_owner(&mut k, v);
+    k.drop(a, v);
     bring_back(&mut k, o);
     k.assert_all_freed();
     assert_expired(&mut k, a, ticket);

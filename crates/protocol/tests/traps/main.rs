@@ -137,6 +137,13 @@ fn assert_loads(k: &mut Cluster, worker: WorkerId, ticket: Ticket, nest: &[Handl
     assert_whole(k, worker, nest);
 }
 
+/// The node has answered, and the worker is still decoding.
+fn load_without_cancelling(k: &mut Cluster, worker: WorkerId, ticket: Ticket) {
+    k.begin(worker, Op::Load(ticket));
+    k.settle_only(|step| !matches!(step, Step::Work(..)));
+    assert_eq!(k.result(worker), Some(Ok(Outcome::Nothing)));
+}
+
 fn assert_expired(k: &mut Cluster, worker: WorkerId, ticket: Ticket) {
     assert_eq!(call_and_rest(k, worker, Op::Load(ticket)), Err(Reason::Expired));
     k.assert_all_freed();

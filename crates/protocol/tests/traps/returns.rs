@@ -135,20 +135,15 @@ fn a_host_that_returns_to_find_itself_replaced_tells_nobody_of_its_copies() {
     assert_eq!((k.messages_in_flight(), node.next_timer(), node.census(&[]).copies), (3, None, 0));
 }
 
-/// `b` has loaded the ticket. It is expelled, and nobody can replace it, while `a` is in the second
-/// round of another load. Then `a` exits.
-fn take_back_a_load_beside_an_absent_keeper() -> (Cluster, WorkerId, Handle) {
+/// `a` has loaded the ticket, and its cancel waits for `b`, which is expelled and which nobody can
+/// replace. Then `a` exits.
+fn load_beside_an_absent_keeper() -> (Cluster, WorkerId, Handle) {
     let mut k = Cluster::lean(3, &[[1, 2, 3]], Settings::default());
     let [o, b, a] = k.workers();
     let (v, ticket) = only_in_ticket(&mut k, o);
-    assert_eq!(k.call(b, Op::Load(ticket.clone())), Ok(Outcome::Nothing));
-    k.begin(b, Op::Settle(ticket.clone()));
-    k.settle();
     k.begin(a, Op::Load(ticket));
-    k.flush(a, o);
-    for (from, to) in [(a, o), (o, b), (b, o), (o, a)].repeat(2) {
-        k.deliver(from, to);
-    }
+    k.settle_without(b);
+    assert_eq!(k.result(a), Some(Ok(Outcome::Nothing)));
     k.expel(b);
     k.begin(a, Op::Exit);
     k.settle_without(b);
@@ -157,44 +152,30 @@ fn take_back_a_load_beside_an_absent_keeper() -> (Cluster, WorkerId, Handle) {
 }
 
 #[test]
-fn a_load_that_is_taken_back_lets_go_when_an_absent_keeper_returns() {
-    let (mut k, absent, v) = take_back_a_load_beside_an_absent_keeper();
+fn a_loaded_ticket_stays_ended_when_an_absent_keeper_returns() {
+    let (mut k, absent, v) = load_beside_an_absent_keeper();
     bring_back(&mut k, absent);
     assert_eq!(k.copies(v), []);
 }
 
 #[test]
-fn a_load_that_is_taken_back_lets_go_while_a_keeper_is_absent() {
-    let (k, _, v) = take_back_a_load_beside_an_absent_keeper();
+fn a_loaded_ticket_lets_go_while_a_keeper_is_absent() {
+    let (k, _, v) = load_beside_an_absent_keeper();
     assert_eq!(k.copies(v), [], "nobody holds it, and it is kept");
 }
 
 #[test]
-fn a_load_that_is_taken_back_holds_on_until_its_ticket_ends() {
-    for ends in [false, true] {
-        let mut k = Cluster::lean(3, &[[1, 2, 3]], Settings::default());
-        let [o, b, a] = k.workers();
-        let (v, ticket) = only_in_ticket(&mut k, o);
-        k.begin(a, Op::Load(ticket.clone()));
-        while k.node(o.node).open_tickets(&[]).next().is_some() {
-            k.settle_only(|step| !matches!(step, Step::Deliver(from, _) if *from == a.node));
-            k.deliver(a, o);
-        }
-        k.deliver(o, b);
-        k.begin(a, Op::Exit);
-        k.expel(b);
-        k.settle_without(b);
-        assert!(!k.node(a.node).local_holds(v.value).is_empty(), "b has not heard");
-        if ends {
-            k.step(Step::Sweep(ticket.id));
-            k.settle_without(b);
-            assert_eq!(k.copies(v), []);
-        } else {
-            let back = come_back(&mut k, b);
-            k.settle();
-            k.expel(o);
-            k.settle_without(o);
-            assert!(k.copies(v).contains(&back.node), "its ticket holds it");
-        }
-    }
+fn a_ticket_whose_loader_went_before_its_cancel_outlasts_each_keeper_in_turn() {
+    let mut k = Cluster::lean(3, &[[1, 2, 3]], Settings::default());
+    let [o, b, a] = k.workers();
+    let (v, ticket) = only_in_ticket(&mut k, o);
+    load_without_cancelling(&mut k, a, ticket);
+    k.begin(a, Op::Exit);
+    k.expel(b);
+    k.settle_without(b);
+    let back = come_back(&mut k, b);
+    k.settle();
+    k.expel(o);
+    k.settle_without(o);
+    assert!(k.copies(v).contains(&back.node), "its ticket holds it");
 }

@@ -81,18 +81,27 @@ fn a_forgotten_pickle_with_a_time_limit_lets_go() {
 }
 
 #[test]
-fn a_load_that_gives_up_on_a_silent_keeper_spends_nothing() {
-    for keeper in 0..2 {
-        let (mut k, [o, b, a]) = cluster();
-        let v = k.put(o, &[]);
-        let ticket = k.make_ticket(o, TicketKind::Open, v);
-        k.drop(o, v);
-        k.begin(a, Op::Load(ticket.clone()));
-        k.settle_without([o, b][keeper]);
-        assert_eq!(k.call(a, Op::Abandon(CallId(0))), Err(Reason::Abandoned));
-        assert_eq!(k.call(a, Op::Load(ticket)), Ok(Outcome::Nothing));
-        k.assert_last_holder(a, v);
-    }
+fn a_load_that_gives_up_on_a_silent_owner_spends_nothing() {
+    let (mut k, [o, _b, a]) = cluster();
+    let v = k.put(o, &[]);
+    let ticket = k.make_ticket(o, TicketKind::Open, v);
+    k.drop(o, v);
+    k.begin(a, Op::Load(ticket.clone()));
+    k.settle_without(o);
+    assert_eq!(k.call(a, Op::Abandon(CallId(0))), Err(Reason::Abandoned));
+    assert_eq!(k.call(a, Op::Load(ticket)), Ok(Outcome::Nothing));
+    k.assert_last_holder(a, v);
+}
+
+#[test]
+fn a_load_does_not_wait_for_a_silent_backup_and_its_ticket_ends_there_later() {
+    let (mut k, [o, b, a]) = cluster();
+    let (v, ticket) = only_in_ticket(&mut k, o);
+    k.begin(a, Op::Load(ticket));
+    k.settle_without(b);
+    assert_eq!(k.result(a), Some(Ok(Outcome::Nothing)));
+    k.expel(o);
+    k.assert_last_holder(a, v);
 }
 
 #[test]
@@ -149,6 +158,14 @@ fn an_addressed_ticket_that_its_maker_got_outlasts_that_hosts_return() {
     assert_loads(&mut k, c, ticket, &[v]);
 }
 
+/// At most so many deliveries and flushes, and never the worker's cancel.
+fn take_steps_of_a_load(k: &mut Cluster, count: usize) {
+    for _ in 0..count {
+        let next = k.owed_steps().into_iter().find(|step| !matches!(step, Step::Work(..)));
+        next.into_iter().for_each(|step| k.step(step));
+    }
+}
+
 /// A load that is given up, or whose worker goes, after each number of the steps that it takes.
 #[test]
 fn a_load_that_does_not_return_leaves_an_open_ticket_open() {
@@ -156,12 +173,12 @@ fn a_load_that_does_not_return_leaves_an_open_ticket_open() {
         let (mut k, [o, b, a]) = cluster();
         let (v, ticket) = only_in_ticket(&mut k, o);
         k.begin(a, Op::Load(ticket.clone()));
-        for (from, to) in [(a, o), (o, b), (b, o), (o, a)].into_iter().cycle().take(steps) {
-            k.deliver(from, to);
-        }
+        take_steps_of_a_load(&mut k, steps);
         match exits {
-            true => k.begin(a, Op::Exit),
-            false => assert_eq!(k.call(a, Op::Abandon(CallId(0))), Err(Reason::Abandoned)),
+            false if k.result(a).is_none() => {
+                assert_eq!(k.call(a, Op::Abandon(CallId(0))), Err(Reason::Abandoned))
+            }
+            _ => k.begin(a, Op::Exit),
         }
         k.come_to_rest();
         assert_loads(&mut k, b, ticket, &[v]);
@@ -187,10 +204,9 @@ fn a_load_whose_host_is_expelled_before_it_returns_leaves_an_open_ticket_open() 
         let (mut k, [o, b, a]) = cluster();
         let (v, ticket) = only_in_ticket(&mut k, o);
         k.begin(a, Op::Load(ticket.clone()));
-        for (from, to) in [(a, o), (o, b), (b, o), (o, a)].into_iter().cycle().take(steps) {
-            k.deliver(from, to);
-        }
+        take_steps_of_a_load(&mut k, steps);
         k.expel(a);
+        k.begin(a, Op::Exit);
         if loses_owner {
             k.expel(o);
             come_back(&mut k, o);
@@ -206,12 +222,27 @@ fn a_load_whose_host_is_expelled_before_it_returns_leaves_an_open_ticket_open() 
 fn a_host_that_returns_ends_the_tickets_that_its_loads_had_spent() {
     let (mut k, [o, _b, a]) = cluster();
     let (v, ticket) = only_in_ticket(&mut k, o);
-    assert_eq!(k.call(a, Op::Load(ticket.clone())), Ok(Outcome::Nothing));
+    load_without_cancelling(&mut k, a, ticket.clone());
     k.expel(a);
     k.settle_without(a);
-    k.begin(a, Op::Settle(ticket));
+    k.begin(a, Op::Spend(ticket));
     assert_ne!(k.copies(v), []);
     come_back(&mut k, a);
     k.settle();
+    assert_eq!(k.copies(v), []);
+}
+
+#[test]
+fn a_ticket_whose_keepers_leave_between_its_load_and_its_cancel_ends_when_they_return() {
+    let (mut k, [o, _b, a]) = cluster();
+    let (v, ticket) = only_in_ticket(&mut k, o);
+    load_without_cancelling(&mut k, a, ticket.clone());
+    let both: [WorkerId; 2] = keepers(&k, v).try_into().unwrap();
+    both.iter().for_each(|keeper| k.expel(*keeper));
+    k.install(a);
+    k.begin(a, Op::Spend(ticket));
+    k.begin(a, Op::Exit);
+    both.into_iter().for_each(|keeper| _ = come_back(&mut k, keeper));
+    k.come_to_rest();
     assert_eq!(k.copies(v), []);
 }

@@ -54,8 +54,7 @@ impl Cluster {
     }
 
     fn check_ticket(&self, facts: &TicketFacts) -> Result<(), Violation> {
-        let is_spent = self.is_spent(facts);
-        if !(facts.is_untouched() || is_spent || facts.has_expired) {
+        if !(facts.is_untouched() || facts.has_ended || facts.has_expired) {
             return Ok(());
         }
         let (id, nest) = (facts.ticket.id, self.oracle.with_nest(&facts.ticket.handles));
@@ -68,7 +67,7 @@ impl Cluster {
                             keeper.id()
                         ));
                     }
-                    Some(true) if is_spent => {
+                    Some(true) if facts.has_ended => {
                         return Err(format!(
                             "{id} has ended, and still holds {value} on {}",
                             keeper.id()

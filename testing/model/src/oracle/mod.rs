@@ -28,8 +28,6 @@ pub(crate) struct Oracle {
     pub handles: Vec<(WorkerId, Handle)>,
     pub calls: BTreeMap<(WorkerId, CallId), Op>,
     abandoned: BTreeSet<(WorkerId, CallId)>,
-    /// Keepers know a ticket's spending by its call, so that id is not used again. A real worker's never are.
-    spendings: BTreeSet<(WorkerId, CallId)>,
     pub tickets: BTreeMap<TicketId, TicketFacts>,
     /// What each saved value was put with.
     contents: BTreeMap<ValueId, Vec<Handle>>,
@@ -48,7 +46,7 @@ pub(crate) struct Oracle {
 impl Oracle {
     /// Notes what a worker is about to do, and gives it an id for the call.
     pub fn begin(&mut self, worker: WorkerId, op: &Op) -> CallId {
-        let is_used = |key| self.calls.contains_key(&key) || self.spendings.contains(&key);
+        let is_used = |key| self.calls.contains_key(&key);
         let unused = (0..).map(CallId).find(|call| !is_used((worker, *call)));
         let call = unused.expect("there are ids enough");
         match op {
@@ -60,7 +58,6 @@ impl Oracle {
             }
             Op::Drop(handle) => remove_one(&mut self.handles, &(worker, *handle)),
             Op::Exit => self.forget_workers(|other| other == worker),
-            Op::Settle(_) => {}
             Op::Abandon(call) => _ = self.abandoned.insert((worker, *call)),
             _ => _ = self.calls.insert((worker, call), op.clone()),
         }
@@ -73,7 +70,6 @@ impl Oracle {
         self.handles.retain(|(worker, _)| !is_gone(*worker));
         self.calls.retain(|(worker, _), _| !is_gone(*worker));
         self.abandoned.retain(|(worker, _)| !is_gone(*worker));
-        self.spendings.retain(|(worker, _)| !is_gone(*worker));
         self.mail.retain(|(_, receiver)| !is_gone(*receiver));
         self.arrived.retain(|(_, receiver)| !is_gone(*receiver));
         self.pulling.retain(|(_, receiver)| !is_gone(*receiver));
@@ -135,17 +131,18 @@ impl Cluster {
                     Ok(outcome) => self.observe_success(worker, &op, outcome)?,
                     Err(reason) => self.observe_failure(worker, call, &op, *reason)?,
                 }
+                let is_abandoned = self.oracle.abandoned.contains(&(worker, call));
                 self.oracle.edit(|oracle| {
                     oracle.calls.remove(&(worker, call));
                     oracle.abandoned.remove(&(worker, call));
-                    if matches!(&op, Op::Load(ticket) if ticket.kind == TicketKind::Open)
-                        && matches!(result, Ok(_) | Err(Reason::ValueLost))
+                    // No program hears how that one ends.
+                    if let Some(results) =
+                        oracle.results.as_mut().filter(|_| !matches!(op, Op::Spend(_)))
                     {
-                        oracle.spendings.insert((worker, call));
+                        results.insert(worker, result.clone());
                     }
-                    oracle.results.as_mut().map(|results| results.insert(worker, result.clone()));
                 });
-                self.end_ticket_call(worker, &op, result.as_ref().err().copied());
+                self.end_ticket_call(worker, &op, result.as_ref().err().copied(), is_abandoned);
             }
             _ => {}
         }
@@ -204,7 +201,7 @@ impl Cluster {
             (Op::Load(ticket), _) => {
                 self.oracle.edit(|oracle| oracle.give(worker, &ticket.handles))
             }
-            (Op::MakeTicket(..) | Op::Cancel(_) | Op::FlushMail(_), _) => {}
+            (Op::MakeTicket(..) | Op::Spend(_) | Op::Cancel(_) | Op::FlushMail(_), _) => {}
             _ => return Err(format!("{op:?} ends with {outcome:?}")),
         }
         Ok(())
@@ -278,9 +275,13 @@ impl Cluster {
             (Op::FlushMail(to), Reason::PeerGone) => !self.is_member(to.node),
             (Op::Fetch(handle), Reason::Down) => is_down(handle, view),
             (Op::Fetch(handle), Reason::ValueLost) => is_lost(handle, view),
-            (Op::MakeTicket(ticket, _) | Op::Load(ticket) | Op::Cancel(ticket), Reason::Down) => {
-                self.has_value_down(ticket, view)
-            }
+            (
+                Op::MakeTicket(ticket, _)
+                | Op::Load(ticket)
+                | Op::Spend(ticket)
+                | Op::Cancel(ticket),
+                Reason::Down,
+            ) => self.has_value_down(ticket, view),
             (Op::MakeTicket(ticket, _) | Op::Load(ticket), Reason::ValueLost) => {
                 ticket.handles.iter().any(|handle| is_lost(handle, view))
             }

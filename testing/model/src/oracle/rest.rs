@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use moorings_protocol::{GroupId, Handle, NodeId, Ticket, TicketId, TicketKind, ValueId};
+use moorings_protocol::{GroupId, Handle, NodeId, Ticket, TicketId, ValueId};
 
 use super::{ensure, tickets::TicketFacts};
 use crate::{Cluster, Op, Step, Violation};
@@ -26,7 +26,7 @@ impl Cluster {
         if let Some(group) = self.unrepaired_group() {
             return Err(format!("{group:?} is never repaired"));
         }
-        let spending = self.check_calls()?;
+        let in_calls = self.check_calls()?;
         for pair @ &(sender, receiver) in &self.oracle.mail {
             let is_whole =
                 self.oracle.arrived.contains(pair) && !self.oracle.pulling.contains(pair);
@@ -35,7 +35,7 @@ impl Cluster {
             })?;
         }
 
-        self.check_handoffs(&spending)?;
+        self.check_handoffs(&in_calls)?;
 
         // An operator asks again for as long as any member shows the ticket.
         let lingers = |facts: &&TicketFacts| {
@@ -43,7 +43,7 @@ impl Cluster {
         };
         let lingering: Vec<&TicketFacts> = self.oracle.tickets.values().filter(lingers).collect();
         let in_tickets = lingering.iter().flat_map(|facts| facts.ticket.handles.iter().copied());
-        self.check_leaks(&in_tickets.chain(spending).collect::<Vec<_>>())?;
+        self.check_leaks(&in_tickets.chain(in_calls).collect::<Vec<_>>())?;
         let is_all_dropped = !self.oracle.handles.iter().any(|(worker, _)| self.is_live(*worker));
         Ok(lingering.first().filter(|_| is_all_dropped).map(|facts| Step::Sweep(facts.ticket.id)))
     }
@@ -63,33 +63,20 @@ impl Cluster {
         unrepaired.map(|(id, _)| *id)
     }
 
-    /// A ticket call can wait for an absent keeper that no member can replace. Only a load that may have
-    /// begun to spend can wait for a group that is down. Returns what such calls hold.
+    /// A ticket call can wait for an absent keeper that no member can replace. Returns what such calls hold.
     fn check_calls(&self) -> Result<Vec<Handle>, Violation> {
         let mut held = Vec::new();
         for ((worker, _), op) in self.oracle.calls.iter().filter(|call| self.is_live(call.0.0)) {
             match op {
-                Op::Load(ticket)
-                    if ticket.kind == TicketKind::Open
-                        && self.has_value_down(ticket, self.view()) =>
-                {
-                    held.extend(&ticket.handles);
-                }
-                Op::MakeTicket(ticket, _) | Op::Load(ticket) | Op::Cancel(ticket)
+                Op::MakeTicket(ticket, _)
+                | Op::Load(ticket)
+                | Op::Spend(ticket)
+                | Op::Cancel(ticket)
                     if self.awaits_absent_keeper(ticket) =>
                 {
                     held.extend(&ticket.handles);
                 }
                 _ => return Err(format!("{worker} waits for ever in {op:?}")),
-            }
-        }
-        // A load whose worker has gone waits for the same, while its node takes it back. But it waits for
-        // no absent keeper once the ticket has ended.
-        for facts in self.oracle.tickets.values().filter(|facts| self.is_being_reopened(facts)) {
-            let ticket = &facts.ticket;
-            let is_awaited = self.awaits_absent_keeper(ticket) && self.is_shown(ticket.id);
-            if self.has_value_down(ticket, self.view()) || is_awaited {
-                held.extend(&ticket.handles);
             }
         }
         Ok(held)
@@ -107,11 +94,11 @@ impl Cluster {
     }
 
     /// Every handoff is covered, even while its group is down, so its sender holds nothing for it.
-    fn check_handoffs(&self, spending: &[Handle]) -> Result<(), Violation> {
-        let spending = self.oracle.with_nest(spending);
+    fn check_handoffs(&self, in_calls: &[Handle]) -> Result<(), Violation> {
+        let in_calls = self.oracle.with_nest(in_calls);
         for (_, Handle { value, .. }) in self.promised() {
             // A waiting call holds its handles in the same way.
-            let is_loading = spending.iter().any(|handle| handle.value == value);
+            let is_loading = in_calls.iter().any(|handle| handle.value == value);
             for node in self.members().map(|machine| &machine.node) {
                 let mut holds = node.local_holds(value).into_iter();
                 ensure(holds.all(|hold| hold.in_transit == 0 || is_loading), || {

@@ -3,7 +3,7 @@
 use moorings_protocol::{NodeId, Reason, Ticket, TicketId, TicketKind, WorkerId};
 
 use super::{Oracle, insert_sorted, is_lost, remove_one};
-use crate::{Cluster, Op};
+use crate::{Cluster, Op, Step};
 
 #[derive(Clone, Hash)]
 pub(crate) struct TicketFacts {
@@ -12,22 +12,16 @@ pub(crate) struct TicketFacts {
     has_ttl: bool,
     /// Its time may be up, or somebody has begun to cancel it.
     may_have_ended: bool,
-    /// Somebody, or a loader's node, has been told that no keeper has it any more.
-    has_ended: bool,
-    /// Until then, those whose loads of an open ticket have returned, and are not settled...
-    pub unsettled: Vec<WorkerId>,
-    /// ...and those whose hosts are telling the keepers that they are.
-    settling: Vec<WorkerId>,
+    /// Somebody has been told that no keeper has it any more.
+    pub has_ended: bool,
+    /// Those whose loads of an open ticket have been answered, and who have yet to cancel it.
+    spenders: Vec<WorkerId>,
     /// Somebody has been told that one of its values has been freed.
     pub has_expired: bool,
     pub is_swept: bool,
-    /// One of its groups has been down, which fails a call whose worker may not be there to hear.
-    has_been_down: bool,
-    /// Those that have begun to load it, and to cancel it, less those that were told to try again.
+    /// Those that have begun to load an addressed one, and to cancel any, less those that were told to try again.
     loaders: Vec<WorkerId>,
     cancellers: Vec<WorkerId>,
-    /// Those whose loads of an open ticket have had no answer.
-    unanswered: Vec<WorkerId>,
 }
 
 impl Oracle {
@@ -50,31 +44,22 @@ impl Oracle {
                     has_ttl: ttl.is_some(),
                     may_have_ended: false,
                     has_ended: false,
-                    unsettled: Vec::new(),
-                    settling: Vec::new(),
+                    spenders: Vec::new(),
                     has_expired: false,
                     is_swept: false,
-                    has_been_down: false,
                     loaders: Vec::new(),
                     cancellers: Vec::new(),
-                    unanswered: Vec::new(),
                 };
                 self.tickets.insert(ticket.id, facts);
             }
-            Op::Load(ticket) => {
+            Op::Load(ticket) if ticket.kind != TicketKind::Open => {
+                insert_sorted(&mut self.ticket(ticket.id).loaders, worker);
+            }
+            Op::Spend(ticket) | Op::Cancel(ticket) => {
                 let facts = self.ticket(ticket.id);
-                insert_sorted(&mut facts.loaders, worker);
-                if ticket.kind == TicketKind::Open {
-                    insert_sorted(&mut facts.unanswered, worker);
+                if matches!(op, Op::Spend(_)) {
+                    remove_one(&mut facts.spenders, &worker);
                 }
-            }
-            Op::Settle(ticket) => {
-                let facts = self.ticket(ticket.id);
-                remove_one(&mut facts.unsettled, &worker);
-                insert_sorted(&mut facts.settling, worker);
-            }
-            Op::Cancel(ticket) => {
-                let facts = self.ticket(ticket.id);
                 insert_sorted(&mut facts.cancellers, worker);
                 facts.may_have_ended = true;
             }
@@ -88,57 +73,48 @@ impl Oracle {
 }
 
 impl Cluster {
-    pub(crate) fn note_down_groups(&mut self) {
-        for (&id, facts) in &self.oracle.clone().tickets {
-            if self.has_value_down(&facts.ticket, self.view()) {
-                self.oracle.edit(|oracle| oracle.ticket(id).has_been_down = true);
-            }
-        }
+    /// A worker that goes first, or whose load was abandoned, leaves the ticket in force.
+    pub(crate) fn owed_spendings(&self) -> impl Iterator<Item = Step> {
+        self.oracle.tickets.values().flat_map(move |facts| {
+            let can_act = |worker: &&WorkerId| {
+                self.oracle.workers.contains(worker) && self.machine(worker.node).is_some()
+            };
+            let spend = |worker: &WorkerId| Step::Work(*worker, Op::Spend(facts.ticket.clone()));
+            facts.spenders.iter().filter(can_act).map(spend)
+        })
     }
 
-    /// A host goes on settling its loads in its next membership.
-    pub(crate) fn note_settlements(&mut self, node: NodeId) {
-        let store = |node| self.registry.profile_of(node).store;
-        let is_settled = |facts: &&TicketFacts| {
-            facts.settling.iter().any(|loader| store(loader.node) == store(node))
-                && !self.node(node).is_ending(facts.ticket.id)
-        };
-        let settled = self.oracle.tickets.values().filter(is_settled).map(|facts| facts.ticket.id);
-        for id in settled.collect::<Vec<_>>() {
-            self.oracle.edit(|oracle| {
-                let facts = oracle.ticket(id);
-                (facts.has_ended, facts.settling) = (true, Vec::new());
-            });
-        }
-    }
-
-    /// A load that has returned may leave its ticket only if its host is lost before it is settled.
-    pub(super) fn is_spent(&self, facts: &TicketFacts) -> bool {
-        facts.has_ended || facts.spenders().any(|loader| self.is_member(loader.node))
-    }
-
-    pub(super) fn end_ticket_call(&mut self, worker: WorkerId, op: &Op, failure: Option<Reason>) {
-        let (Op::MakeTicket(ticket, _) | Op::Load(ticket) | Op::Cancel(ticket)) = op else {
+    pub(super) fn end_ticket_call(
+        &mut self,
+        worker: WorkerId,
+        op: &Op,
+        failure: Option<Reason>,
+        is_abandoned: bool,
+    ) {
+        let (Op::MakeTicket(ticket, _) | Op::Load(ticket) | Op::Spend(ticket) | Op::Cancel(ticket)) =
+            op
+        else {
             return;
         };
+        let is_open = ticket.kind == TicketKind::Open;
         self.oracle.edit(|oracle| {
             let facts = oracle.ticket(ticket.id);
-            if matches!(op, Op::Load(_)) && ticket.kind == TicketKind::Open {
-                remove_one(&mut facts.unanswered, &worker);
-            }
+            facts.has_expired |= matches!(op, Op::Load(_)) && failure == Some(Reason::Expired);
             match (op, failure) {
                 (Op::MakeTicket(..), _) => facts.is_made = failure.is_none(),
-                (Op::Load(_), None) if ticket.kind == TicketKind::Open => {
-                    insert_sorted(&mut facts.unsettled, worker);
+                (Op::Load(_), None) if is_open && !is_abandoned => {
+                    insert_sorted(&mut facts.spenders, worker)
                 }
-                (Op::Load(_), Some(Reason::ValueLost)) if ticket.kind == TicketKind::Open => {
-                    insert_sorted(&mut facts.settling, worker);
+                // Its node cancels a ticket that can never be loaded.
+                (Op::Load(_), Some(Reason::Expired | Reason::ValueLost)) if is_open => {
+                    insert_sorted(&mut facts.cancellers, worker);
+                    facts.may_have_ended = true;
                 }
-                (_, None | Some(Reason::Expired | Reason::ValueLost)) => {
-                    facts.has_ended |= ticket.kind == TicketKind::Open;
-                    facts.has_expired |= failure == Some(Reason::Expired);
-                }
+                (Op::Load(_), None | Some(Reason::Expired | Reason::ValueLost)) => {}
+                (Op::Load(_), _) if is_open => {}
                 (Op::Load(_), _) => remove_one(&mut facts.loaders, &worker),
+                (_, None) => facts.has_ended |= is_open,
+                (_, Some(Reason::Down)) => {}
                 _ => remove_one(&mut facts.cancellers, &worker),
             }
         });
@@ -174,30 +150,26 @@ impl Cluster {
                 .map(|worker| worker.node)
                 .collect(),
             (TicketKind::Reusable, _) if self.is_live(id.maker) => vec![id.maker.node],
-            // A load that has not returned lets nothing go, whatever becomes of its worker or host.
-            (TicketKind::Open, _) if !facts.has_ended && facts.spenders().next().is_none() => {
-                vec![id.maker.node]
-            }
+            // A load lets nothing go, whatever becomes of its worker or host.
+            (TicketKind::Open, _) => vec![id.maker.node],
             _ => Vec::new(),
         }
     }
 
-    pub(super) fn is_being_reopened(&self, facts: &TicketFacts) -> bool {
-        let has_exited = |worker: &WorkerId| self.is_member(worker.node) && !self.is_live(*worker);
-        facts.unanswered.iter().any(has_exited)
-    }
-
     /// Whether the ticket may rightly still hold its handles, once the cluster is at rest.
     pub(super) fn may_linger(&self, facts: &TicketFacts) -> bool {
-        let gets_through = |worker: &WorkerId| {
-            self.is_member(worker.node) && (self.is_live(*worker) || !facts.has_been_down)
-        };
         let Ticket { id, kind, .. } = &facts.ticket;
-        let is_over =
-            self.is_spent(facts) || facts.has_ttl || facts.cancellers.iter().any(gets_through);
-        let store = self.registry.profile_of(id.maker.node).store;
+        let is_present = |node| {
+            let store = self.registry.profile_of(node).store;
+            self.view().members.values().any(|member| member.profile.store == store)
+        };
+        // A host goes on cancelling an open ticket in its next membership.
+        let gets_through = |worker: &WorkerId| {
+            self.is_member(worker.node) || *kind == TicketKind::Open && is_present(worker.node)
+        };
+        let is_over = facts.has_ended || facts.has_ttl || facts.cancellers.iter().any(gets_through);
         // The maker's host withdraws a ticket that nobody got, unless it has died or stays away.
-        let can_withdraw = self.view().members.values().any(|member| member.profile.store == store);
+        let can_withdraw = is_present(id.maker.node);
         !is_over
             && (facts.is_made || !can_withdraw)
             && match kind {
@@ -205,21 +177,14 @@ impl Cluster {
                     to.iter().any(|worker| self.is_live(*worker) && !facts.loaders.contains(worker))
                 }
                 TicketKind::Reusable => self.is_live(id.maker),
-                TicketKind::Open => !facts.loaders.iter().any(|worker| self.is_live(*worker)),
+                TicketKind::Open => true,
             }
     }
 }
 
 impl TicketFacts {
-    fn spenders(&self) -> impl Iterator<Item = &WorkerId> {
-        self.unsettled.iter().chain(&self.settling)
-    }
-
     /// An open ticket that nobody has begun to end.
     pub(super) fn is_untouched(&self) -> bool {
-        self.ticket.kind == TicketKind::Open
-            && self.is_made
-            && !self.may_have_ended
-            && self.loaders.is_empty()
+        self.ticket.kind == TicketKind::Open && self.is_made && !self.may_have_ended
     }
 }

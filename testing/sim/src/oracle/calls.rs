@@ -49,8 +49,7 @@ impl Oracle {
             Goal::Put { .. } | Goal::MakeTicket(_) => {
                 handles.iter().for_each(|handle| self.value(handle.value).was_bundled = true);
             }
-            Goal::Load(index) if !self.is_open(index) => {}
-            Goal::Load(index) | Goal::Cancel(index) => self.tickets[index].spenders += 1,
+            Goal::Cancel(index) => self.tickets[index].spenders += 1,
             _ => {}
         }
         let (began, began_in_view) =
@@ -64,7 +63,7 @@ impl Oracle {
         self.tickets[ticket].ticket.kind == TicketKind::Open
     }
 
-    /// No call waits for a group that is down, except a load that may have begun to spend.
+    /// No call waits for a group that is down.
     pub(super) fn check_none_waits_while_down(&self, cluster: &Cluster) -> Verdict {
         for (id, worker) in &self.workers {
             let Some(view) = cluster.node(worker.machine).map(|node| node.view()) else { continue };
@@ -78,7 +77,6 @@ impl Oracle {
                 let is_stuck = match call.goal {
                     Goal::Put { .. } | Goal::Flush(..) | Goal::Cancel(_) => false,
                     Goal::MakeTicket(index) if !self.is_open(index) => false,
-                    Goal::Load(index) if self.is_open(index) => call.handles.iter().any(began_down),
                     _ => call.handles.iter().any(began_down) || call.handles.iter().all(is_down),
                 };
                 ensure!(!is_stuck, Progress, "{id} waits for a group that is down: {call:?}");
@@ -151,16 +149,14 @@ impl Oracle {
             }
             (Goal::MakeTicket(index), Outcome::Nothing) => {
                 self.tickets[index].made_at = Some(cluster.now);
-                if self.must_hold(&self.tickets[index], cluster.now, 0) {
+                if self.must_hold(&self.tickets[index], cluster.now) {
                     self.check_all_is_kept(cluster)?;
                 }
             }
             (Goal::Load(index), Outcome::Nothing) => {
                 let state = &mut self.tickets[index];
-                match state.ticket.kind {
-                    TicketKind::Addressed(_) => state.kept_for.retain(|other| *other != worker),
-                    TicketKind::Open => self.note_loaded(index, worker),
-                    TicketKind::Reusable => {}
+                if let TicketKind::Addressed(_) = state.ticket.kind {
+                    state.kept_for.retain(|other| *other != worker);
                 }
                 return Ok(self.tickets[index].outer().to_vec());
             }
@@ -187,13 +183,11 @@ impl Oracle {
                 self.tickets[index].refused = true;
                 self.tickets[index].spent |= matches!(why, Reason::Behind | Reason::NoBackup);
             }
-            (&Goal::Load(index), _) if !self.is_open(index) => {}
-            (&Goal::Load(index), Reason::Expired) => self.note_spent(index),
-            (&Goal::Load(index), Reason::ValueLost) => self.note_loaded(index, to),
-            // These can be tried again, so they must have spent nothing.
-            (&Goal::Load(index), _) | (&Goal::Cancel(index), Reason::Behind) => {
-                self.tickets[index].spenders -= 1;
+            (&Goal::Load(index), Reason::Expired | Reason::ValueLost) if self.is_open(index) => {
+                self.note_ending(index, to);
             }
+            // This can be tried again, so it must have ended nothing.
+            (&Goal::Cancel(index), Reason::Behind) => self.tickets[index].spenders -= 1,
             _ => {}
         }
         Ok(())
@@ -217,21 +211,22 @@ impl Oracle {
     pub fn note_spent(&mut self, index: usize) {
         self.tickets[index].spent = true;
         self.ended_tickets.insert(self.tickets[index].ticket.id);
-        self.settling.remove(&self.tickets[index].ticket.id);
+        self.ending.remove(&self.tickets[index].ticket.id);
     }
 
-    fn note_loaded(&mut self, index: usize, by: WorkerId) {
+    /// That worker's node has begun to end an open ticket.
+    pub fn note_ending(&mut self, index: usize, by: WorkerId) {
         let state = &mut self.tickets[index];
         let id = state.ticket.id;
         state.spent = true;
-        if self.ended_tickets.insert(id) || self.settling.contains_key(&id) {
-            self.settling.entry(id).or_default().push(by.node);
+        if self.ended_tickets.insert(id) || self.ending.contains_key(&id) {
+            self.ending.entry(id).or_default().push(by.node);
         }
     }
 
-    /// A host goes on settling its loads in its next membership.
-    pub(super) fn note_settlements(&mut self, cluster: &Cluster) {
-        self.settling.retain(|ticket, loaders| {
+    /// A host goes on ending tickets in its next membership.
+    pub(super) fn note_ends(&mut self, cluster: &Cluster) {
+        self.ending.retain(|ticket, loaders| {
             !loaders.iter().any(|loader| {
                 let host = *self.returned_as.get(loader).unwrap_or(loader);
                 let node = cluster.node(cluster.registry.machine_of(host));
@@ -242,13 +237,6 @@ impl Oracle {
 
     /// These have gone with their host.
     pub(super) fn lose_workers(&mut self, is_lost: impl Fn(&WorkerId, &Worker) -> bool) {
-        let lost = self.workers.iter().filter(|(id, worker)| is_lost(id, worker));
-        for call in lost.flat_map(|(_, worker)| worker.calls.values()) {
-            if let Goal::Load(index) = call.goal {
-                let state = &mut self.tickets[index];
-                state.cut_short += u32::from(state.ticket.kind == TicketKind::Open);
-            }
-        }
         self.workers.retain(|id, worker| !is_lost(id, worker));
     }
 
@@ -313,7 +301,7 @@ impl Oracle {
             }
             (Goal::Load(index), Reason::Expired) => {
                 let state = &self.tickets[*index];
-                !self.must_hold(state, cluster.now, self.is_open(*index).into())
+                !self.must_hold(state, cluster.now)
             }
             (_, Reason::Behind) => node.view().number < cluster.registry.view.number,
             _ => false,

@@ -61,16 +61,14 @@ impl Oracle {
         for machine in 0..cluster.machines.len() {
             for (value, id) in cluster.host(machine).into_iter().flat_map(|h| h.kept_tickets()) {
                 let is_back = self.ended_tickets.contains(&id)
-                    && !self.may_be_left(id)
+                    && !self.ending.contains_key(&id)
                     && living_keepers(cluster, value).any(|keeper| keeper == machine);
                 ensure!(!is_back, StaysEnded, "{id} has ended, and holds {value} on {machine}");
                 entries.insert((machine, value, id));
             }
         }
         let open = self.tickets.iter().filter(|state| state.ticket.kind == TicketKind::Open);
-        // A keeper opens a ticket again only when it hears that the loader's host has been expelled.
-        let untouched = open.filter(|state| state.cut_short == 0);
-        for state in untouched.filter(|state| self.must_hold(state, cluster.now, 0)) {
+        for state in open.filter(|state| self.must_hold(state, cluster.now)) {
             let id = state.ticket.id;
             for &Handle { value, .. } in &state.ticket.handles {
                 for machine in living_keepers(cluster, value) {

@@ -124,7 +124,7 @@ pub struct Oracle {
     /// The open tickets whose load or cancel has returned.
     ended_tickets: FxHashSet<TicketId>,
     /// Of those, the ones whose keepers may not all know that a load is final, with the loaders' nodes.
-    settling: BTreeMap<TicketId, Vec<NodeId>>,
+    ending: BTreeMap<TicketId, Vec<NodeId>>,
     clean_up: reclaiming::CleanUp,
     took_stock_at: Time,
     /// When each machine was last seen to be no member, and cut off from most of those that are.
@@ -135,7 +135,7 @@ impl Oracle {
     pub fn observe(&mut self, cluster: &Cluster, notice: Notice) -> Verdict {
         self.note_revoked_that_have_ended(cluster);
         self.note_overslept_that_have_ended(cluster);
-        self.note_settlements(cluster);
+        self.note_ends(cluster);
         match notice {
             Notice::ForWorker(Event::Deliver { receiver, sender, handles, body }, _) => {
                 self.on_delivery(cluster, sender, receiver, &handles, &body)?;
@@ -203,7 +203,7 @@ impl Oracle {
         self.mail.retain(|(_, receiver), letters| {
             !letters.is_empty() && self.workers.contains_key(receiver)
         });
-        self.note_settlements(cluster);
+        self.note_ends(cluster);
         self.check_silent_are_expelled(cluster)?;
         self.check_none_waits_while_down(cluster)?;
         self.check_tickets(cluster)?;

@@ -58,11 +58,9 @@ pub struct TicketState {
     pub made_at: Option<Time>,
     /// For an addressed or reusable ticket, the workers for whom it is still kept.
     pub kept_for: Vec<WorkerId>,
-    /// How many cancellations, or loads of an open ticket, have begun...
+    /// How many cancellations have begun...
     pub spenders: u32,
-    /// ...how many of those loads were lost with their hosts, and so have spent nothing...
-    pub cut_short: u32,
-    /// ...and whether one has ended.
+    /// ...and whether the ticket has ended, or a loader's node is ending it.
     pub spent: bool,
     /// Its maker was never given it, because the call failed.
     pub refused: bool,
@@ -104,9 +102,9 @@ impl Oracle {
         self.is_unspent(state, now) && !is_withdrawn
     }
 
-    /// A load may leave the ticket that it has spent only if its host is lost before it is settled.
+    /// A load may leave the ticket that it has spent only if its host is lost before its cancel arrives.
     pub(super) fn may_be_left(&self, ticket: TicketId) -> bool {
-        self.settling.get(&ticket).is_some_and(|nodes| nodes.iter().all(|n| self.is_lost(*n)))
+        self.ending.get(&ticket).is_some_and(|nodes| nodes.iter().all(|n| self.is_lost(*n)))
     }
 
     /// Whether nothing that a worker did, and no time limit, has ended the ticket.
@@ -125,9 +123,9 @@ impl Oracle {
         }
     }
 
-    /// Whether the ticket is surely in force, if no more than `spenders` have begun to spend it.
-    pub(super) fn must_hold(&self, state: &TicketState, now: Time, spenders: u32) -> bool {
-        state.spenders - state.cut_short <= spenders
+    /// Whether the ticket is surely in force.
+    pub(super) fn must_hold(&self, state: &TicketState, now: Time) -> bool {
+        state.spenders == 0
             && !state.spent
             && state.made_at.is_some()
             && state.ttl.is_none_or(|ttl| now < state.asked_at + ttl)
@@ -177,7 +175,7 @@ impl Oracle {
             roots.extend(letters.iter().flat_map(|(_, bundle)| &bundle.outer));
         }
         for state in &self.tickets {
-            if if may { self.may_hold(state, now) } else { self.must_hold(state, now, 0) } {
+            if if may { self.may_hold(state, now) } else { self.must_hold(state, now) } {
                 roots.extend(state.outer());
             }
         }

@@ -237,7 +237,7 @@ impl Trial {
         self.serial
     }
 
-    fn begin(&mut self, (id, _): Actor, goal: Goal, handles: Vec<Handle>) -> CallId {
+    pub(super) fn begin(&mut self, (id, _): Actor, goal: Goal, handles: Vec<Handle>) -> CallId {
         let call = CallId(self.next_serial());
         self.log(format_args!("{id} begins {call:?} {goal:?} {handles:?}"));
         self.oracle.begin(&self.cluster, id, call, goal, handles);
@@ -373,7 +373,6 @@ impl Trial {
             made_at: None,
             kept_for,
             spenders: 0,
-            cut_short: 0,
             spent: false,
             refused: false,
             outer,
@@ -399,7 +398,7 @@ impl Trial {
             node.load(id, call, ticket.clone(), required)?;
             // A load that finds the worker's share has ended already.
             if matches!(ticket.kind, TicketKind::Addressed(_)) {
-                node.confirm_load(id, &ticket);
+                node.cancel_share(id, ticket.id);
             }
             Ok(())
         })

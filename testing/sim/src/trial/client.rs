@@ -70,19 +70,19 @@ impl Trial {
         Some((*worker, unpacking))
     }
 
-    /// A load of an open ticket is final as soon as it returns. Call it before the oracle hears that.
-    pub(super) fn settle_load(&mut self, notice: &Notice) -> Verdict {
+    /// Cancels an open ticket that has been loaded. Call it before the oracle hears of the load.
+    pub(super) fn spend_ticket(&mut self, notice: &Notice) -> Verdict {
         let &Notice::ForWorker(Event::Done { worker: id, call, result: Ok(_) }, _) = notice else {
             return Ok(());
         };
         let Some(worker) = self.oracle.workers.get(&id) else { return Ok(()) };
-        match worker.calls.get(&call).map(|call| &call.goal) {
+        match worker.calls.get(&call).filter(|call| !call.abandoned).map(|call| &call.goal) {
             Some(&Goal::Load(index)) if self.oracle.is_open(index) => {
-                let ticket = self.oracle.tickets[index].ticket.clone();
-                self.call_without_judging((id, worker.machine), |node| {
-                    node.confirm_load(id, &ticket);
-                    Ok(())
-                })
+                let (actor, ticket) =
+                    ((id, worker.machine), self.oracle.tickets[index].ticket.clone());
+                let call = self.begin(actor, Goal::Cancel(index), Vec::new());
+                self.oracle.note_ending(index, id);
+                self.call_without_judging(actor, |node| node.cancel(id, call, ticket))
             }
             _ => Ok(()),
         }

@@ -450,7 +450,7 @@ impl Trial {
             if let Notice::ForWorker(Event::Deliver { receiver, .. }, _) = notice {
                 receivers.push(receiver);
             }
-            self.settle_load(&notice)?;
+            self.spend_ticket(&notice)?;
             unpackings.extend(self.unpacking_for(&notice));
             self.oracle.observe(&self.cluster, notice)?;
         }

@@ -15,7 +15,7 @@ use moorings_shm::Blob;
 use moorings_transport::{Pull, PullId};
 use rustc_hash::FxHashMap;
 
-use crate::{loads::Loads, names::LOG_WAIT, reading::Reading, session::PinUse};
+use crate::{names::LOG_WAIT, reading::Reading, session::PinUse};
 
 /// Beyond the time to expel a silent host: enough to fail over, and for memory to come back.
 pub const TIME_TO_RECOVER: Duration = Duration::from_secs(15);
@@ -166,7 +166,6 @@ struct OpenCalls {
 
 pub struct Calls {
     /// These outlast their calls.
-    pub loads: Loads,
     expel_after: Duration,
     by_worker: FxHashMap<WorkerId, OpenCalls>,
     count: usize,
@@ -180,19 +179,8 @@ pub struct Calls {
 
 impl Calls {
     pub fn new(expel_after: Duration) -> Self {
-        let (loads, by_worker, pulls, for_room, for_read, for_name, for_change) =
-            Default::default();
-        Self {
-            loads,
-            expel_after,
-            by_worker,
-            count: 0,
-            pulls,
-            for_room,
-            for_read,
-            for_name,
-            for_change,
-        }
+        let (by_worker, pulls, for_room, for_read, for_name, for_change) = Default::default();
+        Self { expel_after, by_worker, count: 0, pulls, for_room, for_read, for_name, for_change }
     }
 
     pub fn is_empty(&self) -> bool {

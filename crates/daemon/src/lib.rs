@@ -23,7 +23,6 @@ mod heirs;
 mod inbox;
 mod links;
 mod listener;
-mod loads;
 pub mod memory;
 mod mends;
 mod name_calls;

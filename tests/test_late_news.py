@@ -14,8 +14,7 @@ from support import await_empty, eventually
 pytestmark = pytest.mark.slow
 
 
-@pytest.fixture
-def day_1(start, connect):
+def publish_day_1(start, connect):
     """Gives its publisher, a worker on another host, and a way to hold up that host's changes."""
     cluster = start(2)
     other, worker = map(connect, cluster.nodes)
@@ -39,8 +38,8 @@ def test_a_change_that_finds_no_leader_is_never_made(start, connect):
 
 
 @isolated
-def test_an_unpublish_that_times_out_once_sent_says_that_it_may_be_made(day_1, tmp_path):
-    other, worker, holding_up = day_1
+def test_an_unpublish_that_times_out_once_sent_says_that_it_may_be_made(start, connect, tmp_path):
+    other, worker, holding_up = publish_day_1(start, connect)
     with holding_up, pytest.raises(moorings.Unavailable, match="may or may not"):
         worker.unpublish(LONG_NAME, timeout=1)
     eventually(lambda: other.published(timeout=20) == [])
@@ -48,8 +47,8 @@ def test_an_unpublish_that_times_out_once_sent_says_that_it_may_be_made(day_1, t
 
 
 @isolated
-def test_a_change_whose_worker_is_closed_does_not_say_that_it_was_refused(day_1, tmp_path):
-    other, worker, holding_up = day_1
+def test_a_change_whose_worker_is_closed_does_not_say_that_it_was_refused(start, connect, tmp_path):
+    other, worker, holding_up = publish_day_1(start, connect)
     with ThreadPoolExecutor() as pool, holding_up as await_held:
         removing = pool.submit(worker.unpublish, LONG_NAME)
         await_held()
@@ -63,8 +62,10 @@ def test_a_change_whose_worker_is_closed_does_not_say_that_it_was_refused(day_1,
 
 @isolated
 @pytest.mark.xfail(strict=True, raises=moorings.NotFound, reason="bug 1400")
-def test_a_change_that_is_interrupted_after_its_commit_is_undone(day_1, interrupt, tmp_path):
-    other, worker, holding_up = day_1
+def test_a_change_that_is_interrupted_after_its_commit_is_undone(
+    start, connect, interrupt, tmp_path
+):
+    other, worker, holding_up = publish_day_1(start, connect)
     with holding_up as await_held, pytest.raises(KeyboardInterrupt):
         threading.Thread(target=lambda: await_held() and interrupt()).start()
         worker.unpublish(LONG_NAME)

@@ -1,11 +1,14 @@
 """After a recovery that may have lost a change, no answer is given until that is accepted."""
 
+import contextlib
+import time
+
 import pytest
 
 import moorings
-from faults import Saved, paused
+from faults import Saved, declare_dead, paused
 from network import cut_off, heal, isolated
-from support import MB, await_stats, command, eventually
+from support import MB, SETTLE_SECONDS, await_stats, command, eventually
 
 pytestmark = pytest.mark.slow
 
@@ -67,18 +70,28 @@ def test_a_confirmed_publish_outlives_all_hosts_but_a_backup_of_its_body(start, 
             node.kill()
     recover(keeper, without=others)
     command("recover", "--accept", node=keeper)
+    # A ticket's load waits for a keeper that may be alive.
+    for node in others:
+        declare_dead(node.id, keeper)
     assert connect(keeper).lookup("state") == 19
 
 
-def test_a_recovery_beside_hosts_that_are_only_paused_is_in_doubt_and_undoes_nothing_there(
-    start, connect
+@isolated
+def test_a_recovery_beside_hosts_that_are_only_cut_off_gives_no_older_edition_on_either_side(
+    start, connect, tmp_path
 ):
     lone, *others = start(3, voters=5, copies=1).nodes
     stale, worker = connect(lone), connect(others[0])
-    worker.publish("state", 1)
-    with paused(*(node.pid for node in others)):
-        recover(lone, without=others)
+    stale.publish("state", 1)
+    cut_off([lone], others)
     worker.publish("state", 2, timeout=20)
+    recover(lone, without=others)
+    assert worker.lookup("state") == 2
+    heal()
+    time.sleep(2 * SETTLE_SECONDS)
     with in_doubt():
         stale.lookup("state")
-    assert connect(others[1]).lookup("state") == 2
+    # The others may stop when they meet the new generation, but they never follow it.
+    with contextlib.suppress(moorings.Unavailable):
+        assert worker.lookup("state") == 2
+    assert not any("has been recovered" in node.log.read_text() for node in others)

@@ -112,6 +112,7 @@ def test_a_new_host_gives_a_name_out_only_once_its_holders_host_is_expelled(star
         assert rival.published() == ["checkpoint"]
     with pytest.raises(moorings.Expelled):
         holder.publish("checkpoint", "stale", timeout=20)
+    eventually(lambda: len(rival.stats()["hosts"]) == 2)
     assert rival.name == "member" and rival.lookup("checkpoint") == "day 7"
 
 

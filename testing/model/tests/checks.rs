@@ -567,7 +567,7 @@ part!(keepers_lost_in_turn {
 part!(published_names {
     small: [
         published!([Publish, Publish, Unpublish], expulsions: 1, abandons: 1),
-        published!([Publish, PublishByName, Publish], early_sweeps: 0) => {
+        published!([Publish, PublishByName, Publish], early_sweeps: 1) => {
             a_commit_that_does_not_check_its_worker_is_no_fence: NoFence;
         },
         published!([Publish, UnpublishByName], expulsions: 1, abandons: 1, early_sweeps: 1),

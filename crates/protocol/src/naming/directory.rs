@@ -64,8 +64,11 @@ impl Directory {
                 }
             }
             HostEvent::Snapshot => {
-                let stale = self.told.extract_if(.., |name, told| Some(*told) != holder(name));
-                self.overtaken.extend(stale.map(|(_, told)| told));
+                self.told.retain(|name, told| {
+                    let is_kept = Some(*told) == holder(name);
+                    self.overtaken.extend((!is_kept).then_some(*told));
+                    is_kept
+                });
             }
             HostEvent::Expelled => *self = Self::default(),
             _ => {}

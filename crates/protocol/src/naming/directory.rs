@@ -12,7 +12,7 @@ use std::{
 
 use crate::{
     Host, HostEvent, Time, WorkerId,
-    table::{Effect, ReadId},
+    table::{Effect, ReadId, names},
 };
 
 /// Senders must switch to a name's new holder within this.
@@ -57,11 +57,10 @@ impl Directory {
     pub fn on_event(&mut self, host: &Host, event: &HostEvent) {
         let holder = |name: &str| host.table().and_then(|table| table.names.holder(name));
         match event {
-            HostEvent::Effect(Effect::Name(changed)) => {
-                if self.told.get(&changed.name).is_some_and(|it| Some(*it) != holder(&changed.name))
-                {
-                    self.overtaken.extend(self.told.remove(&changed.name));
-                }
+            HostEvent::Effect(Effect::Name(names::Effect { name, .. }))
+                if self.told.get(name).copied() != holder(name) =>
+            {
+                self.overtaken.extend(self.told.remove(name));
             }
             HostEvent::Snapshot => {
                 self.told.retain(|name, told| {

@@ -7,6 +7,7 @@ mod inventories;
 mod joins;
 mod links;
 mod log;
+mod names;
 mod newcomers;
 mod recoveries;
 mod silent_backups;

@@ -1,11 +1,16 @@
 //! A real [`Host`] with a minimal driver.
 
-use moorings_protocol::{Host, HostEvent, Node, table::FromLog};
+use moorings_protocol::{
+    Host, HostEvent, Node, naming::Claims, published::Publications, table::FromLog,
+};
 
 use super::*;
 
 pub struct Station {
     pub host: Host,
+    pub claims: Claims,
+    pub publications: Publications,
+    now: Time,
     pub store: u64,
     /// Until when it would answer its workers.
     pub lease_until: Time,
@@ -26,6 +31,9 @@ impl Station {
         Self {
             store: profile.store,
             host: Host::new(settings.clone(), profile),
+            claims: Claims::default(),
+            publications: Publications::new(settings),
+            now: Time::ZERO,
             lease_until: Time::ZERO,
             expulsions: 0,
             mismatch: None,
@@ -48,6 +56,10 @@ impl Station {
         self.take_events();
         self.host.note_running(now);
         self.host.tick(now);
+        self.now = now;
+        self.take_events();
+        self.claims.tend(&mut self.host, now);
+        self.publications.tend(&mut self.host, now);
         self.take_events();
     }
 
@@ -58,6 +70,8 @@ impl Station {
 
     pub fn take_events(&mut self) {
         while let Some(event) = self.host.poll_event() {
+            self.claims.on_event(&mut self.host, &event, self.now);
+            self.publications.on_event(&mut self.host, &event, self.now);
             match event {
                 HostEvent::Node(event) => self.events.push(event),
                 HostEvent::LeaseUntil(until) => self.lease_until = until,

@@ -1,0 +1,179 @@
+//! Both kinds of name, with keepers that are behind the log, silent or expelled.
+
+use moorings_protocol::{
+    naming::NotClaimed,
+    published::{ChangeId, Failure, Proposal},
+};
+
+use super::*;
+
+impl Hosts {
+    /// With no body, it unpublishes.
+    fn change(&mut self, index: usize, name: &str, body: Option<Handle>) -> Option<ChangeId> {
+        let Station { host, publications, .. } = &mut self.all[index];
+        let proposal = Proposal { handles: body.into_iter().collect(), required: 1, by: None };
+        publications.change(host, name.into(), proposal)
+    }
+
+    fn verdict(&mut self, index: usize) -> Option<Result<bool, Failure>> {
+        self.all[index].publications.poll_verdict().map(|(_, verdict)| verdict)
+    }
+
+    fn published_on(&self, index: usize) -> BTreeSet<ValueId> {
+        self.all[index].host.kept_tickets().into_iter().map(|(value, _)| value).collect()
+    }
+
+    fn backup_of(&self, handle: Handle) -> usize {
+        index(self.group(handle).followers().next().unwrap())
+    }
+
+    fn claim(&mut self, index: usize, replace: bool) {
+        let Station { host, claims, .. } = &mut self.all[index];
+        claims.claim(host, worker(index), "member".into(), replace, self.now, seconds(10));
+    }
+
+    fn claimed(&mut self, index: usize) -> Option<Result<u64, NotClaimed>> {
+        self.all[index].claims.poll_outcome().map(|(_, outcome)| outcome)
+    }
+}
+
+#[test]
+fn a_keeper_that_is_behind_the_log_holds_up_a_publish_and_no_mail() {
+    shows(Flaw::ActBeforeApplied, "saved ahead of its intent", |settings| {
+        let mut hosts = Hosts::with(3, settings);
+        let body = hosts.put(0);
+        let backup = hosts.backup_of(body);
+        hosts.cut_from_log.insert(backup);
+        hosts.change(0, "state", Some(body));
+        hosts.run(seconds(1));
+        hosts.send(0, backup, &[], vec![7]);
+        hosts.run(STEP * 4);
+        assert!(hosts.published_on(backup).is_empty(), "saved ahead of its intent");
+        assert_eq!(hosts.count(backup, |event| matches!(event, Event::Deliver { .. })), 1);
+        assert_eq!(hosts.verdict(0), None);
+        hosts.heal();
+        hosts.run(seconds(1));
+        assert_eq!(hosts.verdict(0), Some(Ok(false)));
+    });
+}
+
+#[test]
+fn a_publish_returns_only_once_its_bodys_backup_has_applied_the_commit() {
+    shows(Flaw::NoConfirmation, "returned too soon", |settings| {
+        let mut hosts = Hosts::with(3, settings);
+        let body = hosts.put(0);
+        let backup = hosts.backup_of(body);
+        hosts.change(0, "state", Some(body));
+        hosts.run_watching(seconds(1), |hosts| {
+            if !hosts.published_on(backup).is_empty() {
+                hosts.cut_from_log.insert(backup);
+            }
+        });
+        assert!(hosts.log.table.published.edition("state").is_some());
+        assert_eq!(hosts.verdict(0), None, "returned too soon");
+        hosts.heal();
+        hosts.run(seconds(1));
+        assert_eq!(hosts.verdict(0), Some(Ok(false)));
+    });
+}
+
+#[test]
+fn a_claim_waits_a_second_for_a_live_holder_and_not_at_all_for_one_that_has_gone() {
+    let mut hosts = Hosts::new(3);
+    hosts.claim(0, false);
+    hosts.run(STEP * 4);
+    assert_eq!(hosts.claimed(0), Some(Ok(1)));
+    hosts.claim(1, false);
+    hosts.run(seconds(1) - STEP);
+    assert_eq!(hosts.claimed(1), None);
+    hosts.run(STEP * 4);
+    assert_eq!(hosts.claimed(1), Some(Err(NotClaimed::KeptBy(worker(0)))));
+
+    // Its release never reaches the log.
+    hosts.all[0].node_mut().remove_worker(worker(0));
+    hosts.claim(2, false);
+    hosts.run(STEP * 8);
+    assert_eq!(hosts.claimed(2), Some(Ok(2)));
+}
+
+#[test]
+fn a_claim_that_finds_no_leader_is_never_sent() {
+    let mut hosts = Hosts::new(2);
+    hosts.claim(0, false);
+    hosts.run(seconds(1));
+    hosts.claim(1, true);
+    hosts.pause_leader(seconds(11));
+    hosts.run(seconds(2));
+    assert_eq!(hosts.claimed(1), Some(Err(NotClaimed::Overdue)));
+    assert_eq!(hosts.log.table.names.holder("member"), Some(worker(0)));
+}
+
+#[test]
+fn under_random_faults_every_edition_is_whole_and_nothing_else_stays() {
+    let outcomes: Vec<_> = (0..60).flat_map(publish_under_faults).collect();
+    for outcome in [Ok(true), Ok(false), Err(Failure::Abandoned), Err(Failure::Unknown)] {
+        assert!(outcomes.contains(&outcome), "no change ended with {outcome:?}");
+    }
+}
+
+fn publish_under_faults(seed: u64) -> Vec<Result<bool, Failure>> {
+    const HOSTS: usize = 4;
+    let mut state = seed;
+    let mut below = |limit: usize| {
+        state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (state >> 33) as usize % limit
+    };
+    let mut hosts = Hosts::new(HOSTS);
+    let mut bodies = [0, 1, 2, 3].map(|index| Vec::from_iter((0..6).map(|_| hosts.put(index))));
+    hosts.all[seed as usize % HOSTS].takes_snapshots = true;
+    let (mut open, mut unchanged, mut outcomes) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
+    for _ in 0..120 {
+        let (one, other, name) = (below(HOSTS), below(HOSTS), ["a", "b"][below(2)]);
+        let mut ended = Vec::new();
+        match below(16) {
+            // An expelled host's worker holds nothing.
+            0..6 if hosts.all[one].expulsions == 0 => {
+                let body = if below(4) == 0 { None } else { bodies[one].pop() };
+                open.extend(hosts.change(one, name, body).map(|change| ((one, change), body)));
+            }
+            6..8 => {
+                if let Some(&key @ (index, change)) = open.keys().last() {
+                    let Station { host, publications, .. } = &mut hosts.all[index];
+                    ended.push((key, Err(publications.abandon(host, change))));
+                }
+            }
+            8 => _ = hosts.cut_from_log.insert(one),
+            9 => hosts.cut(one, other),
+            10 => hosts.pause_for([one], STEP * below(160) as u32),
+            11 if below(6) == 0 => hosts.pause_for([one], seconds(35)),
+            12 => hosts.pause_leader(STEP * below(80) as u32),
+            _ => hosts.heal(),
+        }
+        hosts.run(STEP * below(5) as u32);
+        for (index, station) in hosts.all.iter_mut().enumerate() {
+            let verdicts = std::iter::from_fn(|| station.publications.poll_verdict());
+            ended.extend(verdicts.map(|(change, verdict)| ((index, change), verdict)));
+        }
+        for (key, verdict) in ended {
+            let body = open.remove(&key).expect("a change ends once");
+            unchanged.extend(body.filter(|_| verdict.is_err_and(|why| why != Failure::Unknown)));
+            outcomes.push(verdict);
+        }
+        for (_, edition) in hosts.log.table.published.editions("") {
+            assert!(!unchanged.contains(&edition.body), "seed {seed}: a failed publish was made");
+            for keeper in &hosts.group(edition.body).keepers {
+                let store = hosts.view().profile_of(*keeper).unwrap().store;
+                let kept = hosts.published_on(store as usize - 1);
+                assert!(kept.contains(&edition.body.value), "seed {seed}: {keeper} lacks one");
+            }
+        }
+    }
+    hosts.heal();
+    hosts.run(seconds(15));
+    let names = &hosts.log.table.published;
+    assert_eq!(names.intents().chain(names.discards()).next(), None, "seed {seed}");
+    assert!(hosts.all.iter().all(|station| station.publications.is_idle()), "seed {seed}");
+    let kept: BTreeSet<_> = (0..HOSTS).flat_map(|index| hosts.published_on(index)).collect();
+    assert_eq!(kept, names.editions("").map(|(_, it)| it.body.value).collect(), "seed {seed}");
+    outcomes
+}

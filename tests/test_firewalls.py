@@ -74,3 +74,17 @@ def test_names_work_soon_after_a_long_silent_cut_has_healed(start, connect, tmp_
     heal()
     with takes(at_most=3):
         assert worker.published(timeout=20) == []
+
+
+@isolated
+def test_status_names_the_pairs_between_which_only_short_packets_pass(start, connect, tmp_path):
+    cluster = start(3)
+    *sound, walled = cluster.nodes
+    worker = connect(sound[0])
+    assert worker.stats()["walled_off_pairs"] == []
+    cut_off([walled], sound, "meta length > 4000 drop")
+    pairs = {frozenset([walled.id, node.id]) for node in sound}
+    eventually(lambda: set(map(frozenset, worker.stats()["walled_off_pairs"])) == pairs, 30)
+    assert "walled off" in command("status", node=sound[1]).stdout
+    heal()
+    eventually(lambda: worker.stats()["walled_off_pairs"] == [], 30)

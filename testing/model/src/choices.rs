@@ -206,7 +206,7 @@ impl Exploration {
             steps.push(Step::Restart(id));
             steps.extend(view.members.keys().any(|other| *other != id).then_some(Step::Dead(id)));
         }
-        if !self.cluster.registry.proposal.is_empty() && view.members.len() > 1 {
+        if !self.cluster.log.proposal.is_empty() && view.members.len() > 1 {
             let losses = view.members.keys().flat_map(|id| [Change::Expel(*id), Change::Dead(*id)]);
             steps.extend(losses.map(Step::CommitAnd));
         }
@@ -224,7 +224,7 @@ impl Model for Exploration {
 
     fn owed_steps(&self) -> Vec<Step> {
         let mut steps = self.cluster.owed_steps();
-        if self.left.early_repairs || !self.cluster.registry.proposal.is_empty() {
+        if self.left.early_repairs || !self.cluster.log.proposal.is_empty() {
             steps.extend(self.cluster.repair_steps());
         }
         steps
@@ -272,7 +272,7 @@ impl Model for Exploration {
             }
             Step::Work(worker, op) => format!("{worker}: {op:?}"),
             Step::Commit | Step::CommitAnd(_) => {
-                format!("{step:?}: {:?}", self.cluster.registry.proposal)
+                format!("{step:?}: {:?}", self.cluster.log.proposal)
             }
             other => format!("{other:?}"),
         }

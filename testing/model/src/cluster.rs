@@ -1,4 +1,4 @@
-//! Real nodes, a queue for each ordered pair of them, and a registry that is just a list of views.
+//! Real nodes, a queue for each ordered pair of them, and a log that is just a list of views.
 //!
 //! An expelled node is not told. It goes on in its old view, which covers a crash too: that is the
 //! run in which it does nothing more until everyone has cut it off.
@@ -16,8 +16,8 @@ use crate::{
     nests::NestFlaw,
     oracle::Oracle,
     profile,
-    registry::Registry,
     shared::Shared,
+    views::Views,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,7 +40,7 @@ pub enum Step {
     Timer(NodeId),
     /// A minute passes on every node.
     Wait,
-    /// A node that believes this of its peers, rightly or not, asks the registry for changes...
+    /// A node that believes this of its peers, rightly or not, asks the log for changes...
     Propose(NodeId, Health),
     /// ...and they are made any time later, even after other views.
     Commit,
@@ -61,7 +61,7 @@ pub enum Step {
 
 #[derive(Clone, Hash)]
 pub struct Cluster {
-    pub(crate) registry: Shared<Registry>,
+    pub(crate) log: Shared<Views>,
     pub(crate) machines: Vec<Shared<Machine>>,
     /// By sender and receiver, then oldest first.
     pub(crate) letters: Vec<((NodeId, NodeId), Letter)>,
@@ -72,7 +72,7 @@ pub struct Cluster {
 impl Cluster {
     /// Nodes 1 to `nodes`, at rest, with one worker each.
     pub fn new(nodes: usize, settings: Settings) -> Self {
-        Self::found(Registry::new(nodes, settings))
+        Self::found(Views::new(nodes, settings))
     }
 
     /// The same, with only the groups that have these keepers, of which the first owns each.
@@ -82,12 +82,12 @@ impl Cluster {
         settings: Settings,
     ) -> Self {
         let groups = groups.iter().map(|keepers| keepers.map(NodeId).to_vec());
-        Self::found(Registry::lean(nodes, groups, Settings { copies: COPIES, ..settings }))
+        Self::found(Views::lean(nodes, groups, Settings { copies: COPIES, ..settings }))
     }
 
-    /// The registry's view, which some nodes may not have yet.
+    /// The log's view, which some nodes may not have yet.
     pub fn view(&self) -> &View {
-        self.registry.view()
+        self.log.view()
     }
 
     pub fn node(&self, id: NodeId) -> &Node {
@@ -131,7 +131,7 @@ impl Cluster {
             }
             Step::Propose(node, ref health) => {
                 let changes = self.admissible(node, self.node(node).wanted_changes(health));
-                self.registry.edit(|registry| registry.proposal = changes);
+                self.log.edit(|log| log.proposal = changes);
             }
             Step::Commit => self.commit(None)?,
             Step::CommitAnd(ref change) => self.commit(Some(change.clone()))?,
@@ -162,7 +162,7 @@ impl Cluster {
             let peers = view.members.keys().filter(|peer| **peer != node);
             let has_update = |to| !effect(machine, &Input::Flush(to)).letters.is_empty();
             steps.extend(peers.filter(|to| has_update(**to)).map(|to| Step::Flush(node, *to)));
-            let later = self.registry.views[view.number as usize..].iter();
+            let later = self.log.views[view.number as usize..].iter();
             let later = later.filter(|view| view.members.contains_key(&node));
             steps.extend(later.map(|view| Step::Install(node, view.number)));
             for (&value, (sources, _)) in &machine.pulls {
@@ -175,7 +175,7 @@ impl Cluster {
 
     /// The steps by which members that hear everyone repair, drain and retire their groups.
     pub fn repair_steps(&self) -> Vec<Step> {
-        if !self.registry.proposal.is_empty() {
+        if !self.log.proposal.is_empty() {
             return vec![Step::Commit];
         }
         let health = Health::default();
@@ -188,7 +188,7 @@ impl Cluster {
     /// The proposals that members would make if they doubted healthy peers.
     pub(crate) fn false_alarms(&self) -> Vec<Step> {
         let mut steps = Vec::new();
-        for machine in self.members().filter(|_| self.registry.proposal.is_empty()) {
+        for machine in self.members().filter(|_| self.log.proposal.is_empty()) {
             let (node, mut seen) = (machine.node.id(), vec![Vec::new()]);
             for (health, changes) in alarms(machine).iter() {
                 let changes = self.admissible(node, changes.clone());
@@ -218,15 +218,14 @@ impl Cluster {
         let is_cut_off = |id| self.members().all(|member| member.node.view().has_expelled(id));
         let ids = self.machines.iter().map(|machine| machine.node.id());
         let expelled: Vec<NodeId> = ids.filter(|id| !self.is_member(*id)).collect();
-        if expelled.iter().all(|id| is_cut_off(*id)) && !self.registry.settings.has(Flaw::NoCutOff)
-        {
+        if expelled.iter().all(|id| is_cut_off(*id)) && !self.log.settings.has(Flaw::NoCutOff) {
             expelled.into_iter().for_each(|id| _ = self.stop(id));
         }
     }
 
-    fn found(registry: Registry) -> Self {
+    fn found(log: Views) -> Self {
         let mut cluster = Self {
-            registry: Shared::new(registry),
+            log: Shared::new(log),
             machines: Vec::new(),
             letters: Vec::new(),
             oracle: Shared::new(Oracle::default()),
@@ -241,7 +240,7 @@ impl Cluster {
     }
 
     fn add_machine(&mut self, id: NodeId, store: Store, bytes: BTreeSet<ValueId>, now: Time) {
-        let node = Node::new(id, self.view(), self.registry.settings.clone(), store);
+        let node = Node::new(id, self.view(), self.log.settings.clone(), store);
         self.machines.push(Shared::new(Machine::new(node, bytes, now)));
     }
 
@@ -266,7 +265,7 @@ impl Cluster {
         profile: Profile,
         dead: Option<NodeId>,
     ) -> Result<NodeId, Violation> {
-        let struck = dead.filter(|old| self.registry.profile_of(*old).store != profile.store);
+        let struck = dead.filter(|old| self.log.profile_of(*old).store != profile.store);
         let changes = struck.map(Change::Dead).into_iter().chain([Change::Join(profile)]);
         self.publish(changes.collect(), dead)?;
         Ok(*self.view().members.keys().last().expect("a node has just joined"))
@@ -289,9 +288,9 @@ impl Cluster {
     }
 
     fn restart(&mut self, old: NodeId) -> Result<(), Violation> {
-        let Profile { address, store, .. } = self.registry.profile_of(old).clone();
+        let Profile { address, store, .. } = self.log.profile_of(old).clone();
         let mut profile = Profile { address, ..self.unused_profile() };
-        if self.registry.settings.has(Flaw::SameStoreAfterRestart) {
+        if self.log.settings.has(Flaw::SameStoreAfterRestart) {
             profile.store = store;
         }
         if self.machine(old).is_some() {
@@ -317,7 +316,7 @@ impl Cluster {
     /// Leaves out the changes that could have no effect, and the groups that a lean cluster can spare.
     fn admissible(&self, node: NodeId, mut changes: Vec<Change>) -> Vec<Change> {
         let is_current = self.node(node).view().number == self.view().number;
-        let mut groups_allowed = match self.registry.is_lean {
+        let mut groups_allowed = match self.log.is_lean {
             _ if !is_current => 0,
             true => usize::from(self.has_put_out_of_groups(node)),
             false => usize::MAX,
@@ -340,19 +339,19 @@ impl Cluster {
 
     fn commit(&mut self, other: Option<Change>) -> Result<(), Violation> {
         let dead = if let Some(Change::Dead(node)) = other { Some(node) } else { None };
-        let mut changes = self.registry.edit(|registry| std::mem::take(&mut registry.proposal));
+        let mut changes = self.log.edit(|log| std::mem::take(&mut log.proposal));
         changes.extend(other);
         self.publish(changes, dead)
     }
 
     /// `dead` is the node, if any, whose death the changes report.
     fn publish(&mut self, changes: Vec<Change>, dead: Option<NodeId>) -> Result<(), Violation> {
-        self.registry.edit(|registry| registry.publish(changes));
+        self.log.edit(|log| log.publish(changes));
         self.check_new_view(dead)
     }
 
     fn install_view(&mut self, node: NodeId, number: u64) -> Result<(), Violation> {
-        let view = self.registry.views[number as usize - 1].clone();
+        let view = self.log.views[number as usize - 1].clone();
         self.give(node, &Input::Install(&view)).map(drop)
     }
 

@@ -12,11 +12,11 @@ mod machine;
 mod nests;
 mod oracle;
 mod published;
-mod registry;
 mod script;
 mod search;
 mod shared;
 mod station;
+mod views;
 mod walk;
 
 pub use choices::{Budget, Exploration, Kind};

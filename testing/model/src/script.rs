@@ -117,7 +117,7 @@ impl Cluster {
         self.deliver(from, to);
     }
 
-    /// The worker's node catches up with the registry.
+    /// The worker's node catches up with the log.
     pub fn install(&mut self, worker: WorkerId) {
         self.step(Step::Install(worker.node, self.view().number));
     }
@@ -129,7 +129,7 @@ impl Cluster {
     /// Publishes what the worker's node wants, given this belief. Returns whether it wanted anything.
     pub fn grant(&mut self, worker: WorkerId, health: &Health) -> bool {
         self.step(Step::Propose(worker.node, health.clone()));
-        let is_wanted = !self.registry.proposal.is_empty();
+        let is_wanted = !self.log.proposal.is_empty();
         if is_wanted {
             self.step(Step::Commit);
         }

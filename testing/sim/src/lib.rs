@@ -1,6 +1,6 @@
 //! A whole cluster of real [`moorings_protocol::Host`]s on one thread, replayable from a seed.
 //!
-//! - [`cluster`] plays everything around the protocol: time, the network, the registry and bytes.
+//! - [`cluster`] plays everything around the protocol: time, the network, the log and bytes.
 //! - [`trial`] draws a load and faults from a seed, and has an oracle judge every step.
 //! - [`load`] runs a steady load at full size, and counts what it costs.
 

@@ -75,15 +75,15 @@ impl Crowd {
     }
 
     fn aimed_groups(&self) -> usize {
-        self.cluster.registry.view.groups.values().filter(|group| group.aim.is_some()).count()
+        self.cluster.log.view.groups.values().filter(|group| group.aim.is_some()).count()
     }
 
     fn view_bytes(&self) -> usize {
-        postcard::to_stdvec(&self.cluster.registry.view).unwrap().len()
+        postcard::to_stdvec(&self.cluster.log.view).unwrap().len()
     }
 
     fn views(&self) -> u64 {
-        self.cluster.registry.view.number
+        self.cluster.log.view.number
     }
 
     /// Returns how many views there have been since the mark.
@@ -107,7 +107,7 @@ impl Crowd {
     /// How many groups name each member.
     fn loads(&self) -> BTreeMap<NodeId, usize> {
         let mut loads = BTreeMap::new();
-        for node in self.cluster.registry.view.groups.values().flat_map(|group| group.named()) {
+        for node in self.cluster.log.view.groups.values().flat_map(|group| group.named()) {
             *loads.entry(node).or_default() += 1;
         }
         loads
@@ -117,7 +117,7 @@ impl Crowd {
     /// the slowest waited, and the most groups that any one host took on.
     fn lose_a_host(&mut self) -> (Duration, usize) {
         let (dead, mark, loads) = (self.workers[0].node, self.mark(), self.loads());
-        let view = self.cluster.registry.view.clone();
+        let view = self.cluster.log.view.clone();
         self.cluster.crash(0);
         for (host, handle) in self.handles.clone() {
             if host != 0 && view.group_of(handle.value).unwrap().names(dead) {

@@ -42,7 +42,7 @@ fn result(cluster: &Cluster) -> Option<&Result<Outcome, Reason>> {
 #[test]
 fn a_newcomer_replaces_nobody_in_the_view_that_calls_it_dead() {
     let cluster = Cluster::started(0, 2, Settings { copies: 1, ..Settings::default() });
-    let (keeper, newcomer, view) = (node(&cluster, 0), node(&cluster, 1), &cluster.registry.view);
+    let (keeper, newcomer, view) = (node(&cluster, 0), node(&cluster, 1), &cluster.log.view);
     let (group, first) = view.open_groups_of(keeper).next().unwrap();
     let step = |epoch, step| Change::Step { group, epoch, step };
     let view = view.after([step(first.epoch, Step::Recruit(Some(newcomer)))]);
@@ -68,8 +68,8 @@ fn a_put_fails_at_once_if_it_has_no_group_and_every_other_member_is_being_draine
 fn a_put_goes_round_a_backup_that_is_called_dead_and_does_not_wait_for_the_repair() {
     let mut cluster = Cluster::started(0, 4, Settings::default());
     let first = begin_put(&mut cluster).unwrap();
-    let backup = cluster.registry.view.group_of(first).unwrap().followers().next().unwrap();
-    cluster.crash(cluster.registry.machine_of(backup));
+    let backup = cluster.log.view.group_of(first).unwrap().followers().next().unwrap();
+    cluster.crash(cluster.log.machine_of(backup));
 
     order_and_wait(&mut cluster, Change::Dead(backup));
     assert!(matches!(result(&cluster), Some(Ok(Outcome::Handle(saved))) if saved.value != first));

@@ -38,7 +38,7 @@ impl Cluster {
 
     /// `dead` is the node, if any, whose death the view reports.
     pub(crate) fn check_new_view(&self, dead: Option<NodeId>) -> Result<(), Violation> {
-        let (old, new) = (self.registry.view_before(), self.view());
+        let (old, new) = (self.log.view_before(), self.view());
         for (id, before) in &old.groups {
             let mut living = before.keepers.iter().filter(|keeper| Some(**keeper) != dead);
             match new.groups.get(id) {

@@ -160,7 +160,7 @@ impl Cluster {
     pub(super) fn may_linger(&self, facts: &TicketFacts) -> bool {
         let Ticket { id, kind, .. } = &facts.ticket;
         let is_present = |node| {
-            let store = self.registry.profile_of(node).store;
+            let store = self.log.profile_of(node).store;
             self.view().members.values().any(|member| member.profile.store == store)
         };
         // A host goes on cancelling an open ticket in its next membership.

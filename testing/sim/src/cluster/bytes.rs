@@ -131,7 +131,7 @@ impl Cluster {
     }
 
     pub(super) fn answer_pull(&mut self, request: Request) {
-        let (puller, server) = (request.machine, self.registry.machine_of(request.source));
+        let (puller, server) = (request.machine, self.log.machine_of(request.source));
         let reached = !self.is_cut(puller, server)
             && !self.is_cut(server, puller)
             && self.machines[server].paused_until <= self.now

@@ -103,7 +103,7 @@ impl Log {
 
 impl Cluster {
     pub fn arbiters(&self) -> std::ops::Range<usize> {
-        self.machines.len()..self.registry.places.len()
+        self.machines.len()..self.log.places.len()
     }
 
     /// The place of a process that takes itself for the leader.
@@ -111,13 +111,13 @@ impl Cluster {
         let leads = |(place, it): (usize, &Place)| {
             (it.control.as_ref()?.status().leader?.address == place.to_string()).then_some(place)
         };
-        self.registry.places.iter().enumerate().find_map(leads)
+        self.log.places.iter().enumerate().find_map(leads)
     }
 
     /// Whether every set of voters that is in force, or on its way, would keep a majority without the
     /// process at this place.
     pub fn can_spare(&self, place: usize) -> bool {
-        let controls = self.registry.places.iter().map(|it| it.control.as_ref());
+        let controls = self.log.places.iter().map(|it| it.control.as_ref());
         let runs = |profile: &Profile| {
             let at = place_at(&profile.address);
             at != place && self.stores.get(at) == Some(&Some(profile.store))
@@ -132,7 +132,7 @@ impl Cluster {
     }
 
     pub fn pause_arbiter(&mut self, place: usize, until: Time) {
-        let paused_until = &mut self.registry.places[place].paused_until;
+        let paused_until = &mut self.log.places[place].paused_until;
         *paused_until = until.max(*paused_until);
     }
 
@@ -151,12 +151,12 @@ impl Cluster {
     /// The first process that may vote founds the cluster, as a launcher's would.
     pub(super) fn start_control(&mut self, place: usize, profile: Profile) {
         let is_arbiter = self.arbiters().contains(&place);
-        let (seeds, voters) = match self.registry.voters {
+        let (seeds, voters) = match self.log.voters {
             Voters::Arbiters(count) => (self.arbiters(), count),
             Voters::Hosts(count) => (0..self.machines.len(), count),
         };
-        let founds = seeds.contains(&place) && !self.registry.is_founded;
-        self.registry.is_founded |= founds;
+        let founds = seeds.contains(&place) && !self.log.is_founded;
+        self.log.is_founded |= founds;
         self.stores[place] = Some(profile.store);
         let join = seeds.map(|seed| seed.to_string()).collect();
         let (settings, seed) = (self.settings.clone(), self.rng.u64(..));
@@ -165,22 +165,21 @@ impl Cluster {
         let now = self.now + clock_ahead;
         let control =
             if founds { Control::found(now, config, voters) } else { Control::new(now, config) };
-        let it = &mut self.registry.places[place];
+        let it = &mut self.log.places[place];
         (it.control, it.clock_ahead, it.poll_at) = (Some(control), clock_ahead, Time::MAX);
         it.life += 1;
         self.poll_control_at(place, self.now);
     }
 
     pub(super) fn end_control(&mut self, place: usize) {
-        let it = &mut self.registry.places[place];
+        let it = &mut self.log.places[place];
         (it.control, it.life) = (None, it.life + 1);
         self.stores[place] = None;
     }
 
     /// Says whether the process may stop now, having asked it to give up any vote.
     pub(super) fn resign(&mut self, place: usize) -> bool {
-        let Place { control: Some(control), clock_ahead, .. } = &mut self.registry.places[place]
-        else {
+        let Place { control: Some(control), clock_ahead, .. } = &mut self.log.places[place] else {
             return true;
         };
         control.resign(self.now + *clock_ahead);
@@ -190,14 +189,14 @@ impl Cluster {
     }
 
     pub(super) fn tell_log(&mut self, machine: usize, message: ToLog) {
-        let Place { control, clock_ahead, .. } = &mut self.registry.places[machine];
+        let Place { control, clock_ahead, .. } = &mut self.log.places[machine];
         control.iter_mut().for_each(|it| it.on_host(self.now + *clock_ahead, message.clone()));
         self.poll_control_at(machine, self.now);
     }
 
     pub(super) fn visit_control(&mut self, visit: Visit) {
         let (now, place) = (self.now, visit.place);
-        let it = &mut self.registry.places[place];
+        let it = &mut self.log.places[place];
         let paused_until = self.machines.get(place).map_or(it.paused_until, |m| m.paused_until);
         let Some(control) = it.control.as_mut().filter(|_| visit.life.is_none_or(|l| l == it.life))
         else {
@@ -226,7 +225,7 @@ impl Cluster {
     }
 
     fn poll_control_at(&mut self, place: usize, at: Time) {
-        let it = &mut self.registry.places[place];
+        let it = &mut self.log.places[place];
         if at < it.poll_at {
             it.poll_at = at;
             let visit = Visit { place, life: Some(it.life), packet: None };
@@ -236,7 +235,7 @@ impl Cluster {
 
     /// Packets go over TCP, so they need both directions, and keep their order unless it starts afresh.
     fn send_packet(&mut self, from: usize, route: Route, bytes: Vec<u8>) {
-        let own = u64::from(self.registry.places[from].life) << PLACE_BITS | from as u64;
+        let own = u64::from(self.log.places[from].life) << PLACE_BITS | from as u64;
         let (place, life, back) = match route {
             Route::Address(address) => (place_at(&address), None, Route::Caller(own)),
             Route::Caller(caller) => {
@@ -244,9 +243,9 @@ impl Cluster {
                 (place as usize, Some(life as u32), Route::Address(from.to_string()))
             }
         };
-        self.registry.bytes_sent += bytes.len() as u64;
+        self.log.bytes_sent += bytes.len() as u64;
         let is_shut_off = |place: usize| {
-            self.machines.get(place).is_some_and(|it| it.cut_from_registry_until > self.now)
+            self.machines.get(place).is_some_and(|it| it.cut_from_log_until > self.now)
         };
         if is_shut_off(from)
             || is_shut_off(place)
@@ -256,14 +255,14 @@ impl Cluster {
             return;
         }
         let mut at = self.now + self.latency();
-        let Log { failing_until, failure_chance, .. } = self.registry;
+        let Log { failing_until, failure_chance, .. } = self.log;
         if failing_until > self.now && self.rng.f64() < failure_chance {
             if self.rng.u8(..4) > 0 {
                 return;
             }
             at += seconds_between(&mut self.rng, 0.001, 60.0);
         } else {
-            let last = self.registry.arrivals.entry((from, place)).or_default();
+            let last = self.log.arrivals.entry((from, place)).or_default();
             *last = at.max(*last);
             at = *last;
         }
@@ -274,8 +273,8 @@ impl Cluster {
     fn feed_host(&mut self, place: usize, input: FromLog) {
         self.record(&input);
         let Some(machine) = self.machines.get(place) else { return };
-        let (slow_until, delay) = machine.slow_registry;
-        let fed_at = &mut self.registry.places[place].fed_at;
+        let (slow_until, delay) = machine.slow_log;
+        let fed_at = &mut self.log.places[place].fed_at;
         *fed_at =
             (*fed_at).max(self.now + if self.now < slow_until { delay } else { Duration::ZERO });
         let after = *fed_at - self.now;
@@ -284,7 +283,7 @@ impl Cluster {
 
     /// Whoever is first to be given an entry says what it is, and all others must be given the same.
     fn record(&mut self, input: &FromLog) {
-        let log = &mut self.registry;
+        let log = &mut self.log;
         let (index, entry) = match input {
             FromLog::Snapshot(table) => {
                 log.table.get_or_insert_with(|| *table.clone());

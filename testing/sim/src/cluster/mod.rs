@@ -102,7 +102,7 @@ pub struct Cluster {
     pub settings: Settings,
     pub machines: Vec<Machine>,
     pub network: Network,
-    pub registry: Log,
+    pub log: Log,
     pub notices: VecDeque<Notice>,
     /// Copies may be damaged, so the driver reports each source that lacks a value.
     pub has_disks: bool,
@@ -126,10 +126,10 @@ pub struct Machine {
     pub process: Option<Process>,
     pub rack: Option<String>,
     pub paused_until: Time,
-    pub cut_from_registry_until: Time,
+    pub cut_from_log_until: Time,
     pub full_until: Time,
     /// Until that time, what the log says takes this much longer to reach its host.
-    pub slow_registry: (Time, Duration),
+    pub slow_log: (Time, Duration),
     /// How often the whole machine has started again. Each time, its port is a new seat.
     pub reboots: u64,
     /// Counts boots and crashes, so that nothing meant for one process reaches the next.
@@ -187,7 +187,7 @@ impl Cluster {
     pub fn new(seed: u64, machines: usize, settings: Settings, voters: Voters) -> Self {
         let mut cluster = Self {
             now: Time::ZERO,
-            registry: Log::new(&settings, machines, voters),
+            log: Log::new(&settings, machines, voters),
             settings,
             machines: (0..machines).map(|_| Machine::default()).collect(),
             network: Network::default(),
@@ -270,8 +270,8 @@ impl Cluster {
 
     /// Whether the process that joined as this node still runs, as that member or not.
     pub fn is_alive(&self, node: NodeId) -> bool {
-        let process = self.machines[self.registry.machine_of(node)].process.as_ref();
-        process.is_some_and(|process| process.id == self.registry.process_of(node))
+        let process = self.machines[self.log.machine_of(node)].process.as_ref();
+        process.is_some_and(|process| process.id == self.log.process_of(node))
     }
 
     /// Whether the machine runs, and can show that it is a member. If not, workers must wait.
@@ -283,8 +283,8 @@ impl Cluster {
     /// Whether the machine's host has left the cluster for good, and has given up any vote.
     pub fn has_left(&mut self, machine: usize) -> bool {
         let Some(process) = self.machines[machine].process.as_ref() else { return false };
-        let mut members = self.registry.view.members.keys();
-        let is_member = members.any(|node| self.registry.process_of(*node) == process.id);
+        let mut members = self.log.view.members.keys();
+        let is_member = members.any(|node| self.log.process_of(*node) == process.id);
         let is_running = self.machines[machine].paused_until <= self.now;
         process.is_leaving
             && process.node.is_none()
@@ -309,7 +309,7 @@ impl Cluster {
 
     /// Some probe is always under way, so each link has until its next to be empty.
     fn check_links_drain(&mut self) -> Verdict {
-        let (view, until) = (self.registry.view.clone(), self.now + self.settings.repair_after / 2);
+        let (view, until) = (self.log.view.clone(), self.now + self.settings.repair_after / 2);
         let to_all = |machine| view.members.keys().map(move |peer| (machine, *peer));
         let mut links: Vec<_> = (0..self.machines.len()).flat_map(to_all).collect();
         loop {

@@ -86,7 +86,7 @@ impl Cluster {
 
     pub(super) fn seek(&mut self, machine: usize, members: Vec<NodeId>) {
         for member in members {
-            let other = self.registry.machine_of(member);
+            let other = self.log.machine_of(member);
             let is_running = self.is_alive(member) && self.machines[other].paused_until <= self.now;
             if is_running && !self.is_cut(machine, other) && !self.is_cut(other, machine) {
                 self.process(machine).host.on_reached(member);
@@ -211,12 +211,12 @@ impl Cluster {
 
     fn reset_soon(&mut self, writer: NodeId, connection: &Shared) {
         let after = seconds_between(&mut self.rng, 0.05, 1.5);
-        self.plan(self.registry.machine_of(writer), after, Input::Reset(connection.clone()));
+        self.plan(self.log.machine_of(writer), after, Input::Reset(connection.clone()));
     }
 
     fn send_segment(&mut self, machine: usize, connection: &Shared, mut bytes: Vec<u8>) {
         let (from, to) = (connection.borrow().from, connection.borrow().to);
-        let (target, mishaps) = (self.registry.machine_of(to), self.network.mishaps);
+        let (target, mishaps) = (self.log.machine_of(to), self.network.mishaps);
         if self.is_cut(machine, target) || self.happens(mishaps.loss) {
             return self.reset_soon(from, connection);
         }

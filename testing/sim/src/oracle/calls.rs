@@ -229,7 +229,7 @@ impl Oracle {
         self.ending.retain(|ticket, loaders| {
             !loaders.iter().any(|loader| {
                 let host = *self.returned_as.get(loader).unwrap_or(loader);
-                let node = cluster.node(cluster.registry.machine_of(host));
+                let node = cluster.node(cluster.log.machine_of(host));
                 node.is_some_and(|node| node.id() == host && !node.is_ending(*ticket))
             })
         });
@@ -303,7 +303,7 @@ impl Oracle {
                 let state = &self.tickets[*index];
                 !self.must_hold(state, cluster.now)
             }
-            (_, Reason::Behind) => node.view().number < cluster.registry.view.number,
+            (_, Reason::Behind) => node.view().number < cluster.log.view.number,
             _ => false,
         }
     }

@@ -25,7 +25,7 @@ impl Oracle {
     pub(super) fn on_damaged(&mut self, cluster: &Cluster, machine: usize, id: ValueId) {
         self.value(id).damaged_on |= 1 << machine;
         self.damaged.insert(id);
-        self.note_doomed(cluster, &cluster.registry.view);
+        self.note_doomed(cluster, &cluster.log.view);
     }
 
     /// A step of the view that left the last good copy behind would be the protocol's fault, so the
@@ -34,7 +34,7 @@ impl Oracle {
         let is_dead = |keeper| self.is_dead(cluster, keeper);
         let had_good_copy = |id: ValueId| {
             let mut keepers = before.group_of(id).into_iter().flat_map(|group| &group.keepers);
-            keepers.any(|k| !is_dead(*k) && cluster.can_read(cluster.registry.machine_of(*k), id))
+            keepers.any(|k| !is_dead(*k) && cluster.can_read(cluster.log.machine_of(*k), id))
         };
         let is_doomed = |id: &&ValueId| !had_good_copy(**id) && !has_good_copy(cluster, **id);
         for id in self.damaged.iter().filter(is_doomed).copied().collect::<Vec<_>>() {
@@ -84,10 +84,10 @@ impl Oracle {
     /// Statement 4. Nobody can know of damage that has not been read, or that the newcomer has just
     /// died or been called dead. So those copies count after the step.
     pub(super) fn check_none_left_behind(&self, cluster: &Cluster, before: &View) -> Verdict {
-        let machine = |keeper: &NodeId| cluster.registry.machine_of(*keeper);
+        let machine = |keeper: &NodeId| cluster.log.machine_of(*keeper);
         let is_alive = |keeper: &&NodeId| !self.is_dead(cluster, **keeper);
         for &id in &self.damaged {
-            let [old, new] = [before, &cluster.registry.view]
+            let [old, new] = [before, &cluster.log.view]
                 .map(|view| view.group_of(id).map_or(&[][..], |group| &group.keepers));
             let had = old.iter().filter(is_alive).filter(|k| cluster.can_read(machine(k), id));
             let has = new.iter().filter(|k| match self.is_dead(cluster, **k) {

@@ -38,8 +38,8 @@ impl Oracle {
     }
 
     pub(super) fn silent_members(&self, cluster: &Cluster) -> Machines {
-        let members = cluster.registry.view.members.keys();
-        (members.map(|node| (node, cluster.registry.machine_of(*node))))
+        let members = cluster.log.view.members.keys();
+        (members.map(|node| (node, cluster.log.machine_of(*node))))
             .filter(|(node, m)| self.is_lost(**node) || self.troubled_since(Some(*m), cluster.now))
             .fold(0, |set, (_, machine)| set | 1 << machine)
     }
@@ -61,7 +61,7 @@ impl Oracle {
 
     pub(super) fn on_condemned(&mut self, cluster: &Cluster, view: &View, node: NodeId) -> Verdict {
         self.check_deserves_expulsion(cluster, view, node, self.renewed_at[&node])?;
-        let process = cluster.machines[cluster.registry.machine_of(node)].process.as_ref();
+        let process = cluster.machines[cluster.log.machine_of(node)].process.as_ref();
         let answers = !self.is_lost(node) && process.is_some_and(|p| p.lease_until > cluster.now);
         ensure!(!answers, SilentExpelled, "{node} was expelled while it may answer its workers");
         self.must_stop_at.insert(node, cluster.now);
@@ -71,8 +71,8 @@ impl Oracle {
 
     /// A host may end its own membership, on the grounds on which the log might.
     pub(super) fn check_those_that_have_ended(&mut self, cluster: &Cluster) -> Verdict {
-        for &node in cluster.registry.view.members.keys() {
-            let running = cluster.node(cluster.registry.machine_of(node)).map(Node::id);
+        for &node in cluster.log.view.members.keys() {
+            let running = cluster.node(cluster.log.machine_of(node)).map(Node::id);
             if running == Some(node) {
                 self.have_run.insert(node);
             } else if self.have_run.contains(&node) && cluster.is_alive(node) && !self.is_lost(node)
@@ -80,7 +80,7 @@ impl Oracle {
                 let leased = self.leased_at.get(&node).copied().unwrap_or_default();
                 self.check_deserves_expulsion(
                     cluster,
-                    &cluster.registry.view,
+                    &cluster.log.view,
                     node,
                     leased.max(self.joined_at[&node]),
                 )?;
@@ -101,11 +101,11 @@ impl Oracle {
         if self.is_lost(node) || self.was_stranded(cluster, view, node) {
             return Ok(());
         }
-        let machine = cluster.registry.machine_of(node);
+        let machine = cluster.log.machine_of(node);
         // One that has only just left may have been counted.
         let renewing = self.renewed_at.iter().filter(|(_, at)| **at > renewed + GRACE);
-        let renewing = renewing
-            .fold(0, |set: Machines, (node, _)| set | 1 << cluster.registry.machine_of(*node));
+        let renewing =
+            renewing.fold(0, |set: Machines, (node, _)| set | 1 << cluster.log.machine_of(*node));
         let renewing = (renewing & !(1 << machine)).count_ones() as usize;
         let judges = (0..cluster.machines.len()).filter(|judge| *judge != machine);
         let unheard = judges.map(|judge| self.longest_unheard(cluster, node, judge, renewed)).max();
@@ -154,7 +154,7 @@ impl Oracle {
         judge: usize,
         renewed: Time,
     ) -> Duration {
-        let machine = cluster.registry.machine_of(node);
+        let machine = cluster.log.machine_of(node);
         let cuts =
             self.cuts.iter().filter(|(cut, _)| cut.contains(&machine) && cut.contains(&judge));
         let mishaps = self.troubles.iter().filter(|t| t.machine.is_none() && !t.stops_renewals);
@@ -175,7 +175,7 @@ impl Oracle {
     }
 
     pub(super) fn check_members(&mut self, cluster: &Cluster, before: &View) -> Verdict {
-        let view = &cluster.registry.view;
+        let view = &cluster.log.view;
         for node in view.members.keys().filter(|node| !before.members.contains_key(node)) {
             let is_new = self.renewed_at.insert(*node, cluster.now).is_none();
             ensure!(is_new, SilentExpelled, "{node} was used twice");
@@ -184,7 +184,7 @@ impl Oracle {
         }
         for &node in before.members.keys().filter(|node| !view.members.contains_key(node)) {
             // A process can ask to join and crash before it hears, so it never was anybody.
-            let machine = cluster.registry.machine_of(node);
+            let machine = cluster.log.machine_of(node);
             let never_ran = cluster.node(machine).is_none_or(|running| running.id() != node);
             let is_silent = cluster.now >= self.renewed_at[&node] + SILENT_IF_DEAD;
             let is_taken_for_dead = self.called_dead.contains(&node) && is_silent;
@@ -202,8 +202,8 @@ impl Oracle {
     }
 
     fn note_return(&mut self, cluster: &Cluster, node: NodeId) {
-        let registry = &cluster.registry;
-        let is_same = |old: &&NodeId| registry.process_of(**old) == registry.process_of(node);
+        let log = &cluster.log;
+        let is_same = |old: &&NodeId| log.process_of(**old) == log.process_of(node);
         self.returned_as.extend(self.joined_at.keys().filter(is_same).map(|old| (*old, node)));
         if self.drained.iter().any(|old| is_same(&old)) {
             self.drained.insert(node);
@@ -221,7 +221,7 @@ impl Oracle {
     /// For how long these two have been parted, up to now and with no break. That takes a cut, which
     /// the node's own pauses and mishaps on the whole network can prolong.
     fn parted_for(&self, cluster: &Cluster, node: NodeId, peer: NodeId) -> Option<Duration> {
-        let pair = [node, peer].map(|node| cluster.registry.machine_of(node));
+        let pair = [node, peer].map(|node| cluster.log.machine_of(node));
         let cuts = self.cuts.iter().filter(|(cut, _)| pair.iter().all(|m| cut.contains(m)));
         let cuts = cuts.map(|(_, during)| during);
         let prolongs = |t: &&Trouble| match t.machine {
@@ -246,8 +246,8 @@ impl Oracle {
     }
 
     pub(super) fn on_crash(&mut self, cluster: &Cluster, machine: usize, node: Option<NodeId>) {
-        let view = &cluster.registry.view;
-        let members = view.members.keys().filter(|m| cluster.registry.machine_of(**m) == machine);
+        let view = &cluster.log.view;
+        let members = view.members.keys().filter(|m| cluster.log.machine_of(**m) == machine);
         self.lost.extend(members.copied().chain(node));
         self.lose_workers(|_, worker| worker.machine == machine);
         self.stored.clone().into_iter().for_each(|value| self.remove_copy(machine, value));
@@ -261,9 +261,9 @@ impl Oracle {
             let was_watched = !self.troubled_since(Some(worker.machine), start);
             ensure!(!(is_due && was_watched), SilentExpelled, "{id} is silent since {start:?}");
         }
-        let members = &cluster.registry.view.members;
+        let members = &cluster.log.view.members;
         for node in members.keys() {
-            let (machine, renewed) = (cluster.registry.machine_of(*node), self.renewed_at[node]);
+            let (machine, renewed) = (cluster.log.machine_of(*node), self.renewed_at[node]);
             let hinders = |t: &Trouble| t.machine != Some(machine) && t.during.end > renewed;
             let was_watched = !self.troubles.iter().any(hinders)
                 && members.keys().any(|m| m < node && !self.is_lost(*m))

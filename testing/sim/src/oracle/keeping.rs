@@ -7,7 +7,7 @@
 //!
 //! Only a damaged disk excuses missing bytes, as [`super::damage`] says.
 //!
-//! The keepers are those of the registry's latest view, whether or not they have heard of it, and
+//! The keepers are those of the log's latest view, whether or not they have heard of it, and
 //! whether or not they are members. Which of them are alive, and what they store, is read from the
 //! machines. A keeper that an operator calls dead counts as dead for 2 and 3.
 
@@ -81,7 +81,7 @@ impl Oracle {
     }
 
     fn check_is_kept(&self, cluster: &Cluster, id: ValueId) -> Verdict {
-        let has_group = cluster.registry.view.group_of(id).is_some();
+        let has_group = cluster.log.view.group_of(id).is_some();
         let is_retired = !has_group && !self.lost_groups.contains(&id.group());
         ensure!(!is_retired, NotFreedEarly, "{id} is held, and its group has been retired");
         self.check_stays_lost(cluster, id)?;
@@ -98,7 +98,7 @@ impl Oracle {
 /// Statements 2 and 3.
 impl Oracle {
     pub(super) fn check_keepers(&mut self, cluster: &Cluster, before: &View) -> Verdict {
-        let view = &cluster.registry.view;
+        let view = &cluster.log.view;
         for (id, old) in &before.groups {
             if let Some(new) = view.groups.get(id) {
                 self.check_is_no_shorter(cluster, *id, old, new)?;
@@ -122,7 +122,7 @@ impl Oracle {
         cluster: &Cluster,
         fits_no_other: impl Fn(GroupId, &Group) -> bool,
     ) -> Verdict {
-        let (view, copies) = (&cluster.registry.view, cluster.settings.copies);
+        let (view, copies) = (&cluster.log.view, cluster.settings.copies);
         let stays = |node: &&NodeId| view.members.get(node).is_some_and(|member| !member.draining);
         let due = view.members.keys().filter(stays).count().min(copies);
         for (id, group) in &view.groups {
@@ -146,11 +146,9 @@ impl Oracle {
         let Some(fewer @ 1..) = due.checked_sub(new.keepers.len()) else {
             return Ok(());
         };
-        let registry = &cluster.registry;
+        let log = &cluster.log;
         let is_still_keeper = |node: NodeId| {
-            new.keepers
-                .iter()
-                .any(|keeper| registry.process_of(*keeper) == registry.process_of(node))
+            new.keepers.iter().any(|keeper| log.process_of(*keeper) == log.process_of(node))
         };
         let gone = old.keepers.iter().copied().filter(|keeper| !is_still_keeper(*keeper));
         let dead = gone.filter(|keeper| self.is_dead(cluster, *keeper)).count();
@@ -159,7 +157,7 @@ impl Oracle {
     }
 
     pub(super) fn is_dead(&self, cluster: &Cluster, keeper: NodeId) -> bool {
-        let is_struck = cluster.registry.view.profile_of(keeper).is_none();
+        let is_struck = cluster.log.view.profile_of(keeper).is_none();
         !cluster.is_alive(keeper) || self.called_dead.contains(&keeper) && is_struck
     }
 }
@@ -168,7 +166,7 @@ impl Cluster {
     /// Whether the group's keepers are in one rack, and its newcomer is in another and has been full.
     /// Nobody is told when room comes free, so such a member is tried a minute after it refused.
     pub fn tries_another_rack_again(&self, group: &Group) -> bool {
-        let machine = |node: &NodeId| &self.machines[self.registry.machine_of(*node)];
+        let machine = |node: &NodeId| &self.machines[self.log.machine_of(*node)];
         let rack = &machine(&group.keepers[0]).rack;
         group.keepers.len() == self.settings.copies
             && group.keepers.iter().all(|keeper| machine(keeper).rack == *rack)
@@ -182,6 +180,6 @@ impl Cluster {
 
 /// The machines of the value's keepers whose processes still run.
 pub(super) fn living_keepers(cluster: &Cluster, value: ValueId) -> impl Iterator<Item = usize> {
-    let keepers = cluster.registry.view.group_of(value).into_iter().flat_map(|g| &g.keepers);
-    keepers.filter(|node| cluster.is_alive(**node)).map(|node| cluster.registry.machine_of(*node))
+    let keepers = cluster.log.view.group_of(value).into_iter().flat_map(|g| &g.keepers);
+    keepers.filter(|node| cluster.is_alive(**node)).map(|node| cluster.log.machine_of(*node))
 }

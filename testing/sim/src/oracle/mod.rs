@@ -190,7 +190,7 @@ impl Oracle {
             }
             Notice::Ended(node) => self.on_ended(cluster, node)?,
             Notice::Crashed { machine, node } => {
-                self.note_doomed(cluster, &cluster.registry.view);
+                self.note_doomed(cluster, &cluster.log.view);
                 self.on_crash(cluster, machine, node);
             }
             other => {

@@ -1,6 +1,6 @@
 //! Promise 5: a copy of a value that nobody holds goes within 15 s.
 //!
-//! A silent host or registry can't be told from a partition. So while a host is silent, the values
+//! A silent host or log can't be told from a partition. So while a host is silent, the values
 //! that it keeps or may hold can wait, and so can the clean-up after an expulsion or a change of owner.
 
 use std::{collections::BTreeSet, time::Duration};
@@ -23,9 +23,9 @@ pub(super) struct CleanUp {
 
 impl Oracle {
     pub(super) fn note_clean_up(&mut self, cluster: &Cluster, before: &View) {
-        let (view, clean_up) = (&cluster.registry.view, &mut self.clean_up);
+        let (view, clean_up) = (&cluster.log.view, &mut self.clean_up);
         for node in before.members.keys().filter(|node| !view.members.contains_key(node)) {
-            clean_up.expelled |= 1 << cluster.registry.machine_of(*node);
+            clean_up.expelled |= 1 << cluster.log.machine_of(*node);
             clean_up.healthy_since = cluster.now;
         }
         for (id, group) in &view.groups {
@@ -37,7 +37,7 @@ impl Oracle {
     }
 
     pub(super) fn check_reclaimed(&mut self, cluster: &Cluster) -> Verdict {
-        let (now, view) = (cluster.now, &cluster.registry.view);
+        let (now, view) = (cluster.now, &cluster.log.view);
         let may_be_held = self.trace(now, Certainty::May);
         let silent = self.silent_members(cluster);
         let all_may_wait = self.troubled_since(None, now);
@@ -56,7 +56,7 @@ impl Oracle {
 
         self.forget_old_holders(cluster);
 
-        let machine_of = |node: NodeId| cluster.registry.machine_of(node);
+        let machine_of = |node: NodeId| cluster.log.machine_of(node);
         for id in &self.stored {
             let value = self.values.get_mut(id).expect("every value was once put");
             let owner = view.owner_of(*id).map_or(0, |owner| 1 << machine_of(owner));
@@ -81,8 +81,8 @@ impl Oracle {
     /// An expelled host stays away while it is cut off from most members. A partition is recorded as
     /// the trouble of only one of its sides, and this host may be on the other.
     fn note_who_is_kept_out(&mut self, cluster: &Cluster) {
-        let members = cluster.registry.view.members.keys();
-        let members: Vec<usize> = members.map(|node| cluster.registry.machine_of(*node)).collect();
+        let members = cluster.log.view.members.keys();
+        let members: Vec<usize> = members.map(|node| cluster.log.machine_of(*node)).collect();
         for machine in (0..cluster.machines.len()).filter(|machine| !members.contains(machine)) {
             let is_cut =
                 |peer: &&usize| cluster.is_cut(machine, **peer) || cluster.is_cut(**peer, machine);
@@ -115,7 +115,7 @@ impl Oracle {
     }
 
     fn roots_on(&self, cluster: &Cluster, machine: usize) -> Vec<Handle> {
-        let is_here = |worker: &WorkerId| cluster.registry.machine_of(worker.node) == machine;
+        let is_here = |worker: &WorkerId| cluster.log.machine_of(worker.node) == machine;
         let mut roots = Vec::new();
         for worker in self.workers.values().filter(|worker| worker.machine == machine) {
             roots.extend(worker.held().chain(worker.calls.values().flat_map(|c| &c.handles)));

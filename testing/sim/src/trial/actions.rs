@@ -161,7 +161,7 @@ impl Trial {
                 && view.groups.values().all(|group| group.owner.is_some());
             for &member in view.members.keys() {
                 self.run_until(self.cluster.now + self.shape.latency)?;
-                let machine = self.cluster.registry.machine_of(member);
+                let machine = self.cluster.log.machine_of(member);
                 let answers = self.cluster.is_serving(machine)
                     && self.cluster.node(machine).is_some_and(|node| node.id() == member);
                 is_finished &= answers
@@ -360,7 +360,7 @@ impl Trial {
         let bundle = self.pack(handles, ClientFlaw::NoNestInTicket);
         let (outer, handles) = (bundle.outer.len(), Vec::from_iter(bundle.all().copied()));
         for worker in &kept_for {
-            self.oracle.note_touched(&handles, self.cluster.registry.machine_of(worker.node));
+            self.oracle.note_touched(&handles, self.cluster.log.machine_of(worker.node));
         }
         let ticket =
             Ticket { id: TicketId { maker: id, serial: self.next_serial() }, kind, handles };

@@ -33,7 +33,7 @@ impl Trial {
         if !self.shape.is_aimed {
             return Vec::new();
         }
-        let view = self.cluster.registry.view.clone();
+        let view = self.cluster.log.view.clone();
         let last = view.members.keys().last().map_or(0, |node| node.0);
         let consumers: Vec<NodeId> = (0..[0, 1, 1, 1, 2, 5][self.rng.usize(..6)])
             .filter_map(|_| match self.rng.u8(..20) {
@@ -43,7 +43,7 @@ impl Trial {
             .collect();
         self.log(format_args!("it is aimed at {consumers:?}"));
         if let Some(&consumer) = consumers.iter().find(|node| view.knows_node(**node)) {
-            self.lay_strike(putter, self.cluster.registry.machine_of(consumer), size);
+            self.lay_strike(putter, self.cluster.log.machine_of(consumer), size);
         }
         consumers
     }

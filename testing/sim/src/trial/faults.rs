@@ -119,7 +119,7 @@ impl Trial {
                 self.cut(machine, other, ways, until);
             }
             (Fault::CallDead, Some(_)) => {
-                let view = &self.cluster.registry.view;
+                let view = &self.cluster.log.view;
                 let known: Vec<_> =
                     view.members.keys().chain(view.absent.keys()).copied().collect();
                 self.rng.choice(known).into_iter().for_each(|node| self.call_dead(machine, node));
@@ -138,7 +138,7 @@ impl Trial {
                 if self.cluster.arbiters().len() == 1 && self.rng.u8(..3) == 0 {
                     self.cluster.pause_arbiter(self.cluster.arbiters().start, until);
                 } else {
-                    let log = &mut self.cluster.registry;
+                    let log = &mut self.cluster.log;
                     log.failing_until = log.failing_until.max(until);
                     log.failure_chance = if self.rng.bool() { 1.0 } else { self.rng.f64() / 2.0 };
                 }
@@ -152,7 +152,7 @@ impl Trial {
                     self.pause(machine, until + later);
                 }
             }
-            (Fault::CutFromLog, _) => self.cut_from_registry(machine, until),
+            (Fault::CutFromLog, _) => self.cut_from_log(machine, until),
             (Fault::Isolation, _) => {
                 let side = self.side_with(machine);
                 self.isolate(&side, until);
@@ -178,7 +178,7 @@ impl Trial {
                 let node = self.any_member();
                 self.expel(machine, node);
                 if self.rng.bool() {
-                    self.cut_from_registry(self.cluster.registry.machine_of(node), until);
+                    self.cut_from_log(self.cluster.log.machine_of(node), until);
                 }
             }
             (Fault::Drain, Some(_)) => {
@@ -202,7 +202,7 @@ impl Trial {
 
     /// An operator's command lasts for a while, and is repeated until a node that has crashed is struck.
     pub(super) fn tell_of_deaths(&mut self, machine: usize) {
-        let (now, view) = (self.cluster.now, self.cluster.registry.view.clone());
+        let (now, view) = (self.cluster.now, self.cluster.log.view.clone());
         let is_over =
             |(from, _, ends): &mut (usize, NodeId, Time)| *from == machine && *ends <= now;
         for (_, node, _) in self.accusations.extract_if(.., is_over) {
@@ -234,20 +234,20 @@ impl Trial {
     }
 
     fn first_members_machine(&self) -> usize {
-        let registry = &self.cluster.registry;
-        let first = registry.view.members.keys().find(|node| self.cluster.is_alive(**node));
-        first.map_or(0, |first| registry.machine_of(*first))
+        let log = &self.cluster.log;
+        let first = log.view.members.keys().find(|node| self.cluster.is_alive(**node));
+        first.map_or(0, |first| log.machine_of(*first))
     }
 
     fn slow_the_log(&mut self, machine: usize, until: Time) {
         let delay = seconds_between(&mut self.rng, 0.05, 0.4);
-        self.cluster.machines[machine].slow_registry = (until, delay);
+        self.cluster.machines[machine].slow_log = (until, delay);
         self.note_trouble(Some(machine), until + delay, false);
     }
 
     pub(super) fn isolate(&mut self, side: &[usize], until: Time) {
         self.partition(side, true, true, until);
-        side.iter().for_each(|machine| self.cut_from_registry(*machine, until));
+        side.iter().for_each(|machine| self.cut_from_log(*machine, until));
     }
 
     pub(super) fn fill(&mut self, machine: usize, until: Time) {
@@ -316,7 +316,7 @@ impl Trial {
     }
 
     fn any_member(&mut self) -> NodeId {
-        let members = self.cluster.registry.view.members.keys();
+        let members = self.cluster.log.view.members.keys();
         self.rng.choice(members).copied().unwrap_or(NodeId(1))
     }
 
@@ -329,7 +329,7 @@ impl Trial {
         let during = self.cluster.now..until;
         self.oracle.troubles.push(Trouble { machine, during, stops_renewals });
         self.calm_at = self.calm_at.max(until);
-        if machine.is_some() && matches!(self.cluster.registry.voters, Voters::Hosts(_)) {
+        if machine.is_some() && matches!(self.cluster.log.voters, Voters::Hosts(_)) {
             // It may take the log's majority with it.
             self.note_trouble(None, until + Log::FOUND_WITHIN * 2, true);
         }
@@ -367,8 +367,8 @@ impl Trial {
         }
     }
 
-    pub(super) fn cut_from_registry(&mut self, machine: usize, until: Time) {
-        let cut_until = &mut self.cluster.machines[machine].cut_from_registry_until;
+    pub(super) fn cut_from_log(&mut self, machine: usize, until: Time) {
+        let cut_until = &mut self.cluster.machines[machine].cut_from_log_until;
         *cut_until = until.max(*cut_until);
         self.note_trouble(Some(machine), until + Log::FOUND_WITHIN, true);
     }

@@ -91,13 +91,13 @@ impl Trial {
 
     /// Returns whether there was another member to expel it.
     fn send_away(&mut self, node: NodeId, longest_s: f64) -> bool {
-        let machine = self.cluster.registry.machine_of(node);
+        let machine = self.cluster.log.machine_of(node);
         let Some(from) = self.any_operator(machine) else { return false };
         let until = self.cluster.now + seconds_between(&mut self.rng, longest_s / 10.0, longest_s);
         self.log(format_args!("a plot sends {node} on machine {machine} away until {until:?}"));
         if self.rng.u8(..4) == 0 {
             // It goes on talking to those that have not heard.
-            self.cut_from_registry(machine, until);
+            self.cut_from_log(machine, until);
         } else {
             self.isolate(&[machine], until);
         }
@@ -107,19 +107,19 @@ impl Trial {
 
     fn drain_a_keeper(&mut self, value: ValueId) {
         let Some(node) = self.rng.choice(self.keepers_of(value)) else { return };
-        let machine = self.cluster.registry.machine_of(node);
+        let machine = self.cluster.log.machine_of(node);
         if let Some(from) = self.any_operator(machine) {
             self.drain(from, node);
         }
     }
 
-    /// Another machine, whose orders will reach the registry.
+    /// Another machine, whose orders will reach the log.
     pub(super) fn any_operator(&mut self, except: usize) -> Option<usize> {
         let (cluster, oracle) = (&self.cluster, &self.oracle);
         let able = (0..self.shape.machines).filter(|&machine| {
             machine != except
                 && cluster.is_serving(machine)
-                && cluster.machines[machine].cut_from_registry_until <= cluster.now
+                && cluster.machines[machine].cut_from_log_until <= cluster.now
                 && cluster.node(machine).is_some_and(|node| !oracle.dismissed.contains(&node.id()))
         });
         self.rng.choice(able.collect::<Vec<_>>())
@@ -127,7 +127,7 @@ impl Trial {
 
     /// Waits until a repair is over, or until just after the next view or the next return.
     fn await_awkward_moment(&mut self) -> Verdict {
-        let view = self.cluster.registry.view.clone();
+        let view = self.cluster.log.view.clone();
         let awaits_return = match self.rng.u8(..3) {
             0 => return self.pass(0.2, 5.0),
             choice => choice == 1,
@@ -137,7 +137,7 @@ impl Trial {
             false => now.number > view.number,
         };
         let patience = self.cluster.now + seconds_between(&mut self.rng, 2.0, 10.0);
-        while self.cluster.now < patience && !has_come(&self.cluster.registry.view) {
+        while self.cluster.now < patience && !has_come(&self.cluster.log.view) {
             let glance = std::time::Duration::from_millis(2).max(self.shape.latency);
             self.next_fault += glance;
             self.run_until(self.cluster.now + glance)?;

@@ -384,7 +384,7 @@ impl Trial {
         for (id, worker) in &self.oracle.workers {
             ensure!(worker.throttled.is_empty(), Progress, "{id} is still throttled");
         }
-        for (id, group) in &self.cluster.registry.view.groups {
+        for (id, group) in &self.cluster.log.view.groups {
             ensure!(group.takes_puts(), Reclaimed, "the view still has {id:?}: {group:?}");
         }
         self.cluster.check_empty()?;
@@ -440,7 +440,7 @@ impl Trial {
             match &notice {
                 Notice::Renewed(_) | Notice::Leased { .. } => {}
                 Notice::ViewAfter(before) => {
-                    let view = &self.cluster.registry.view;
+                    let view = &self.cluster.log.view;
                     let expelled = before.members.keys().filter(|node| view.has_expelled(**node));
                     self.report.nodes_expelled += expelled.count() as u64;
                     self.report.groups_lost = view.lost.len() as u64;
@@ -474,7 +474,7 @@ impl Trial {
         }
         receivers.retain(|id| self.oracle.workers.contains_key(id));
         for receiver in receivers {
-            self.report_mailbox((receiver, self.cluster.registry.machine_of(receiver.node)));
+            self.report_mailbox((receiver, self.cluster.log.machine_of(receiver.node)));
         }
         if self.cluster.notices.is_empty() { Ok(()) } else { self.judge() }
     }

@@ -27,7 +27,7 @@ impl Trial {
     fn lose_both_keepers_of_a_ticket(&mut self, actor: Actor, handle: Handle) -> Verdict {
         let ticket = self.leave_in_open_ticket(actor, handle)?;
         let keepers = self.keepers_of(handle.value);
-        let members = self.cluster.registry.view.members.keys();
+        let members = self.cluster.log.view.members.keys();
         let others = members.filter(|node| !keepers.contains(node)).copied().collect::<Vec<_>>();
         let Some(operator) = self.rng.choice(others) else { return Ok(()) };
         let back_at = self.cut_off_and_expel(&keepers, operator);
@@ -76,7 +76,7 @@ impl Trial {
     fn end_a_ticket_on_a_lone_host(&mut self, actor: Actor, handle: Handle) -> Verdict {
         let ticket = self.leave_in_open_ticket(actor, handle)?;
         let Some(&owner) = self.keepers_of(handle.value).first() else { return Ok(()) };
-        let members = self.cluster.registry.view.members.keys();
+        let members = self.cluster.log.view.members.keys();
         let others = members.filter(|node| **node != owner).copied().collect::<Vec<_>>();
         let back_at = self.cut_off_and_expel(&others, owner);
         self.pass(0.05, 2.0)?;
@@ -94,7 +94,7 @@ impl Trial {
     fn load_what_a_backup_never_freed(&mut self, actor: Actor, handle: Handle) -> Verdict {
         let (ticket, keepers) = (self.oracle.tickets.len(), self.keepers_of(handle.value));
         let [owner, .., backup] = keepers[..] else { return Ok(()) };
-        let [owner, backup] = [owner, backup].map(|node| self.cluster.registry.machine_of(node));
+        let [owner, backup] = [owner, backup].map(|node| self.cluster.log.machine_of(node));
         match self.rng.bool() {
             true => {
                 self.make_ticket_for(actor, TicketKind::Reusable, vec![handle], vec![actor.0])?
@@ -186,12 +186,12 @@ impl Trial {
 
     /// Returns when the first of them can be back.
     fn cut_off_and_expel(&mut self, nodes: &[NodeId], operator: NodeId) -> Time {
-        let from = self.cluster.registry.machine_of(operator);
+        let from = self.cluster.log.machine_of(operator);
         let waits_for_leases = self.rng.u8(..4) == 0 || !self.cluster.is_serving(from);
         let (least, most) = if waits_for_leases { (34.0, 45.0) } else { (1.0, 20.0) };
         let mut back_at = self.cluster.now + std::time::Duration::from_secs_f64(most);
         for &node in nodes {
-            let machine = self.cluster.registry.machine_of(node);
+            let machine = self.cluster.log.machine_of(node);
             let until = self.cluster.now + seconds_between(&mut self.rng, least, most);
             self.log(format_args!("a plot isolates machine {machine} until {until:?}"));
             self.isolate(&[machine], until);
@@ -205,7 +205,7 @@ impl Trial {
     }
 
     pub(super) fn crash_for_a_while(&mut self, node: NodeId) -> Verdict {
-        let machine = self.cluster.registry.machine_of(node);
+        let machine = self.cluster.log.machine_of(node);
         if self.cluster.host(machine).is_some() {
             let until = self.cluster.now + seconds_between(&mut self.rng, 0.05, 40.0);
             self.crash(machine, until);
@@ -214,7 +214,7 @@ impl Trial {
     }
 
     pub(super) fn keepers_of(&self, value: ValueId) -> Vec<NodeId> {
-        self.cluster.registry.view.group_of(value).map(|g| g.keepers.clone()).unwrap_or_default()
+        self.cluster.log.view.group_of(value).map(|g| g.keepers.clone()).unwrap_or_default()
     }
 
     pub(super) fn can_use(&self, actor: Actor, handle: Handle) -> bool {

@@ -28,8 +28,8 @@ impl Trial {
     /// one is absent or has no room, and no other member has, a ticket call waits until its worker gives up.
     pub(super) fn give_up_for_want_of_room(&mut self) -> Verdict {
         let is_stuck = |id: GroupId| {
-            self.cluster.registry.view.groups.get(&id).is_some_and(|group| {
-                let is_absent = |keeper| self.cluster.registry.view.has_expelled(keeper);
+            self.cluster.log.view.groups.get(&id).is_some_and(|group| {
+                let is_absent = |keeper| self.cluster.log.view.has_expelled(keeper);
                 group.keepers.iter().any(|k| is_absent(*k) || self.lacks_room(*k, id, group))
                     && self.fits_no_other(id, group)
             })
@@ -49,7 +49,7 @@ impl Trial {
     }
 
     fn note_lack_where(&mut self, test: impl Fn(NodeId, &Group) -> bool) {
-        let (view, is_tight) = (&self.cluster.registry.view, self.shape.is_tight());
+        let (view, is_tight) = (&self.cluster.log.view, self.shape.is_tight());
         for (id, group) in view.groups.iter().filter(|(_, g)| is_tight && g.newcomer.is_some()) {
             for &member in view.members.keys() {
                 if test(member, group) && self.lacks_room(member, *id, group) {
@@ -60,7 +60,7 @@ impl Trial {
     }
 
     fn fits_no_other(&self, id: GroupId, group: &Group) -> bool {
-        let view = &self.cluster.registry.view;
+        let view = &self.cluster.log.view;
         let is_other = |node: &NodeId| view.is_staying(*node) && !group.keepers.contains(node);
         let mut others = view.members.keys().copied().filter(is_other);
         let has_lacked_room = |node| {
@@ -72,7 +72,7 @@ impl Trial {
 
     /// Whether the values of the group that this member does not have would overfill it.
     fn lacks_room(&self, member: NodeId, id: GroupId, group: &Group) -> bool {
-        let node = |id| self.cluster.node(self.cluster.registry.machine_of(id));
+        let node = |id| self.cluster.node(self.cluster.log.machine_of(id));
         let Some((member, owner)) = node(member).zip(group.owner.and_then(node)) else {
             return false;
         };

@@ -7,7 +7,7 @@ use super::Trial;
 impl Trial {
     pub(super) fn try_slow_peers(&mut self, machine: usize, view: &View) {
         for &peer in view.members.keys() {
-            let there = self.cluster.registry.machine_of(peer);
+            let there = self.cluster.log.machine_of(peer);
             if there != machine && self.shape.slow.contains(&there) {
                 let is_slow = self.rng.u8(..10) > 0;
                 self.cluster.call(machine, |node| node.note_trial(peer, is_slow));

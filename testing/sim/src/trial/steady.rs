@@ -43,7 +43,7 @@ enum Kind {
     Pause,
     Crash,
     Isolation,
-    /// The victim still reaches the registry, as everyone does in the rest.
+    /// The victim still reaches the log, as everyone does in the rest.
     CutFromPeers,
     CutFromOne,
     /// Any pairs at all, so nobody is plainly at fault.
@@ -96,20 +96,20 @@ impl Trial {
     /// Only a silent host loses a group that it owns, and soon no group changes any more.
     pub(super) fn check_steady_change(&mut self, before: &View) -> Verdict {
         self.note_cuts_met();
-        let (Some(steady), registry) = (&mut self.steady, &self.cluster.registry) else {
+        let (Some(steady), log) = (&mut self.steady, &self.cluster.log) else {
             return Ok(());
         };
         let can_strand = matches!(steady.kind, Kind::CutFromPeers | Kind::Tangle);
-        if can_strand && before.members.keys().any(|node| registry.view.has_expelled(*node)) {
+        if can_strand && before.members.keys().any(|node| log.view.has_expelled(*node)) {
             steady.unsettled_at = self.cluster.now;
         }
         let steady @ Steady { kind, victim, unsettled_at, .. } = *steady;
         let may_be_deposed = |owner: NodeId| {
             kind == Kind::Tangle
                 || !before.is_staying(owner)
-                || (kind.silences_the_victim() && registry.machine_of(owner) == victim)
+                || (kind.silences_the_victim() && log.machine_of(owner) == victim)
         };
-        for (id, new) in &registry.view.groups {
+        for (id, new) in &log.view.groups {
             let Some(old) = before.groups.get(id).filter(|old| *old != new) else { continue };
             let is_seized = old.owner != new.owner && !old.owner.is_some_and(may_be_deposed);
             ensure!(!is_seized, Cause, "in {steady:?}, {id:?} became {new:?} from {old:?}");
@@ -132,11 +132,11 @@ impl Trial {
     }
 
     fn note_cuts_met(&mut self) {
-        let (cluster, registry) = (&self.cluster, &self.cluster.registry);
-        for group in registry.view.groups.values().filter(|_| self.steady.is_some()) {
+        let (cluster, log) = (&self.cluster, &self.cluster.log);
+        for group in log.view.groups.values().filter(|_| self.steady.is_some()) {
             let Some(owner) = group.owner else { continue };
             for follower in group.followers() {
-                let [one, other] = [owner, follower].map(|node| registry.machine_of(node));
+                let [one, other] = [owner, follower].map(|node| log.machine_of(node));
                 if cluster.is_cut(one, other) || cluster.is_cut(other, one) {
                     self.cuts_met.entry((owner, follower)).or_insert(cluster.now);
                 }
@@ -160,7 +160,7 @@ impl Trial {
             Kind::Crash => self.crash(victim, until),
             Kind::Isolation => {
                 others.for_each(|other| self.cut(victim, other, (true, true), until));
-                self.cut_from_registry(victim, until);
+                self.cut_from_log(victim, until);
             }
             Kind::CutFromPeers => {
                 let ways = self.any_ways();
@@ -190,9 +190,9 @@ impl Trial {
 
     /// If the others can do without the victim they soon do, and their calls wait no longer.
     fn check_others_go_on(&mut self, Steady { kind, victim, began, .. }: Steady) -> Verdict {
-        let (now, registry) = (self.cluster.now, &self.cluster.registry);
-        let (view, copies) = (&registry.view, self.cluster.settings.copies);
-        let is_victim = |node: &NodeId| registry.machine_of(*node) == victim;
+        let (now, log) = (self.cluster.now, &self.cluster.log);
+        let (view, copies) = (&log.view, self.cluster.settings.copies);
+        let is_victim = |node: &NodeId| log.machine_of(*node) == victim;
         let fit = view.members.keys().filter(|n| view.is_staying(**n) && !is_victim(n)).count();
         if kind == Kind::Tangle || fit < 2 {
             return Ok(());
@@ -229,7 +229,7 @@ impl Trial {
     }
 
     /// Values are copied side by side, but views are written in turn. Each owner may need three, and
-    /// each takes a round of eight one-way trips to the registry.
+    /// each takes a round of eight one-way trips to the log.
     fn time_to_repair(&self) -> Duration {
         Duration::from_secs_f64(self.shape.largest_value / self.cluster.network.bytes_per_s)
             + self.shape.latency * (self.shape.machines as u32 * 3 * 8)

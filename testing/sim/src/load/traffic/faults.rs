@@ -49,11 +49,11 @@ impl Faults {
         let mut fates = vec![None; load.hosts];
         let mut hosts: Vec<usize> = (0..load.hosts).filter(|_| load.faults).collect();
         Rng::with_seed(load.seed).shuffle(&mut hosts);
-        let host_of = |node: &_| cluster.registry.machine_of(*node);
+        let host_of = |node: &_| cluster.log.machine_of(*node);
         for fate in [Fate::Lost, Fate::Paused].repeat(load.hosts.div_ceil(200)) {
             let Some(host) = hosts.pop() else { break };
             fates[host] = Some(fate);
-            let groups = cluster.registry.view.groups.values().filter(|_| fate == Fate::Lost);
+            let groups = cluster.log.view.groups.values().filter(|_| fate == Fate::Lost);
             for group in groups.filter(|group| group.keepers.iter().any(|k| host_of(k) == host)) {
                 hosts.retain(|other| group.keepers.iter().all(|k| host_of(k) != *other));
             }
@@ -126,11 +126,11 @@ impl Traffic {
 
     /// Every value that is still held must be on two members again.
     pub fn check_repaired(&self) -> Verdict {
-        let registry = &self.cluster.registry;
+        let log = &self.cluster.log;
         for value in self.values.iter().filter(|value| value.uses > 0) {
             let Some(id) = value.handle.map(|handle| handle.value) else { continue };
-            let keepers = registry.view.group_of(id).map_or(&[][..], |group| &group.keepers);
-            let has_it = |node: &_| value.copies.contains(&(registry.machine_of(*node), id));
+            let keepers = log.view.group_of(id).map_or(&[][..], |group| &group.keepers);
+            let has_it = |node: &_| value.copies.contains(&(log.machine_of(*node), id));
             let is_whole = keepers.len() == 2 && keepers.iter().all(has_it);
             ensure!(is_whole, Saved, "{id} is on {:?}, and not {keepers:?}", value.copies);
         }
@@ -163,13 +163,13 @@ impl Traffic {
     }
 
     pub(super) fn on_view(&mut self, before: &View) -> Verdict {
-        let registry = &self.cluster.registry;
+        let log = &self.cluster.log;
         let has_moved = |id: &&GroupId| {
-            registry.view.groups.get(id).is_some_and(|new| new.owner != before.groups[id].owner)
+            log.view.groups.get(id).is_some_and(|new| new.owner != before.groups[id].owner)
         };
         self.faults.taken_over.extend(before.groups.keys().filter(has_moved));
-        for node in before.members.keys().filter(|node| registry.view.has_expelled(**node)) {
-            let is_down = self.cluster.node(registry.machine_of(*node)).is_none();
+        for node in before.members.keys().filter(|node| log.view.has_expelled(**node)) {
+            let is_down = self.cluster.node(log.machine_of(*node)).is_none();
             ensure!(is_down, Cause, "{node} was expelled");
             self.faults.silent_until[Fate::Lost as usize] = self.cluster.now;
             let struck_at = self.faults.struck_at.unwrap_or(self.cluster.now);
@@ -180,7 +180,7 @@ impl Traffic {
 
     /// Mail from a lost host is not owed. If it comes, its handle must work, and is dropped.
     pub(super) fn on_delivery_from_the_lost(&mut self, to: WorkerId, number: usize) -> Verdict {
-        let (value, host) = (&mut self.values[number], self.cluster.registry.machine_of(to.node));
+        let (value, host) = (&mut self.values[number], self.cluster.log.machine_of(to.node));
         ensure!(!value.copies.is_empty(), NotFreedEarly, "{to} was given {number}, which is gone");
         let handle = value.handle.expect(PROPER);
         value.uses += 1;

@@ -185,7 +185,7 @@ impl Traffic {
 
     pub fn start_measuring(&mut self) {
         self.measuring.start = self.cluster.now;
-        self.before = (self.costs(), self.cluster.registry.bytes_sent);
+        self.before = (self.costs(), self.cluster.log.bytes_sent);
         self.rivals.iter_mut().for_each(Rivals::start_measuring);
     }
 
@@ -200,7 +200,7 @@ impl Traffic {
             figures.busiest_host.messages = figures.busiest_host.messages.max(messages);
             figures.busiest_host.bytes = figures.busiest_host.bytes.max(bytes);
         }
-        figures.log_bytes = self.cluster.registry.bytes_sent - self.before.1;
+        figures.log_bytes = self.cluster.log.bytes_sent - self.before.1;
         let nodes = (0..figures.hosts).filter_map(|host| self.cluster.node(host));
         figures.live_handles = nodes.map(|node| node.census(&[]).handles).sum();
         self.rivals.iter_mut().for_each(Rivals::stop_measuring);
@@ -291,7 +291,7 @@ impl Traffic {
             Notice::ForWorker(Event::Deliver { sender, receiver, handles, body }, _) => {
                 let slot = body.first_chunk().map_or(0, |slot| u32::from_le_bytes(*slot) as usize);
                 let number = self.numbers[&handles[0].value];
-                match self.cluster.node(self.cluster.registry.machine_of(sender.node)) {
+                match self.cluster.node(self.cluster.log.machine_of(sender.node)) {
                     Some(_) => self.on_delivery(receiver, number, slot)?,
                     None => self.on_delivery_from_the_lost(receiver, number)?,
                 }
@@ -371,10 +371,10 @@ impl Traffic {
     fn on_discarded(&mut self, machine: usize, id: ValueId) -> Verdict {
         let value = &mut self.values[self.numbers[&id]];
         let is_saved = value.handle.is_some_and(|handle| handle.value == id);
-        let registry = &self.cluster.registry;
-        let mut keepers = registry.view.group_of(id).into_iter().flat_map(|group| &group.keepers);
+        let log = &self.cluster.log;
+        let mut keepers = log.view.group_of(id).into_iter().flat_map(|group| &group.keepers);
         let is_early =
-            is_saved && value.uses > 0 && keepers.any(|node| registry.machine_of(*node) == machine);
+            is_saved && value.uses > 0 && keepers.any(|node| log.machine_of(*node) == machine);
         ensure!(!is_early, NotFreedEarly, "machine {machine} let go of {id}, which is held");
         value.copies.retain(|copy| *copy != (machine, id));
         value.freed_at = self.cluster.now;

@@ -1,4 +1,4 @@
-//! A registry that is just a list of views, and one proposal that is on its way there.
+//! A log that is just a list of views, and one proposal that is on its way there.
 //!
 //! A real proposal fails if any other view comes first. This one is made all the same, so the
 //! checks show that a group's own epoch is guard enough.
@@ -10,7 +10,7 @@ use moorings_protocol::{Change, ClusterId, NodeId, Profile, Settings, View};
 use crate::{profile, shared::Shared};
 
 #[derive(Clone, Hash)]
-pub(crate) struct Registry {
+pub(crate) struct Views {
     pub views: Vec<Shared<Arc<View>>>,
     pub proposal: Vec<Change>,
     pub settings: Settings,
@@ -18,7 +18,7 @@ pub(crate) struct Registry {
     pub is_lean: bool,
 }
 
-impl Registry {
+impl Views {
     pub fn new(nodes: usize, settings: Settings) -> Self {
         let joins = (1..=nodes).map(|number| Change::Join(profile(number)));
         let views = vec![Shared::new(Arc::new(View::empty(ClusterId(1), &settings).after(joins)))];
@@ -30,10 +30,10 @@ impl Registry {
         groups: impl Iterator<Item = Vec<NodeId>>,
         settings: Settings,
     ) -> Self {
-        let mut registry = Self { is_lean: true, ..Self::new(nodes, settings) };
-        registry.views[0].edit(|view| Arc::make_mut(view).groups.clear());
-        registry.publish(groups.map(Change::Open).collect());
-        registry
+        let mut log = Self { is_lean: true, ..Self::new(nodes, settings) };
+        log.views[0].edit(|view| Arc::make_mut(view).groups.clear());
+        log.publish(groups.map(Change::Open).collect());
+        log
     }
 
     pub fn view(&self) -> &View {

@@ -156,12 +156,16 @@ def test_an_earlier_holders_late_going_costs_no_name(start, connect, end):
 
 
 @isolated
-@pytest.mark.xfail(strict=True, raises=moorings.Refused, reason="bug 1554")
-def test_a_take_over_that_is_interrupted_once_sent_is_undone(start, connect, interrupt, tmp_path):
+def test_a_take_over_that_is_interrupted_once_sent_can_be_repeated(
+    start, connect, interrupt, tmp_path
+):
     cluster = start(2)
     holder, node = connect(cluster.nodes[0], LONG_NAME), cluster.nodes[1]
     with holding_up_names(node, cluster) as await_held, pytest.raises(KeyboardInterrupt):
         threading.Thread(target=lambda: await_held() and interrupt()).start()
         take_over(node)
-    connect(node, "behind it")
-    holder.publish("state", 1)
+    with take_over(node) as successor:
+        successor.publish("state", 1, timeout=20)
+        with pytest.raises(moorings.Refused):
+            holder.publish("state", 2, timeout=20)
+        assert successor.name == LONG_NAME

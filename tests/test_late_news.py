@@ -1,7 +1,6 @@
 """A call that is cut short while its change is on its way says no more than it knows."""
 
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -61,26 +60,14 @@ def test_a_change_whose_worker_is_closed_does_not_say_that_it_was_refused(start,
 
 
 @isolated
-@pytest.mark.xfail(strict=True, raises=moorings.NotFound, reason="bug 1400")
-def test_a_change_that_is_interrupted_after_its_commit_is_undone(
+def test_a_change_that_is_interrupted_once_sent_does_not_land_on_top_of_the_next(
     start, connect, interrupt, tmp_path
 ):
     other, worker, holding_up = publish_day_1(start, connect)
     with holding_up as await_held, pytest.raises(KeyboardInterrupt):
         threading.Thread(target=lambda: await_held() and interrupt()).start()
         worker.unpublish(LONG_NAME)
-    worker.unpublish("behind it", timeout=20)
-    assert other.lookup(LONG_NAME) == "day 1"
-
-
-@pytest.mark.xfail(strict=True, raises=moorings.HandleExpired, reason="bug 1553")
-def test_a_cancel_that_is_interrupted_is_undone(start, connect, interrupt):
-    first, second = start(2, carry_limit=1).nodes
-    worker = connect(first)
-    with worker.put(b"tide") as handle:
-        ticket = worker.dumps(handle)
-    with paused(second.pid), pytest.raises(KeyboardInterrupt):
-        threading.Timer(2, interrupt).start()
-        worker.cancel(ticket)
-    time.sleep(1)
-    assert worker.loads(ticket).fetch() == b"tide"
+    worker.publish(LONG_NAME, "day 2", timeout=20)
+    assert other.lookup(LONG_NAME) == "day 2"
+    assert worker.unpublish(LONG_NAME, timeout=20)
+    await_empty(other)

@@ -119,6 +119,12 @@ impl Waiting {
         if let Self::Saving { blob, .. } = self { blob.len() } else { 0 }
     }
 
+    /// Whether an event will let it go on, so that the chores need only look at it once it is due.
+    fn sleeps(&self) -> bool {
+        self.name().is_some()
+            || matches!(self, Self::Edition { .. } | Self::List { .. } | Self::Change { .. })
+    }
+
     fn read(&mut self) -> Option<&mut Option<ReadId>> {
         match self {
             Self::Name { read, .. }
@@ -175,16 +181,41 @@ pub struct Calls {
     for_read: BTreeSet<(ReadId, CallKey)>,
     for_name: FxHashMap<String, BTreeSet<CallKey>>,
     for_change: BTreeMap<ChangeId, CallKey>,
+    /// By their deadlines.
+    asleep: BTreeSet<(Time, CallKey)>,
 }
 
 impl Calls {
     pub fn new(expel_after: Duration) -> Self {
+<<<<<<< HEAD
         let (by_worker, pulls, for_room, for_read, for_name, for_change) = Default::default();
         Self { expel_after, by_worker, count: 0, pulls, for_room, for_read, for_name, for_change }
+=======
+        let (loads, by_worker, pulls, for_room, for_read, for_name, for_change) =
+            Default::default();
+        Self {
+            loads,
+            expel_after,
+            by_worker,
+            count: 0,
+            pulls,
+            for_room,
+            for_read,
+            for_name,
+            for_change,
+            asleep: BTreeSet::new(),
+        }
+>>>>>>> c689ecd3 (Let calls about names sleep until their event or deadline)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.count == 0
+    /// Whether any must be looked at again and again.
+    pub fn need_chores(&self) -> bool {
+        self.count > self.asleep.len()
+    }
+
+    /// The first deadline of the rest.
+    pub fn next_due(&self) -> Option<Time> {
+        self.asleep.first().map(|(deadline, _)| *deadline)
     }
 
     pub fn is_open(&self, (worker, id): CallKey) -> bool {
@@ -233,6 +264,7 @@ impl Calls {
             | Waiting::Peers(_)
             | Waiting::Change { .. } => moving(0),
         };
+        self.asleep.extend(waiting.sleeps().then_some((now + patience, key)));
         calls.by_id.insert(id, OpenCall { waiting, deadline: now + patience });
         self.count += 1;
     }
@@ -291,11 +323,14 @@ impl Calls {
         self.by_worker.values().map(|calls| calls.unsaved_bytes).sum()
     }
 
-    /// Every call, the soonest due first, so that those that have waited longest get room first.
-    pub fn deadlines(&self) -> Vec<(Time, CallKey)> {
-        let mut deadlines = Vec::with_capacity(self.count);
-        for (&worker, calls) in &self.by_worker {
-            deadlines.extend(calls.by_id.iter().map(|(&id, call)| (call.deadline, (worker, id))));
+    /// Every call that is awake or due, the soonest due first, so that those that have waited longest get
+    /// room first.
+    pub fn deadlines(&self, now: Time) -> Vec<(Time, CallKey)> {
+        let mut deadlines =
+            Vec::from_iter(self.asleep.iter().copied().take_while(|it| it.0 <= now));
+        for (&worker, calls) in self.by_worker.iter().filter(|_| self.need_chores()) {
+            let awake = calls.by_id.iter().filter(|(_, call)| !call.waiting.sleeps());
+            deadlines.extend(awake.map(|(&id, call)| (call.deadline, (worker, id))));
         }
         deadlines.sort_unstable();
         deadlines
@@ -356,6 +391,7 @@ impl Calls {
 
     fn forget(&mut self, key: CallKey, call: &mut OpenCall) {
         self.count -= 1;
+        self.asleep.remove(&(call.deadline, key));
         if let Some(&mut Some(read)) = call.waiting.read() {
             self.for_read.remove(&(read, key));
         }

@@ -76,6 +76,7 @@ macro_rules! leases {
 macro_rules! published {
     ([$($wish:ident),*], $($field:ident: $value:expr),*) => {
         Check(stringify!([$($wish),*], $($field: $value),*), |planted| {
+            #[allow(clippy::needless_update)]
             let faults = NameFaults { $($field: $value,)* ..Default::default() };
             search(Published::new(&[$(Wish::$wish),*], faults, planted.0))
         })

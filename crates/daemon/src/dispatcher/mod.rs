@@ -158,12 +158,13 @@ impl Dispatcher {
         }
         let is_waiting = self.copies.is_waiting()
             || self.copies.has_backups()
-            || !self.calls.is_empty()
+            || self.calls.need_chores()
             || self.workers.have_a_full_mailbox();
         let chores = if is_waiting { self.next_chores } else { self.workers.next_look() };
         let repairs = self.copies.has_repairs().then(|| self.next_chores + REPAIR_INTERVAL);
         let links = self.links.mend_at().map(|at| at.max(self.next_chores));
-        let chores = [repairs, links].into_iter().flatten().fold(chores, Time::min);
+        let calls = self.calls.next_due().map(|at| at.max(self.next_chores));
+        let chores = [repairs, links, calls].into_iter().flatten().fold(chores, Time::min);
         let chores = chores.max(self.after_chores.until);
         let timers = [
             self.host.next_tick(),
@@ -270,7 +271,7 @@ impl Dispatcher {
         self.step(Step::ReviewPulls);
         self.steering.look(&self.calls);
         self.steering.look_for_walls(&self.host);
-        for (deadline, call) in self.calls.deadlines() {
+        for (deadline, call) in self.calls.deadlines(self.now) {
             self.step(Step::Advance(call));
             if deadline <= self.now {
                 self.step(Step::Abandon(call));

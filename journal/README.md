@@ -4,6 +4,29 @@ One page for each design decision: the problem, the options with their numbers, 
 guesses. Each page's figures are from when it was written, mostly on a busy machine.
 [Performance](../docs/performance.md) has the present ones.
 
+## The replicated log
+
+It replaces the registry, and the pages on that, on membership and on restores.
+
+- [Voters and the feed](voters-and-the-feed.md): followers take a batched feed, and voters catch up by it too.
+- [Recovery](recovery.md): who begins a generation, what a seal stops, and a second recovery that wrongly called itself whole.
+- [Beats and leases](beats-and-leases.md): one clock that stands still with the job, and four rules that the old scenes overturned.
+- [Views through the log](views-through-the-log.md): making lost, repeated and late requests harmless without a compare-and-swap.
+- [Names on the log](names-on-the-log.md): claims and publishes as entries, and readers that never write.
+- [The log in the node](the-log-in-the-node.md): its thread and connections, refusals at a join, and sleeping for a lease.
+- [Launchers on the log](launchers-on-the-log.md): one arbiter beside the launcher, and faults aimed at a leader.
+- [Simulating the log](simulating-the-log.md): a real log for seeds and a perfect one for searches.
+
+## The client's rules
+
+- [A call takes effect last](a-call-takes-effect-last.md): order in place of undoing, and what that gives up.
+- [A load is a check](a-load-is-a-check.md): a cancel in place of spending and reopening, and a default deadline.
+- [Never inside bytes](never-inside-bytes.md): why an object may not pickle its own handle in a call.
+- [Class identity](class-identity.md): one copy of a class in place of digests, and code that names its Python.
+- [Handles and elements](handles-and-elements.md): when `==` and `bool` of a handle raise.
+- [Carried in the handle](carried-in-the-handle.md): why nodes know nothing of carrying, and how two full hosts swap.
+- [Dask stops growing](dask-stops-growing.md): inner pickles, scattered tickets, the shuffle's fallback, and versions.
+
 ## The protocol
 
 - [Listing or weights](listing-or-weights.md): why an owner keeps the holders' names and not a count, and what batching buys.

@@ -2,6 +2,7 @@
 
 Reviews of f7ed91f found the first 111. The rest were found in mending those, by testers or by the audit, and their numbers have gaps.
 Each page says how the bug showed, its cause, the fix, its cost and its test. [The README](../README.md#known-issues) describes what is open.
+A page ends where its bug stood before [the log and the client's rules](README.md). The state here is the present one.
 
 | bug | what went wrong | state |
 | --- | --- | --- |
@@ -10,7 +11,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [3](bug-003-step-from-a-later-view.md) | One host's death aborted a second, healthy node | fixed |
 | [4](bug-004-replaced-node-wakes.md) | A replaced node that woke had its live successor declared dead | fixed |
 | [5](bug-005-silence-in-an-idle-cluster.md) | A silent keeper that nobody was talking to went unnoticed | fixed |
-| [6](bug-006-failed-expel-strikes-later.md) | An `expel --dead` that had failed was carried out later, on hosts that were back | **part given up** |
+| [6](bug-006-failed-expel-strikes-later.md) | An `expel --dead` that had failed was carried out later, on hosts that were back | fixed while most voters live, and otherwise an error |
 | [7](bug-007-cut-off-host-calls-others-dead.md) | A cut-off host offered `expel --dead` for healthy hosts, and did not refuse it | fixed |
 | [8](bug-008-no-threads.md) | At the limit on threads, one put aborted each backup that it tried | fixed |
 | [9](bug-009-read-errors.md) | One second of read errors destroyed sound spilled copies | fixed |
@@ -24,12 +25,12 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [17](bug-017-warning-signal.md) | A batch system's warning killed the nodes of a one-machine job | fixed |
 | [18](bug-018-publish-loses-last-copy.md) | A failed `publish` made the last copy of a lost value unreadable | fixed |
 | [19](bug-019-the-guides-save.md) | The guide's `save` let a paused process spoil its successor's file | fixed |
-| [20](bug-020-node-starts-on-an-old-registry.md) | A node that started on an old or empty registry answered and voted at once | **part given up** |
+| [20](bug-020-node-starts-on-an-old-registry.md) | A node that started on an old or empty registry answered and voted at once | fixed |
 | [21](bug-021-view-of-another-history.md) | A view of another history was obeyed, and saved values were wiped | fixed |
 | [22](bug-022-restore-without-the-keepers.md) | A restore freed a checkpoint whose body was on hosts that were away | fixed |
 | [23](bug-023-restore-and-replaced-workers.md) | A restore gave a name back to a worker that had been replaced | fixed |
 | [24](bug-024-restore-of-many-handles.md) | A restore never succeeded with many published handles | fixed |
-| [25](bug-025-short-rollback.md) | A rollback of under a second undid a publish, and nobody noticed | **part given up** |
+| [25](bug-025-short-rollback.md) | A rollback of under a second undid a publish, and nobody noticed | fixed |
 | [26](bug-026-restore-brings-names-back.md) | A restore of a sound registry brought back names that had been unpublished | fixed |
 | [27](bug-027-old-record-of-a-publish.md) | One old record that was put back freed a published object | fixed |
 | [28](bug-028-too-many-names.md) | Past 16 MiB of names, the sweep and restore stopped | fixed |
@@ -58,12 +59,12 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [51](bug-051-late-message-and-names.md) | `recv(sender=name)` gave a replaced worker's late message | fixed |
 | [52](bug-052-recv-misses-next-holder.md) | A waiting `recv(sender=name)` missed the name's next holder | fixed |
 | [53](bug-053-workers-leaves-out-a-host.md) | `workers()` left out the live workers of a paused host | fixed |
-| [54](bug-054-a-lost-checkpoint-was-not-counted.md) | `status`, `ls` and the metrics did not count a lost or unavailable checkpoint | **part given up** |
+| [54](bug-054-a-lost-checkpoint-was-not-counted.md) | `status`, `ls` and the metrics did not count a lost or unavailable checkpoint | a narrower contract |
 | [55](bug-055-dask-and-the-users-worker.md) | Closing a worker freed a queued Dask task's argument | fixed |
-| [56](bug-056-dask-in-threads.md) | With Dask in threads, dropping your handle dropped Dask's | **part given up** |
+| [56](bug-056-dask-in-threads.md) | With Dask in threads, dropping your handle dropped Dask's | a limit |
 | [57](bug-057-dask-datasets.md) | A Dask dataset's second reader got `HandleExpired` | fixed |
-| [58](bug-058-handle-in-an-inner-pickle.md) | A container did not hold a handle that `__getstate__` pickled | **part given up** |
-| [59](bug-059-stranded-worker-keeps-its-handles.md) | An expelled, stranded worker's handles worked for 29 s more | **part given up** |
+| [58](bug-058-handle-in-an-inner-pickle.md) | A container did not hold a handle that `__getstate__` pickled | part refused, part a narrower contract |
+| [59](bug-059-stranded-worker-keeps-its-handles.md) | An expelled, stranded worker's handles worked for 29 s more | fixed |
 | [60](bug-060-a-childs-sealed-draft.md) | A forked child's copy of a sealed draft's array had other numbers | fixed |
 | [61](bug-061-registered-buffers.md) | Io_uring wrote to a draft after `seal`, so its two copies differed | fixed |
 | [62](bug-062-check-runs-another-users-code.md) | `moorings check` ran another user's code | fixed |
@@ -100,8 +101,8 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [93](bug-093-a-fork-stops-freeing.md) | After one fork, nothing that a worker put or fetched was freed | fixed |
 | [94](bug-094-a-killed-nodes-memory.md) | A killed node's whole store stayed beside a paused worker or a forked child | **part given up** |
 | [95](bug-095-many-arrays.md) | An expelled worker with over 8,191 arrays kept a fetch's room | fixed |
-| [96](bug-096-node-dies-in-ticket-call.md) | A node that dies in `dumps` or `loads` leaves a ticket for good | **part given up** |
-| [97](bug-097-failed-pickle-leaks.md) | A plain `pickle.dumps` that fails keeps its values for good | **given up** |
+| [96](bug-096-node-dies-in-ticket-call.md) | A node that dies in `dumps` or `loads` leaves a ticket for good | a limit |
+| [97](bug-097-failed-pickle-leaks.md) | A plain `pickle.dumps` that fails keeps its values for good | a limit |
 | [98](bug-098-cancelled-hand-over-leaks.md) | A cancelled call with another worker's handle leaks the value | fixed |
 | [99](bug-099-room-after-a-fork-or-a-close.md) | A freed value's memory stayed after a fork during `put_async`, or a `close` during `fetch_async` | fixed |
 | [100](bug-100-mpi-gather-leak.md) | One bad part of an MPI `gather` leaked the later parts | fixed |
@@ -113,11 +114,11 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [106](bug-106-waiting-threads-take-the-gil.md) | A put fails while another thread holds the GIL, and idle threads stall the process | fixed |
 | [107](bug-107-refused-drain.md) | A refused `drain` left its host unable to put | fixed |
 | [108](bug-108-most-hosts-dead.md) | When most hosts died, nobody was expelled and nothing was freed | fixed |
-| [109](bug-109-pause-of-over-30-seconds.md) | Handles still worked after a pause of 31.8 s | **part given up** |
+| [109](bug-109-pause-of-over-30-seconds.md) | Handles still worked after a pause of 31.8 s | fixed |
 | [110](bug-110-time-namespaces.md) | A worker in a time namespace connected, but could never put | fixed |
 | [111](bug-111-benchmarks-gate.md) | The benchmark's memory gate blamed the store for a late worker | fixed |
 | [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) | A sender that can't learn of a take-over still reached the old holder | fixed |
-| [140](bug-140-names-on-an-old-registry.md) | On an emptied registry a live worker's name was "gone", and was given to another | **part given up** |
+| [140](bug-140-names-on-an-old-registry.md) | On an emptied registry a live worker's name was "gone", and was given to another | fixed |
 | [150](bug-150-reused-descriptor-numbers.md) | A worker whose descriptors were closed harmed whatever took their numbers | fixed |
 | [155](bug-155-sixty-nodes-on-four-cores-congest.md) | Sixty nodes that were restarted together on four cores kept each other busy | **partly open** |
 | [165](bug-165-enclosures-fill-a-full-node.md) | Small values that were sent to a full host took its node far past `--memory` | fixed |
@@ -137,7 +138,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [225](bug-225-handler-not-recognised.md) | A handler that changed its arguments made `recv` discard a message | fixed |
 | [226](bug-226-send-swallows-a-signal.md) | `send` swallowed the exception of a signal's handler | fixed |
 | [227](bug-227-mpi-bad-message-leaks.md) | An MPI message that could not be read kept its values | fixed |
-| [228](bug-228-second-pickling-leaks.md) | A message that was pickled twice left a ticket for good | **part given up** |
+| [228](bug-228-second-pickling-leaks.md) | A message that was pickled twice left a ticket for good | part fixed, part refused |
 | [229](bug-229-notebook-class-refilled.md) | Receiving an instance of a notebook's class changed what older ones computed | fixed |
 | [230](bug-230-pool-results-die-with-another-worker.md) | Closing an unrelated worker freed a process pool's results | fixed |
 | [231](bug-231-xarray-backward-slices.md) | An empty backward slice of a stored xarray gave the whole axis | fixed |
@@ -149,9 +150,9 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [237](bug-237-signal-in-the-tail-of-send.md) | A signal near the end of `send` was raised though the message had gone | fixed |
 | [238](bug-238-notebook-class-that-uses-a-worker.md) | A notebook's class that used a worker was taken for a later one | fixed |
 | [239](bug-239-two-needless-errors.md) | A path that is not UTF-8, or `-fno-automatic`, made puts fail | fixed |
-| [240](bug-240-restore-after-a-pause-unfences-a-worker.md) | A restore gave a name back to a worker that was replaced while its host was paused | **part given up** |
+| [240](bug-240-restore-after-a-pause-unfences-a-worker.md) | A restore gave a name back to a worker that was replaced while its host was paused | fixed while most voters live, and otherwise an error |
 | [241](bug-241-replaced-keeper-brings-back-a-name.md) | A restore brought back an unpublished name from a keeper that had been replaced | fixed |
-| [242](bug-242-restore-frees-a-republished-checkpoint.md) | A restore freed a checkpoint that had been unpublished and published anew | **part given up** |
+| [242](bug-242-restore-frees-a-republished-checkpoint.md) | A restore freed a checkpoint that had been unpublished and published anew | fixed while most voters live, and otherwise an error |
 | [243](bug-243-three-copies-confirmed-with-two.md) | With `--copies 3`, a put returned with two copies | fixed |
 | [244](bug-244-restore-names-a-waiting-connect.md) | A restore gave a live worker's name to a `connect` that was waiting for it | fixed |
 | [245](bug-245-claim-numbers-need-the-clock.md) | After a clock step and a restore, `recv` kept to a replaced sender | fixed |
@@ -172,11 +173,11 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [281](bug-281-status-hides-a-value-without-bytes.md) | `status` counted no loss where a keeper had only a value's record | fixed |
 | [282](bug-282-a-few-pages-too-large.md) | A parcel that outgrew a store by a few pages stopped its sender's mail | fixed |
 | [285](bug-285-recv-discards-a-body-that-waited.md) | `recv` discarded a message whose own code had waited in vain | fixed |
-| [290](bug-290-two-silent-hosts-hold-up-names.md) | Two silent hosts hold up calls about names that they never kept | **part given up** |
+| [290](bug-290-two-silent-hosts-hold-up-names.md) | Two silent hosts hold up calls about names that they never kept | fixed while most voters live, and otherwise an error |
 | [298](bug-298-fork-after-the-nodes-death.md) | A fork stopped a worker from freeing its dead node's memory | fixed |
 | [300](bug-300-suspension-after-a-cut.md) | A suspension ended a host that had lost the registry for less than 30 s | fixed |
 | [301](bug-301-healed-cut-holds-back-detours.md) | A cut that had healed held back the detours round the next | fixed |
-| [305](bug-305-unpublish-without-its-keepers.md) | A restore brought back a name that was unpublished while its keepers were away | **part given up** |
+| [305](bug-305-unpublish-without-its-keepers.md) | A restore brought back a name that was unpublished while its keepers were away | fixed while most voters live, and otherwise an error |
 | [306](bug-306-restore-forgets-a-lost-name.md) | After a restore, a name whose object was lost is called unknown | fixed |
 | [307](bug-307-connect-straddles-a-restore.md) | A `connect` that straddled a restore returned without its name | fixed |
 | [308](bug-308-two-take-overs-replace-each-other.md) | Two take-overs beside a slow registry left the name with neither | fixed |
@@ -185,7 +186,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [311](bug-311-two-drains-of-one-host.md) | Of two drains of one host, one could wait for ever | fixed |
 | [312](bug-312-restore-returns-before-the-annals.md) | A restore returned before the annals were back | fixed |
 | [315](bug-315-python-runs-out-of-tracing.md) | On Python 3.13, a process could load only eight million plain pickles | fixed |
-| [317](bug-317-interrupted-after-an-inner-pickle.md) | An interrupted `pickle.loads` spent the tickets of the pickles inside it | **part given up** |
+| [317](bug-317-interrupted-after-an-inner-pickle.md) | An interrupted `pickle.loads` spent the tickets of the pickles inside it | part fixed, part a narrower contract |
 | [319](bug-319-a-profiler-in-c.md) | Under `line_profiler` 4, `pickle.loads` of a handle raised `TypeError` | fixed |
 | [321](bug-321-functools-caches-do-not-travel.md) | A notebook's cached function did not travel with its definition | fixed |
 | [323](bug-323-dask-worker-dies-in-run.md) | A Dask worker that dies as it answers `run` left a ticket | fixed |
@@ -196,7 +197,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [329](bug-329-a-full-owner-that-lacks-a-value.md) | Values that a full owner lacked never got their second copy | fixed |
 | [330](bug-330-cached-inner-pickle-in-an-array.md) | A message that was pickled twice lost a ticket that it carried | fixed |
 | [331](bug-331-put-swallows-a-signal.md) | `put` swallowed the exception of a signal's handler | fixed |
-| [332](bug-332-signal-in-the-last-step.md) | A signal in the last step of a short call parted the program from its result | **part given up** |
+| [332](bug-332-signal-in-the-last-step.md) | A signal in the last step of a short call parted the program from its result | part fixed, part a narrower contract |
 | [335](bug-335-restore-without-a-successor-that-left.md) | A restore of a sound registry gave a name back to the old worker, if its successor had closed | fixed |
 | [336](bug-336-overtaken-take-over-is-never-told.md) | A take-over that was lost and then overtaken was never told | fixed |
 | [337](bug-337-three-lost-take-overs.md) | Three take-overs that the registry loses can leave the name with none | fixed |
@@ -220,7 +221,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [402](bug-402-publish-confirms-a-value-lost-on-disk.md) | A `publish` confirmed a value that was lost on its keepers' disks | fixed |
 | [403](bug-403-a-slow-keeper-as-its-own-newcomer.md) | An owner named a slow keeper as its group's newcomer, and crashed with the last copies | fixed |
 | [420](bug-420-dask-queue-frees-its-items.md) | A handle on a Dask `Queue` was freed on its way | fixed |
-| [421](bug-421-list-of-scalar-handles.md) | NumPy read a list of handles to single elements as the handles themselves | **part given up** |
+| [421](bug-421-list-of-scalar-handles.md) | NumPy read a list of handles to single elements as the handles themselves | a limit |
 | [422](bug-422-mpi-recv-interrupted.md) | A signal while `team.recv` waited lost the message | fixed |
 | [423](bug-423-mpi-bcast-interrupted.md) | A signal in `team.bcast` put a rank out of step, and the job hung | fixed |
 | [424](bug-424-pool-hangs-when-a-load-fails.md) | A node's restart hung `multiprocessing.Pool` | fixed |
@@ -232,10 +233,10 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [430](bug-430-dask-void-result-hangs-its-dependents.md) | A Dask result whose handle was void hung the tasks that needed it | fixed |
 | [431](bug-431-aio-after-a-closed-loop.md) | Calls that were left on a closed loop held up an asyncio worker's later ones | fixed |
 | [432](bug-432-small-numpy-and-xarray.md) | Two rare dtypes changed, and one element of a transposed xarray raised | fixed |
-| [433](bug-433-inner-pickle-ignores-the-timeout.md) | A handle in an inner pickle made a call ignore its timeout | **part given up** |
+| [433](bug-433-inner-pickle-ignores-the-timeout.md) | A handle in an inner pickle made a call ignore its timeout | refused |
 | [440](bug-440-spilling-fills-the-registrys-disk.md) | Spilling filled the disk of a local cluster's registry, and every call hung | fixed |
 | [441](bug-441-status-with-a-host-behind.md) | `status` and `ls` left out the values of a host that was a view behind | fixed |
-| [442](bug-442-a-rejecting-firewall.md) | A firewall that rejected connections made live hosts count as ended | **part given up** |
+| [442](bug-442-a-rejecting-firewall.md) | A firewall that rejected connections made live hosts count as ended | fixed |
 | [443](bug-443-a-respelled-registry.md) | A node forgot its last cluster if the registry was spelled otherwise | fixed |
 | [444](bug-444-run-tells-of-a-death-only-once.md) | `moorings run` gave up telling of a node's end | fixed |
 | [445](bug-445-a-late-claim.md) | The late write of a take-over that was given up left the name useless | fixed |
@@ -266,7 +267,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [517](bug-517-a-backup-of-an-undone-commit.md) | A backup of a commit that a restore had undone dropped a confirmed checkpoint | fixed |
 | [518](bug-518-a-restore-passes-over-a-changed-name.md) | A restore passed over a name that a late write had changed | fixed |
 | [519](bug-519-a-sweep-closes-the-wrong-discard.md) | After a restore, the sweep left a ticket in force with no record of it | fixed |
-| [530](bug-530-two-full-hosts-swap-messages.md) | Two full hosts that swap carried values wait for each other | **partly open** |
+| [530](bug-530-two-full-hosts-swap-messages.md) | Two full hosts that swap carried values wait for each other | fixed |
 | [542](bug-542-a-waiting-dumps-is-confirmed-by-a-lone-host.md) | A `dumps` that waited for a dead backup was confirmed by a lone host | fixed |
 | [543](bug-543-a-repair-throws-away-the-last-bytes.md) | A repair throws away the last good bytes of a lost value | fixed |
 | [544](bug-400-why-calls-a-held-value-freed.md) | `why` called a value freed that had been saved again, while its keepers were silent | fixed |
@@ -306,7 +307,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [740](bug-740-a-failed-command-strikes-later.md) | A `moorings unpublish` that had failed later removed a newer checkpoint | fixed |
 | [741](bug-741-a-host-that-cannot-be-dialled.md) | A host that couldn't be dialled counted as a backup | fixed |
 | [742](bug-742-a-renewed-certificate.md) | A renewed certificate for etcd was never read | fixed |
-| [743](bug-743-a-namesake.md) | A new host with a member's host name had that member taken for dead | fixed, but for bug 864 |
+| [743](bug-743-a-namesake.md) | A new host with a member's host name had that member taken for dead | fixed |
 | [744](bug-744-why-shows-no-holder.md) | `why` and `ls` said that a held value had no holder | fixed |
 | [745](bug-745-a-node-that-ends-with-its-supervisor.md) | `moorings run` told nobody of a node that ended with its supervisor | fixed |
 | [746](bug-794-a-descriptor-for-each-spill-file.md) | Small, lasting values made a spilling node run out of open files. It is bug 794 | fixed |
@@ -331,7 +332,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [793](bug-793-a-read-only-disk-counted-as-room.md) | A read-only spill disk counted as room | fixed |
 | [794](bug-794-a-descriptor-for-each-spill-file.md) | Spill files could use up a node's descriptors | fixed |
 | [795](bug-795-a-lossy-backup-is-never-replaced.md) | A lossy backup that lacked values was never replaced | fixed |
-| [800](bug-800-a-nodes-pause-spares-its-worker.md) | A worker survives a pause of over 30 s if its node is stopped for part of it | **part given up** |
+| [800](bug-800-a-nodes-pause-spares-its-worker.md) | A worker survives a pause of over 30 s if its node is stopped for part of it | a narrower contract |
 | [801](bug-801-an-absent-host-is-not-counted.md) | Three hosts, of which one was absent, needed no quorum for a take-over | fixed |
 | [815](bug-815-a-lost-value-frees-the-rest-of-a-graph.md) | One lost value freed the other arguments of a Dask graph | fixed |
 | [816](bug-816-attach-to-a-second-cluster.md) | `attach` took a Dask cluster that was attached to another Moorings cluster | fixed |
@@ -339,37 +340,37 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [830](bug-830-a-backup-of-an-undone-unpublish.md) | A backup of an `unpublish` that a restore had undone freed the checkpoint | fixed |
 | [831](bug-831-restarts-forget-that-an-edition-was-published.md) | After a restart, a restore gave an older edition in place of a lost one | fixed |
 | [832](bug-832-a-lost-views-revisions-free-a-checkpoint.md) | A lost view's revisions made a restore free a confirmed checkpoint | fixed |
-| [833](bug-833-an-edition-in-a-group-of-a-lost-view.md) | A confirmed edition in a group of a lost view gave way to the one before | **part given up** |
+| [833](bug-833-an-edition-in-a-group-of-a-lost-view.md) | A confirmed edition in a group of a lost view gave way to the one before | fixed while most voters live, and otherwise an error |
 | [834](bug-834-a-hung-up-unpublish-still-commits.md) | An interrupted `moorings unpublish` still sent its commit | fixed |
-| [840](bug-840-full-hosts-that-all-send-to-all.md) | Full hosts that all send to all wait for each other | **open** |
+| [840](bug-840-full-hosts-that-all-send-to-all.md) | Full hosts that all send to all wait for each other | fixed |
 | [841](bug-841-set-aside-values-and-fetches-add-up.md) | A node took 4.5 times `--memory` | fixed |
 | [842](bug-842-a-former-keeper-throws-away-the-last-bytes.md) | A repair threw away the last good bytes before the damage had been found | fixed |
 | [850](bug-850-a-lost-handle-is-true.md) | A Dask `LostHandle` was true, and had a text, where its handle would give its element | fixed |
 | [851](bug-851-a-wrappers-end-swallows-a-signal.md) | The end of an `aio.Worker` swallowed what a signal's handler raised | fixed |
 | [852](bug-852-mpi-connect-cannot-be-pickled.md) | `moorings.mpi.connect` could not be pickled | fixed |
-| [853](bug-853-the-search-stops-the-loop.md) | The search of compressed data stopped the event loop, and inert containers were refused | **partly open** |
+| [853](bug-853-the-search-stops-the-loop.md) | The search of compressed data stopped the event loop, and inert containers were refused | refused |
 | [854](bug-854-a-closed-shuffle-keeps-its-handles.md) | A cancelled peer-to-peer rechunk kept its values in the Dask workers | fixed |
 | [855](bug-855-a-shard-is-read-twice.md) | An output of a peer-to-peer rechunk could not be computed twice | fixed |
-| [856](bug-856-a-handle-to-a-numpy-scalar-is-true.md) | `flags[i] = handle` stores true for a NumPy scalar that is false | **given up** |
+| [856](bug-856-a-handle-to-a-numpy-scalar-is-true.md) | `flags[i] = handle` stores true for a NumPy scalar that is false | part refused, part a limit |
 | [860](bug-860-a-late-write-is-tidied-away.md) | A late write that was tidied away left the holder refused, and never told | fixed |
-| [861](bug-861-an-old-name-record.md) | One name's old record cost a live worker its name for good | **partly open** |
+| [861](bug-861-an-old-name-record.md) | One name's old record cost a live worker its name for good | fixed |
 | [862](bug-862-a-name-goes-back-to-a-worker-that-lost-it.md) | A worker that was told it was replaced got the name's messages for seconds | fixed |
-| [863](bug-863-a-pause-that-begins-with-a-long-outage.md) | A host survived a pause of 45 s that began with a long outage | **given up** |
-| [864](bug-864-a-namesake-strikes-a-host-that-answers.md) | A namesake struck a member that answered its peers, but lacked the registry | **part given up** |
+| [863](bug-863-a-pause-that-begins-with-a-long-outage.md) | A host survived a pause of 45 s that began with a long outage | fixed |
+| [864](bug-864-a-namesake-strikes-a-host-that-answers.md) | A namesake struck a member that answered its peers, but lacked the registry | fixed |
 | [870](bug-870-a-lost-nodes-id-is-given-out-again.md) | A node that is given the id of one from a lost view is not heard | fixed |
-| [890](bug-890-a-late-handles-ticket-outlives-its-worker.md) | Data that is scattered to a host whose node is away leaves a ticket if that Dask worker ends | **open** |
+| [890](bug-890-a-late-handles-ticket-outlives-its-worker.md) | Data that is scattered to a host whose node is away leaves a ticket if that Dask worker ends | fixed |
 | [891](bug-891-a-late-read-holds-nothing.md) | A read of a Dask variable, dataset or metadata returned a stand-in that held nothing | fixed |
 | [892](bug-892-asking-again-leaves-tickets.md) | Each time that Dask asked again for several results, it left open tickets | fixed |
 | [893](bug-893-a-lambda-copies-a-class-method.md) | A lambda in a message made a script's class method use the sender's globals | fixed |
 | [894](bug-894-dask-in-threads-keeps-a-stand-in.md) | With Dask in threads, a passing fault replaced a result by a lasting stand-in | fixed |
 | [895](bug-895-a-late-handle-sums-to-nought.md) | A stand-in for a handle could be iterated over | fixed |
 | [910](bug-910-slow-names-shut-every-host-off.md) | A slow or absent name service shut every host off | fixed |
-| [911](bug-911-the-sound-host-of-two.md) | The sound host of two shuts itself off | **part given up** |
+| [911](bug-911-the-sound-host-of-two.md) | The sound host of two shuts itself off | refused |
 | [912](bug-912-two-walled-hosts.md) | Two hosts behind one firewall vouch for each other | **part given up** |
 | [913](bug-913-no-repair-onto-the-only-host.md) | No repair went to a host that was shut off, though it was the only one left | fixed |
 | [914](bug-914-a-trickle-keeps-a-lossy-backup.md) | A lossy backup that got a value now and then was not replaced | fixed |
 | [920](bug-920-a-suspension-after-an-outage-expels.md) | A suspended job lost hosts if one host had just lacked the registry | fixed |
-| [921](bug-921-a-reader-costs-a-holder-its-name.md) | With a reader, a take-over that times out costs a busy holder its name | **open** |
+| [921](bug-921-a-reader-costs-a-holder-its-name.md) | With a reader, a take-over that times out costs a busy holder its name | fixed |
 | [922](bug-922-a-worker-that-never-beat.md) | A worker that was paused before its first heartbeat was spared by its node's stop | fixed |
 | [940](bug-940-withheld-files-keep-out-their-replacements.md) | Withheld copies on a full disk kept out their own replacements | fixed |
 | [941](bug-941-what-is-set-aside-has-no-bound.md) | What a node sets aside for waiting messages had no bound | fixed |
@@ -383,15 +384,15 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [962](bug-962-shards-in-memory-are-void.md) | With Dask's shards in memory, a node's restart voids a rechunk's handles | fixed |
 | [963](bug-963-one-decorator-twice.md) | A `find_class` with the same decorator as its base's spends inner tickets early | fixed |
 | [980](bug-980-without-gives-up-a-live-newcomer.md) | `restore --without` a dead member also gives up a live newcomer | fixed |
-| [1000](bug-1000-a-publish-confirmed-one-copy.md) | `publish` and `dumps` confirmed what had one copy | **part given up** |
+| [1000](bug-1000-a-publish-confirmed-one-copy.md) | `publish` and `dumps` confirmed what had one copy | refused |
 | [1001](bug-1001-detours-shut-a-sound-host-off.md) | A host that needed detours to a few others shut itself off | fixed |
 | [1020](bug-1020-a-token-replaces-a-class-handle.md) | Dask's token replaced the handles of a script's class by tuples | fixed |
 | [1021](bug-1021-a-dataframe-keeps-the-users-handles.md) | A Dask DataFrame's tasks had the user's own handles, so `drop` freed their arguments | fixed |
 | [1022](bug-1022-a-result-beside-an-open-file.md) | A handle after an open netCDF4 or h5py file in a Dask result was freed at its spill | fixed |
-| [1023](bug-1023-dask-and-a-notebooks-editions.md) | On a Dask worker, a notebook's stored object computed with another edition's attributes | **part given up** |
+| [1023](bug-1023-dask-and-a-notebooks-editions.md) | On a Dask worker, a notebook's stored object computed with another edition's attributes | a limit |
 | [1024](bug-1024-fortran-id-in-threads.md) | In OpenMP threads, Fortran's `moorings_id` gave an id of the wrong length | fixed |
 | [1025](bug-1025-a-numpy-boolean-index.md) | With NumPy before 2.3, a NumPy truth value indexed a handle as 0 or 1 | fixed |
-| [1026](bug-1026-a-relayed-class-is-another.md) | Equal instances of a notebook's class were unequal, if one came through a third process | **part given up** |
+| [1026](bug-1026-a-relayed-class-is-another.md) | Equal instances of a notebook's class were unequal, if one came through a third process | a narrower contract |
 | [1027](bug-1027-vectorize-takes-the-handle.md) | `np.vectorize` called its function on a handle, and not on the elements | fixed |
 | [1028](bug-1028-a-failed-submit-keeps-its-arguments.md) | A Dask `submit` on a closed client left an open ticket | fixed |
 | [1029](bug-1029-a-dropped-twin-frees-a-result.md) | A dropped handle in a Dask result hid a live one, which was freed at its spill | fixed |
@@ -414,33 +415,33 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1101](bug-1101-a-handler-inside-a-queues-get.md) | A signal's handler that interrupted a queue's `get` was taken for the queue | fixed |
 | [1102](bug-1102-an-exception-waits-for-a-collection.md) | Values were still stored after a Dask task's exception had had their handles | no bug |
 | [1103](bug-1103-a-handle-dropped-during-a-search.md) | An asyncio call raised `HandleDropped` when another task dropped its handle meanwhile | no bug |
-| [1104](bug-1104-a-shuffles-ticket-outlives-its-maker.md) | A shuffle's ticket stays if its worker is killed while the scheduler's node is down | **open** |
-| [1105](bug-1105-more-loads-than-the-notes-hold.md) | A process that ends just after a million scattered loads opens some tickets again | **open** |
-| [1120](bug-1120-a-scripts-class-keeps-its-handles.md) | A script's class that has been through Dask keeps its handles after `drop` | **open** |
-| [1150](bug-1150-a-keeper-that-joins-unheard.md) | A restore shut out a keeper that joined again while it was cut off | **part given up** |
+| [1104](bug-1104-a-shuffles-ticket-outlives-its-maker.md) | A shuffle's ticket stays if its worker is killed while the scheduler's node is down | fixed |
+| [1105](bug-1105-more-loads-than-the-notes-hold.md) | A process that ends just after a million scattered loads opens some tickets again | fixed |
+| [1120](bug-1120-a-scripts-class-keeps-its-handles.md) | A script's class that has been through Dask keeps its handles after `drop` | a limit |
+| [1150](bug-1150-a-keeper-that-joins-unheard.md) | A restore shut out a keeper that joined again while it was cut off | fixed |
 | [1160](bug-1160-a-wall-puts-both-copies-in-one-rack.md) | A one-way firewall put both copies in one rack | fixed |
 | [1161](bug-1161-a-larger-side-is-shut-off.md) | The larger side of a wall was shut off for good | fixed |
 | [1162](bug-1162-no-drain-onto-a-walled-side.md) | Old hosts could not be drained onto two that they can't dial | fixed |
 | [1163](bug-1163-a-drain-ends-on-a-host-that-serves-nothing.md) | A drain ended on a host that could serve nothing | fixed |
 | [1180](bug-1180-a-published-container-with-a-lost-value.md) | `publish` accepts a container in which a value is lost | no bug |
 | [1200](bug-1200-a-warning-keeps-a-graphs-arguments.md) | A Dask `submit` that raised a warning kept its arguments | fixed |
-| [1220](bug-1220-a-swap-that-ended-now-hangs.md) | A swap between two full hosts that used to end now hangs | **open** |
+| [1220](bug-1220-a-swap-that-ended-now-hangs.md) | A swap between two full hosts that used to end now hangs | fixed |
 | [1240](bug-1240-a-set-that-its-members-know.md) | `put` took minutes if a class had a set that its members refer to | fixed |
 | [1241](bug-1241-an-instance-comes-home-a-stranger.md) | An instance that came home was of another class | fixed |
 | [1242](bug-1242-a-second-try-finds-dropped-handles.md) | A fetch that was tried twice returned a dropped handle | fixed |
 | [1260](bug-1260-a-silent-host-holds-up-an-open-ticket.md) | In a full cluster, a silent host that keeps nothing holds up an open ticket | a cost of 1000's fix |
 | [1280](bug-1280-a-rival-hides-a-live-newcomer.md) | A restore over a rival view gave up a live newcomer that was not named | fixed |
 | [1300](bug-1300-carried-values-raise-a-false-warning.md) | `status` warned of no room on a host that already carried the group's values | fixed |
-| [1350](bug-1350-a-tiny-store-passes-its-bound.md) | What is set aside can take a tiny store past its bound | **open** |
+| [1350](bug-1350-a-tiny-store-passes-its-bound.md) | What is set aside can take a tiny store past its bound | fixed |
 | [1370](bug-1370-members-that-differ-in-long-tuples.md) | A relayed class is another if its set's members differ only in long tuples | fixed |
 | [1371](bug-1371-one-set-literal-in-two-methods.md) | A relayed class is another if two of its methods have the same set literal | fixed |
-| [1400](bug-1400-a-refused-change-was-made.md) | A `publish` or `unpublish` that raised `Refused` or `KeyboardInterrupt` had changed the name | **part given up** |
+| [1400](bug-1400-a-refused-change-was-made.md) | A `publish` or `unpublish` that raised `Refused` or `KeyboardInterrupt` had changed the name | a narrower contract |
 | [1420](bug-1420-a-released-result-comes-back-lost.md) | A Dask result that was released on its way became a lasting `LostHandle` | fixed |
 | [1421](bug-1421-a-queue-loses-an-item.md) | A `multiprocessing.Queue` threw an item away if its handle could not be pickled | fixed |
 | [1422](bug-1422-array-equal-hides-an-error.md) | `numpy.array_equal` said False of a handle whose fetch failed | fixed |
 | [1423](bug-1423-a-mask-of-another-shape.md) | `numpy.ma.cov` of two handles gave wrong numbers | fixed |
 | [1424](bug-1424-an-empty-fortran-expression.md) | Fortran refuses an empty expression | **given up** |
-| [1425](bug-1425-a-result-ends-with-the-users-worker.md) | Closing a worker of one's own voided a finished Dask result | **partly open** |
+| [1425](bug-1425-a-result-ends-with-the-users-worker.md) | Closing a worker of one's own voided a finished Dask result | a limit |
 | [1426](bug-1426-a-buffers-object-was-the-whole-value.md) | The pickle manual's class with an out-of-band buffer was fetched with other bytes | fixed |
 | [1427](bug-1427-a-subclass-loses-attributes.md) | Two kinds of array subclass lost attributes that their own pickle keeps | fixed |
 | [1428](bug-1428-a-task-shares-what-it-scatters.md) | A handle that a task scattered and then dropped was dropped for Dask too | fixed |
@@ -451,24 +452,24 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1470](bug-1470-a-walls-smaller-side-is-shut-off.md) | Sound hosts on a wall's smaller side were shut off for a while | fixed |
 | [1471](bug-1471-the-last-keeper-starts-no-repair.md) | The last keeper started no repair while it heard few hosts | fixed |
 | [1530](bug-1530-a-filter-throws-handles-away.md) | `handles[:] = filter(None, handles)` threw handles away | fixed |
-| [1531](bug-1531-a-failed-load-loses-the-orders.md) | A relayed class is another if its first load failed | **part given up** |
-| [1532](bug-1532-a-cache-reorders-a-set.md) | A cache that is not pickled makes a second class | **part given up** |
-| [1533](bug-1533-a-class-with-a-masked-array-is-another.md) | A class that used a masked array was another once it had been relayed | **partly open** |
-| [1534](bug-1534-an-enumeration-with-a-masked-array-is-two.md) | On a Dask worker, a function's enumeration that used a masked array was two | **given up** |
+| [1531](bug-1531-a-failed-load-loses-the-orders.md) | A relayed class is another if its first load failed | a narrower contract |
+| [1532](bug-1532-a-cache-reorders-a-set.md) | A cache that is not pickled makes a second class | a narrower contract |
+| [1533](bug-1533-a-class-with-a-masked-array-is-another.md) | A class that used a masked array was another once it had been relayed | a narrower contract |
+| [1534](bug-1534-an-enumeration-with-a-masked-array-is-two.md) | On a Dask worker, a function's enumeration that used a masked array was two | a narrower contract |
 | [1540](bug-1540-a-keeper-retreats-onto-a-rival.md) | A keeper retreated from the members' history onto one cut-off host's | fixed |
-| [1541](bug-1541-an-outsider-restores-beside-a-member.md) | An expelled keeper restored beside a live member that it had never heard of | **part given up** |
+| [1541](bug-1541-an-outsider-restores-beside-a-member.md) | An expelled keeper restored beside a live member that it had never heard of | fixed while most voters live, and otherwise an error |
 | [1550](bug-1550-a-reshaped-draft.md) | A draft that was reshaped in place was sealed with its old shape | fixed |
 | [1551](bug-1551-views-of-a-discarded-array.md) | A big-endian subclass came with views of another array | fixed |
-| [1552](bug-1552-array-equal-hides-other-errors.md) | `numpy.array_equal` still says False of some things that it could not read | **partly open** |
-| [1553](bug-1553-an-interrupted-cancel.md) | A `cancel` that Ctrl-C stops has ended its ticket | **given up** |
-| [1554](bug-1554-an-interrupted-take-over.md) | A take-over that Ctrl-C stops can leave the name with nobody | **given up** |
+| [1552](bug-1552-array-equal-hides-other-errors.md) | `numpy.array_equal` still says False of some things that it could not read | part refused, part a limit |
+| [1553](bug-1553-an-interrupted-cancel.md) | A `cancel` that Ctrl-C stops has ended its ticket | a narrower contract |
+| [1554](bug-1554-an-interrupted-take-over.md) | A take-over that Ctrl-C stops can leave the name with nobody | a narrower contract |
 | [1555](bug-1555-a-managers-queue.md) | A manager's queue lost an item whose handle could not be pickled | fixed |
 | [1556](bug-1556-a-load-that-races-its-expulsion.md) | A `loads` raised `Expelled`, and had spent its ticket | fixed |
 | [1560](bug-1560-padding-waits-its-turn.md) | A host with a queue of fetches took sound peers for walled off | fixed |
 | [1561](bug-1561-a-busy-owner-sees-no-wall.md) | A repair stayed behind a wall while its owner's workers were fetching | fixed |
 | [1562](bug-1562-a-busy-owner-acquits-a-lossy-host.md) | A repair stayed with a lossy host while its owner's workers were fetching | fixed |
 | [1570](bug-1570-a-newcomers-first-renewal.md) | A suspension expelled a host whose first renewal had been late | fixed |
-| [1571](bug-1571-a-suspension-just-after-a-cut.md) | A suspension expels a host that had just lost the registry | **given up** |
+| [1571](bug-1571-a-suspension-just-after-a-cut.md) | A suspension expels a host that had just lost the registry | fixed |
 | [1572](bug-1572-a-short-fetch-after-a-suspension.md) | A short fetch times out after a suspension, while another host is still stopped | **open** |
 | [1590](bug-1590-a-settled-fill-value.md) | Two editions that differ in a settled fill value count as one | fixed |
 | [1591](bug-1591-a-message-keeps-its-class.md) | A message kept its body's class alive, with the handles in it | fixed |
@@ -476,7 +477,7 @@ Each page says how the bug showed, its cause, the fix, its cost and its test. [T
 | [1601](bug-1601-a-copied-result-splits-a-dict.md) | The copy of a Dask result split a dict that its parts shared | fixed |
 | [1602](bug-1602-a-copied-result-loses-its-file.md) | The copy of a Dask result lost what `deepcopy` does not keep | fixed |
 | [1603](bug-1603-storing-a-result-takes-quadratic-time.md) | Storing a Dask result took quadratic time | fixed |
-| [1604](bug-1604-a-big-endian-masked-array.md) | On a Dask worker, an enumeration that uses a big-endian masked array is two | **open** |
+| [1604](bug-1604-a-big-endian-masked-array.md) | On a Dask worker, an enumeration that uses a big-endian masked array is two | a narrower contract |
 | [1607](bug-1607-what-a-task-scatters-is-finalized.md) | The copy of what a task scattered or gathered outlived the original's clean-up | fixed |
 | [1610](bug-1610-a-rack-comes-back-host-by-host.md) | After a short outage of the larger rack, both copies were in the smaller one | fixed |
 | [1613](bug-1613-a-view-that-setstate-makes.md) | A big-endian subclass lost a view that its `__setstate__` made | fixed |

@@ -171,7 +171,6 @@ struct OpenCalls {
 }
 
 pub struct Calls {
-    /// These outlast their calls.
     expel_after: Duration,
     by_worker: FxHashMap<WorkerId, OpenCalls>,
     count: usize,
@@ -187,14 +186,9 @@ pub struct Calls {
 
 impl Calls {
     pub fn new(expel_after: Duration) -> Self {
-<<<<<<< HEAD
-        let (by_worker, pulls, for_room, for_read, for_name, for_change) = Default::default();
-        Self { expel_after, by_worker, count: 0, pulls, for_room, for_read, for_name, for_change }
-=======
-        let (loads, by_worker, pulls, for_room, for_read, for_name, for_change) =
+        let (by_worker, pulls, for_room, for_read, for_name, for_change, asleep) =
             Default::default();
         Self {
-            loads,
             expel_after,
             by_worker,
             count: 0,
@@ -203,9 +197,8 @@ impl Calls {
             for_read,
             for_name,
             for_change,
-            asleep: BTreeSet::new(),
+            asleep,
         }
->>>>>>> c689ecd3 (Let calls about names sleep until their event or deadline)
     }
 
     /// Whether any must be looked at again and again.

@@ -26,6 +26,9 @@ use crate::{
 /// then has.
 const FALL_SILENT_WITHIN: Duration = Duration::from_secs(6);
 const EXPEL_WITHIN: Duration = Duration::from_secs(10);
+/// A renewal that was sent before a death has been heard within so many beats and so much cluster
+/// time. Neither will do alone, since beats can be far apart or very close.
+const LAST_RENEWAL_WITHIN: (u64, Duration) = (3, Duration::from_millis(1500));
 /// An election has ended by then, if the dead host was not needed for one.
 const RECOVER_AFTER: Duration = Duration::from_secs(2);
 
@@ -70,13 +73,18 @@ impl Cluster<'_> {
         };
         let mut began = awake_time();
         let (mut led_at, mut may_recover, mut is_sent) = (began, is_dead, false);
+        let mut first_heard_at = None;
         loop {
             let look = move |table: &Table| {
                 let renews = !table.liveness.has_lapsed(node, &table.view);
                 let objection = table.objection_to_death(node).map(|_| renews);
-                (table.view.clone(), table.order(node, is_dead), objection)
+                let is_heard =
+                    table.liveness.standing(node).is_some_and(|s| s.missed_for.is_zero());
+                let heard_at = is_heard.then_some((table.liveness.beat, table.liveness.time));
+                (table.view.clone(), table.order(node, is_dead), objection, heard_at)
             };
-            let (view, order, objection) = self.log.look(look).ok_or_else(not_a_member)?;
+            let (view, order, objection, heard_at) =
+                self.log.look(look).ok_or_else(not_a_member)?;
             if is_dead && has_come_back(&view) {
                 return Err(answers(node));
             }
@@ -84,6 +92,13 @@ impl Cluster<'_> {
                 // Whoever has been told may ask this node next.
                 self.wait_until(|own| Ok(own.number >= view.number))?;
                 return Ok(view);
+            }
+            if let Some((beat, time)) = heard_at.filter(|_| is_dead) {
+                let first = first_heard_at.get_or_insert((beat, time));
+                let (beats, long) = LAST_RENEWAL_WITHIN;
+                if first.0 + beats <= beat && first.1 + long <= time {
+                    return Err(still_renews(node));
+                }
             }
             let (now, has_leader) = (awake_time(), self.log.standing().has_leader());
             if let Some(renews) = objection.filter(|_| is_dead && has_leader)

@@ -1,6 +1,8 @@
 """No host that lives is taken for dead, and an `expel` does nothing once it has failed."""
 
 import contextlib
+import os
+import signal
 import subprocess
 import time
 
@@ -65,6 +67,7 @@ def test_an_absent_host_that_answers_cannot_be_called_dead(start, connect):
         refusal = command("expel", other.id, "--dead", node=here, check=False)
         assert refusal.returncode != 0 and "answers, so it is not dead" in refusal.stderr
         assert list(worker.stats()["absent"]) == [other.id]
+        os.kill(other.pid, signal.SIGSTOP)  # Or it could join again before it is killed.
     other.kill()
     command("expel", other.id, "--dead", node=here)
     saved.check()

@@ -175,12 +175,12 @@ for process in [subprocess.Popen([*it, *supervisor, f"/run/{{it[-1]}}"]) for it 
 
 @pytest.mark.parametrize("kind", ["flip", "inject", "replay", "cut"])
 @isolated
-def test_a_jobs_registry_is_hidden_and_its_nodes_outlast_tampering(tmp_path, kind):
+def test_a_jobs_orders_are_hidden_and_its_nodes_outlast_tampering(tmp_path, kind):
     def launcher():
         with open("/run/port") as port:
             return SWITCH, int(port.read())
 
-    attacker = Attacker(kind, 0.1, b'["swap", "view", null, "forged"]\n')
+    attacker = Attacker(kind, 0.1, b'{"stop": true}\n')
     enter, port = [add_host(number)[1] for number in range(HOSTS)], attacker.stand_before(launcher)
     srun = tmp_path / "srun"
     srun.write_text(LAUNCHER.format(python=sys.executable, switch=SWITCH, port=port, enter=enter))
@@ -193,7 +193,7 @@ def test_a_jobs_registry_is_hidden_and_its_nodes_outlast_tampering(tmp_path, kin
     workers = [moorings.connect(f"/run/h{n}/node.sock", name=f"pilot{n}") for n in range(HOSTS)]
     eventually(lambda: len(members(workers[0])) == HOSTS)
     assert capture.shows(b"moorings-run/")
-    assert not any(capture.shows(data) for data in [b"pilot", b"leases", b"--memory", b"10.9.0."])
+    assert not any(capture.shows(data) for data in [b"pilot", b'"ping"', b"--memory", b"10.9.0."])
 
     Strangers(launcher(), 200)
     assert exchange(workers, attacker) > 1

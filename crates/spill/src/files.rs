@@ -30,7 +30,7 @@ const BLOCK_BYTES: usize = 4096;
 const FILE_BYTES: u64 = 256 << 20;
 const FILES_PER_DOUBLING: usize = 8;
 const MOST_DOUBLINGS: usize = 12;
-/// Copies leave this much of the disk free, or a sixteenth of a small one. The registry may be there too.
+/// Copies leave this much of the disk free, or a sixteenth of a small one. Other programs may need it.
 const MARGIN_BYTES: u64 = 64 << 20;
 
 type Place = (Arc<File>, Range<u64>);

@@ -287,10 +287,10 @@ def test_a_host_that_is_too_far_behind_for_entries_misses_no_change_to_a_name(st
         looking = pool.submit(sender.lookup, "checkpoint", timeout=300)
         time.sleep(0.5)
         with paused(slow.pid):
+            # More than its socket holds, and the 8 MiB of entries that each node keeps.
+            assert not any(pool.map(busy.unpublish, [LONG_NAME] * 80_000))
             new, late = take_over(home), connect(home, "late")
             busy.publish("checkpoint", "day 7", timeout=20)
-            # More than the 8 MiB of entries that each node keeps.
-            assert not any(pool.map(busy.unpublish, [LONG_NAME] * 50_000))
         with new:
             assert looking.result(20) == "day 7" and sending.result(20) is None
             assert late.recv(timeout=10).body == "hello"

@@ -48,5 +48,8 @@ uncommitted entries under the old generation's name. So it takes all of them in 
 - **A second recovery could call itself whole and lose confirmed names.** One node seals the voters, begins a generation, confirms a name as
   its only voter, and dies before anyone hears of it. The sealed voters still meet every majority of the *old* generation. No seed showed this.
   It came from asking why some seeds did show a generation with two children. A recovery is now whole only if every earlier sealer answers.
-- **The judge was wrong about those seeds.** In the two that were traced, every node of the first child had died, and the second was in doubt,
+- **Two nodes each recovered one cluster** (seed 12379, the only failure in the next 14,500 seeds). Every node had been restarted. The
+  successors had copied the table but never joined, so neither knew of the other, and the two attempts shared no node. A recovery now needs
+  a survivor that the table names. With none, no value is left either.
+- **The judge was wrong about the first seeds that showed two children.** In the two that were traced, every node of the first child had died, and the second was in doubt,
   which is all that any design can do. The judge now allows a second child only if it is in doubt and no node of the first lives.

@@ -71,6 +71,11 @@ pub enum Refusal {
         .0.join(",")
     )]
     Silent(Vec<String>),
+    #[error(
+        "no node of the cluster is left, and so none of its values; stop all the nodes that wait to \
+         join it, start them again, and run `moorings init`"
+    )]
+    NoSurvivor,
     #[error("too many nodes are gone to be sure that nothing is lost; see `moorings recover`")]
     NotWhole,
     #[error("the recovery was begun, but not finished; run it again. The cause: {0}")]

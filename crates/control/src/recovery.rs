@@ -7,7 +7,8 @@
 //! - It seals nobody until every node that matters has answered, is named, or is proven dead.
 //!   Silence proves nothing.
 //! - It begins only while its own seal is the latest that anybody has. Whoever has sealed a node
-//!   before matters too, so of two attempts at most one begins.
+//!   before matters too, and it seals at least one node that the table names. So of two attempts at
+//!   most one begins.
 //! - Unapplied entries are adopted only if the sealed voters meet every majority. Otherwise those
 //!   may contradict what a follower has applied.
 
@@ -46,6 +47,8 @@ pub struct Recovery {
     ask_at: Time,
     round: u64,
     has_news: bool,
+    /// Some node that the table names has answered.
+    has_survivor: bool,
     asked: BTreeMap<u64, Asked>,
     reports: BTreeMap<u64, Report>,
 }
@@ -77,6 +80,7 @@ impl Recovery {
             ask_at: cx.now,
             round: cx.random() >> 1,
             has_news: false,
+            has_survivor: false,
             asked: BTreeMap::new(),
             reports: BTreeMap::new(),
         }
@@ -160,10 +164,13 @@ impl Recovery {
         let members = table.view.members.values().map(|member| &member.profile);
         let listed = members.chain(table.roster.arbiters.values());
         let voting: Vec<&Profile> = table.roster.voting().map(|(_, profile)| profile).collect();
+        let answers = |profile: &Profile| self.reports.contains_key(&profile.store);
+        let has_listed = listed.clone().chain(voting.iter().copied()).any(answers);
+        self.has_survivor = has_listed || table.view.absent.values().any(answers);
         let everyone = (voters.map(|profile| (profile, voting.contains(&profile))))
             .chain(sealers.chain([&cx.config.profile]).map(|profile| (profile, true)))
             .chain(listed.map(|profile| (profile, self.may_lose)))
-            .chain(table.view.absent.values().map(|profile| (profile, false)));
+            .chain(table.view.absent.values().map(|profile| (profile, !has_listed)));
         self.asked.values_mut().for_each(|asked| asked.matters = false);
         for (profile, matters) in everyone {
             let is_voter = table.roster.voter_id(profile.store).is_some();
@@ -225,6 +232,9 @@ impl Recovery {
         if !silent.is_empty() {
             silent.sort();
             return Err(Refusal::Silent(silent));
+        }
+        if !self.has_survivor {
+            return Err(Refusal::NoSurvivor);
         }
         if self.reports.values().any(|report| report.applied > table.index) {
             return Err(Refusal::TooSlow);

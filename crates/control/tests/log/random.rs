@@ -4,7 +4,8 @@
 
 use std::ops::Range;
 
-use moorings_control::Command;
+use moorings_control::{Command, Outcome, Refusal};
+use moorings_protocol::table::Table;
 
 use crate::world::{World, address, millis, seconds};
 
@@ -102,11 +103,12 @@ fn heal(world: &mut World, machines: usize) {
         world.at(0).verdicts.clear();
         let before = world.describe();
         let verdict = world.command(0, Command::Recover { without: Vec::new() });
-        assert_eq!(
-            verdict,
-            Ok(moorings_control::Outcome::Recovered { is_whole: false }),
-            "{before}"
-        );
+        if has_survivor(world) {
+            assert_eq!(verdict, Ok(Outcome::Recovered { is_whole: false }), "{before}");
+        } else {
+            assert_eq!(verdict, Err(Refusal::NoSurvivor), "{before}");
+            found_afresh(world, machines);
+        }
     }
     world.until(seconds(45), |world| {
         world.processes.values().all(|process| {
@@ -121,6 +123,27 @@ fn heal(world: &mut World, machines: usize) {
         let holder = |name| world.table(*machine).names.holder(name).map(|worker| worker.node);
         assert!(process.confirmed.iter().all(|name| holder(name) == process.id()));
     }
+}
+
+/// Whether any process that runs is one that its own table names.
+fn has_survivor(world: &World) -> bool {
+    world.processes.values().any(|process| {
+        process.control.table().is_some_and(|Table { view, roster, .. }| {
+            let members = view.members.values().map(|member| &member.profile);
+            let others = view.absent.values().chain(roster.arbiters.values());
+            let mut named = members.chain(others).chain(roster.voting().map(|(_, it)| it));
+            named.any(|profile| profile.store == process.profile.store)
+        })
+    })
+}
+
+/// Does what the refusal says.
+fn found_afresh(world: &mut World, machines: usize) {
+    world.processes.clear();
+    world.run(seconds(1));
+    world.judge.allows_other_clusters = true;
+    (0..machines).for_each(|machine| world.start(machine));
+    assert_eq!(world.command(0, Command::Init { voters: 5 }), Ok(Outcome::Founded));
 }
 
 #[test]

@@ -252,3 +252,30 @@ fn a_recovery_is_not_whole_if_a_dead_node_may_have_made_one_before() {
     world.at(left).is_paused = false;
     assert_eq!(world.command(left, recover(&[dead, sealer])), IN_DOUBT);
 }
+
+#[test]
+fn nodes_that_never_joined_cannot_each_recover_a_cluster_that_has_no_survivor() {
+    let mut world = World::with_voters(1, 3);
+    world.kill(1);
+    world.start(2);
+    world.run(seconds(2));
+    [0, 1].into_iter().for_each(|machine| world.start(machine));
+    world.run(seconds(2));
+    [0, 1].into_iter().for_each(|machine| world.begin(machine, recover(&[])));
+    assert_eq!([0, 1].map(|it| world.verdict(it)), [const { Err(Refusal::NoSurvivor) }; 2]);
+}
+
+#[test]
+fn an_absent_keeper_that_is_the_only_survivor_can_recover() {
+    let mut world = World::with_arbiter(1, 2);
+    world.cut_off(&[2]);
+    world.at(2).is_paused = true;
+    world.until(seconds(40), |world| world.table(1).view.absent.len() == 1);
+    world.cuts.clear();
+    world.cut(&[2], &[1]);
+    world.at(2).is_paused = false;
+    world.until(seconds(3), |world| world.table(2).view.absent.len() == 1);
+    [0, 1].into_iter().for_each(|machine| world.kill(machine));
+    assert_eq!(world.command(2, recover(&[0, 1])), IN_DOUBT);
+    world.until(seconds(45), |world| world.processes[&2].id().is_some());
+}

@@ -151,6 +151,16 @@ def test_a_join_with_another_secret_or_setting_is_refused_and_changes_nothing(
     assert standing() == before
 
 
+def test_a_wrong_secret_is_refused_when_the_node_is_in_its_join_list_by_name(launch, tmp_path):
+    (tmp_path / "secret").touch(0o600)
+    (tmp_path / "secret").write_text("another secret altogether")
+    [member], [own] = found(launch, 1), addresses(1)
+    join = [address.replace("127.0.0.1", "localhost") for address in (member.listen, own)]
+    node = launch(own, join, f"--secret-file={tmp_path}/secret")
+    assert node.process.wait(10) != 0
+    assert "--secret-file" in node.log.read_text().splitlines()[-1]
+
+
 def test_one_seed_with_a_wrong_secret_does_not_keep_a_node_from_joining(launch, tmp_path):
     (tmp_path / "secret").touch(0o600)
     (tmp_path / "secret").write_text("another secret altogether")
@@ -212,6 +222,35 @@ def test_hosts_that_stop_one_after_another_leave_the_last_with_a_leader(launch):
     with moorings.connect(last.address, name="last", timeout=5) as worker:
         stats = worker.stats()
     assert stats["voters"] == list(stats["hosts"]) == [last.id] and stats["leader"] == last.id
+
+
+def test_arbiters_that_are_killed_and_restarted_in_turn_keep_the_log(launch):
+    join = addresses(3)
+    arbiters = [launch(address, join, "--arbiter").await_socket() for address in join]
+    command("init", "--voters=3", node=arbiters[0])
+    assert all(arbiter.is_ready_within(20) for arbiter in arbiters)
+    for place in (1, 2, 0, 1):
+        arbiters[place].kill()
+        arbiters[place] = arbiter = launch(join[place], join, "--arbiter")
+        assert arbiter.is_ready_within(20)
+    assert set(status(arbiter)["voters"]) == {it.id for it in arbiters}
+
+
+@pytest.mark.parametrize("count", [2, 5])
+def test_restarts_in_turn_lose_nothing_if_each_waits_for_its_backups(launch, count):
+    nodes = found(launch, count)
+    join = [node.listen for node in nodes]
+    with moorings.connect(nodes[0].address) as worker:
+        for number in range(30):
+            worker.publish(f"v{number}", worker.put(bytes([number]) * MB))
+    for place, node in enumerate(nodes):
+        node.process.terminate()
+        assert node.process.wait(10) == 0
+        nodes[place] = new = launch(node.listen, join)
+        assert new.is_ready_within(20)
+        eventually(lambda new=new: "\n0 values short of" in command("status", node=new).stdout)
+    with moorings.connect(nodes[0].address) as worker:
+        assert all(worker.lookup(f"v{n}").fetch() == bytes([n]) * MB for n in range(30))
 
 
 def test_a_drained_host_has_no_vote(start):

@@ -40,9 +40,17 @@ pub enum Refusal {
     VoterCount,
     #[error("this node is in a cluster already")]
     InCluster,
+    #[error(
+        "this node is in a cluster already, whose log has no leader; see `moorings recover --help`, \
+         or to give up its values, stop every node before you start any"
+    )]
+    InLeaderlessCluster,
     #[error("the node at {0} is in a cluster already")]
     ClusterAt(String),
-    #[error("run init on the node with the first of the --join addresses, {0}")]
+    #[error(
+        "run init on the node with the first of the --join addresses, {0}; every node needs the \
+         same list, even if it is in it"
+    )]
     NotFirst(String),
     #[error("init is being run on the node at {0} too; give every node the same --join")]
     OtherInit(String),

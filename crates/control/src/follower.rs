@@ -43,7 +43,8 @@ pub struct Follower {
 struct Source {
     store: u64,
     route: Route,
-    heard: Time,
+    /// Unless it is heard before then.
+    silent_at: Time,
     lead: Option<Lead>,
 }
 
@@ -72,10 +73,11 @@ impl Follower {
         self.search.as_ref().map(|search| search.began)
     }
 
-    /// Whether there is no leader, and that node does not answer.
+    /// Whether there is no leader, and that node has had time to answer and does not.
     pub fn misses(&self, now: Time, store: u64) -> bool {
         let is_silent = |heard: &Time| now >= *heard + SILENT_AFTER;
-        self.search.as_ref().is_some_and(|search| search.answered.get(&store).is_none_or(is_silent))
+        let search = self.search.as_ref().filter(|search| now >= search.began + SEARCH_EVERY);
+        search.is_some_and(|search| search.answered.get(&store).is_none_or(is_silent))
     }
 
     pub fn on_here(&mut self, cx: &mut Context, from: u64, route: Route, kin: Kin, here: &Here) {
@@ -97,7 +99,15 @@ impl Follower {
         if (!is_source || self.live_source(cx.now).is_none()) && self.is_better(cx, from, kin, here)
         {
             self.download.ask(cx, from, route.clone());
-            self.source = Some(Source { store: from, route, heard: cx.now, lead: here.lead });
+            let silent_at = cx.now + SILENT_AFTER;
+            self.source = Some(Source { store: from, route, silent_at, lead: here.lead });
+        }
+    }
+
+    /// It proves nothing, but there is no point in waiting for more along that connection.
+    pub fn on_hang_up(&mut self, now: Time, route: &Route) {
+        if let Some(source) = self.source.as_mut().filter(|source| source.route == *route) {
+            source.silent_at = source.silent_at.min(now);
         }
     }
 
@@ -152,7 +162,7 @@ impl Follower {
         if let Some(search) = &self.search {
             return Some(search.voters_at);
         }
-        let silent_at = self.live_source(cx.now).map(|source| source.heard + SILENT_AFTER);
+        let silent_at = self.live_source(cx.now).map(|source| source.silent_at);
         silent_at.into_iter().chain(self.could_improve(cx).then_some(self.improve_at)).min()
     }
 
@@ -214,12 +224,12 @@ impl Follower {
     }
 
     fn live_source(&self, now: Time) -> Option<&Source> {
-        self.source.as_ref().filter(|source| now < source.heard + SILENT_AFTER)
+        self.source.as_ref().filter(|source| now < source.silent_at)
     }
 
     fn heard(&mut self, now: Time, from: u64) -> Option<&mut Source> {
         let source = self.source.as_mut().filter(|source| source.store == from)?;
-        source.heard = now;
+        source.silent_at = now + SILENT_AFTER;
         Some(source)
     }
 }

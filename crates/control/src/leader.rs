@@ -37,7 +37,8 @@ pub struct Leader {
     last_round: u64,
     /// The reads that wait for each round of confirmations.
     rounds: BTreeMap<Vec<u8>, Vec<(Asker, ReadId)>>,
-    await_settling: BTreeMap<u64, Asker>,
+    /// Each with when it first asked.
+    await_settling: BTreeMap<u64, (Time, Asker)>,
 }
 
 impl Leader {
@@ -67,7 +68,8 @@ impl Leader {
                     self.staffing.enlist(profile);
                 }
                 if wants_settled {
-                    self.await_settling.insert(store, asker);
+                    let since = self.await_settling.get(&store).map_or(cx.now, |(at, _)| *at);
+                    self.await_settling.insert(store, (since, asker));
                     self.staffing.review_soon();
                 }
             }
@@ -97,9 +99,12 @@ impl Leader {
             let answer = |(asker, read)| (asker, Answer::Read { read, index });
             answers.extend(reads.into_iter().flatten().map(answer));
         }
-        if self.staffing.is_settled() {
-            let askers = std::mem::take(&mut self.await_settling).into_values();
-            answers.extend(askers.map(|asker| (asker, Answer::Settled)));
+        for (store, (since, asker)) in std::mem::take(&mut self.await_settling) {
+            if self.staffing.is_settled_since(since, voter) {
+                answers.push((asker, Answer::Settled));
+            } else {
+                self.await_settling.insert(store, (since, asker));
+            }
         }
         answers
     }

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use moorings_protocol::{
-    Profile,
+    Profile, Time,
     table::{
         Table,
         roster::{Change, Role},
@@ -33,6 +33,8 @@ pub struct Staffing {
     /// The tick of the last review, unless there has been news since.
     reviewed: Option<u64>,
     is_settled: bool,
+    /// The voters that the last review took to be there.
+    counted_on: Vec<u64>,
     heard: BTreeMap<u64, Heard>,
     enlisting: BTreeMap<u64, Profile>,
     trial: Option<Trial>,
@@ -58,6 +60,7 @@ impl Staffing {
             began: voter.ticks,
             reviewed: None,
             is_settled: false,
+            counted_on: Vec::new(),
             heard: BTreeMap::new(),
             enlisting: BTreeMap::new(),
             trial: None,
@@ -93,6 +96,12 @@ impl Staffing {
         self.is_settled
     }
 
+    /// The same, and every voter that it counted on has been heard since then. One that has only just
+    /// died still looks fit, and a joiner is often its successor.
+    pub fn is_settled_since(&self, time: Time, voter: &Voter) -> bool {
+        self.is_settled && self.counted_on.iter().all(|id| voter.has_heard_since(*id, time))
+    }
+
     /// Ask only while the voter may append, and append what it gives.
     pub fn next_change(
         &mut self,
@@ -118,6 +127,9 @@ impl Staffing {
             change.or_else(|| self.dismissal(table, voter, gone_ticks))
         };
         self.is_settled = !roster.is_swapping() && roster.with_role(Role::Learner).next().is_none();
+        let voting = roster.voting().map(|(id, _)| id);
+        self.counted_on =
+            voting.filter(|id| voter.silence(*id, self.began) < SILENT_TICKS).collect();
         change.inspect(|_| self.review_soon())
     }
 

@@ -261,6 +261,10 @@ impl Voter {
         }
     }
 
+    pub fn has_heard_since(&self, id: u64, time: Time) -> bool {
+        id == self.id || self.peers.get(&id).is_some_and(|peer| peer.heard > time)
+    }
+
     fn apply(&mut self, cx: &mut Context, entry: eraftpb::Entry) {
         cx.apply(record(&entry));
         if entry.entry_type == EntryType::EntryConfChangeV2 {

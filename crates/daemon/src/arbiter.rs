@@ -89,7 +89,7 @@ impl Arbiter {
     fn on_input(&mut self, input: Input) {
         match input {
             Input::Stop => {
-                self.log.resign();
+                self.log.begin_to_stop();
                 self.stop_by.get_or_insert(awake_time() + RESIGN_WITHIN);
             }
             Input::Membership(reply) => {

@@ -62,7 +62,12 @@ pub enum Route {
 #[derive(Debug)]
 pub enum ControlEvent {
     Packet(Route, Packet),
-    Dialled { address: String, outcome: Result<(), DialFailure> },
+    /// The connection has ended, for whatever reason.
+    HungUp(Route),
+    Dialled {
+        address: String,
+        outcome: Result<(), DialFailure>,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -209,6 +214,7 @@ async fn exchange(
         outcome = read_packets(shared, reader, receiving, route) => outcome,
         outcome = write_packets(writer, sending, route, first, queue) => outcome,
     };
+    (shared.on_event)(Event::Control(ControlEvent::HungUp(route.clone())));
     if let Err(error) = outcome {
         let peer = match route {
             Route::Address(address) => address,

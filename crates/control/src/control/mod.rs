@@ -44,6 +44,7 @@ pub struct Control {
     is_listed: bool,
     is_settled: bool,
     has_resigned: bool,
+    is_stopping: bool,
     stranger: Option<String>,
     /// What the status was last made from.
     shown: Vec<u64>,
@@ -67,6 +68,7 @@ impl Control {
             is_listed: false,
             is_settled: false,
             has_resigned: false,
+            is_stopping: false,
             stranger: None,
             shown: Vec::new(),
         }
@@ -93,6 +95,11 @@ impl Control {
         }
     }
 
+    /// That connection has ended, after every packet that came along it.
+    pub fn on_hang_up(&mut self, now: Time, route: &Route) {
+        self.follower.on_hang_up(now, route);
+    }
+
     pub fn on_host(&mut self, now: Time, message: ToLog) {
         if !self.advance(now) {
             return;
@@ -110,10 +117,17 @@ impl Control {
         }
     }
 
-    /// Gives up this node's vote for good, because it is about to stop. See [`crate::Status::may_stop`].
+    /// Gives up this node's vote for good. See [`crate::Status::may_stop`].
     pub fn resign(&mut self, now: Time) {
         (self.has_resigned, self.present_at) = (true, now);
         self.leader.iter_mut().for_each(|leader| leader.staffing.review_soon());
+    }
+
+    /// Resigns, and takes in no newcomer. If all the nodes are being restarted, that one would be left
+    /// alone in a cluster that has ended.
+    pub fn begin_to_stop(&mut self, now: Time) {
+        self.is_stopping = true;
+        self.resign(now);
     }
 
     pub fn poll(&mut self, now: Time) -> Vec<Output> {
@@ -170,6 +184,11 @@ impl Control {
     /// The id under which this node takes part in Raft.
     pub fn voter_id(&self) -> Option<u64> {
         self.office.voter.as_ref().map(|voter| voter.id)
+    }
+
+    /// Whether one of the join addresses has turned out to lead to this node, by whatever name.
+    pub fn is_at_join_address(&self) -> bool {
+        self.follower.is_at_join_address
     }
 
     /// False if this node has halted.
@@ -245,6 +264,7 @@ impl Control {
         // A leader has every committed entry in its own log.
         let is_elected = self.office.voter.as_ref().is_some_and(|voter| voter.is_elected());
         match body {
+            Body::Here(_) | Body::Follow(_) if kin == Kin::Waiting && self.is_stopping => {}
             Body::Here(_) if from == cx.me() => self.follower.is_at_join_address = true,
             Body::Here(here) => {
                 if here.wants_answer && cx.replica.is_some() {

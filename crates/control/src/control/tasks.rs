@@ -51,6 +51,9 @@ impl Control {
         }
         let may_lose = matches!(command, Command::Recover { .. });
         match command {
+            Command::Init { .. } if cx.replica.is_some() && cx.lead.is_none() => {
+                Err(Refusal::InLeaderlessCluster)
+            }
             Command::Init { .. } if cx.replica.is_some() => Err(Refusal::InCluster),
             Command::Init { voters: voters @ 1..=MOST_VOTERS } => {
                 Ok(Task::Init(Init::new(cx, number, voters)))

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use moorings_control::Halt;
+use moorings_control::{Halt, Route};
 
 use crate::{
     judge::Violation,
-    world::{World, millis, seconds},
+    world::{World, address, millis, seconds},
 };
 
 /// Arbiters follow as hosts do, and have no links to slow the test.
@@ -33,6 +33,21 @@ fn a_claim_takes_one_round_trip_however_busy_the_feed_is() {
     }
     assert!(time_to_read(&mut world, &[2]) <= millis(3));
     assert!(world.table(2).names.holder("name 49").is_some());
+}
+
+#[test]
+fn the_followers_of_a_voter_that_has_ended_find_another_at_once() {
+    let mut world = World::with_voters(1, 16);
+    let leader = world.leader(0).unwrap();
+    for voter in world.voters(leader).into_iter().filter(|voter| *voter != leader) {
+        world.run(seconds(4));
+        world.kill(voter);
+        let (now, rest) = (world.now, world.all_but(&[]));
+        for machine in &rest {
+            world.at(*machine).control.on_hang_up(now, &Route::Address(address(voter)));
+        }
+        assert!(time_to_read(&mut world, &rest) < millis(50));
+    }
 }
 
 #[test]

@@ -92,6 +92,29 @@ fn nodes_restarted_at_all_the_join_addresses_are_invited_back() {
 }
 
 #[test]
+fn a_node_that_is_stopping_takes_in_no_newcomer() {
+    let mut world = waiting(3, None);
+    world.command(0, INIT).unwrap();
+    world.until(seconds(3), World::is_settled);
+    let now = world.now;
+    (0..3).for_each(|machine| world.at(machine).control.begin_to_stop(now));
+    world.run(seconds(1));
+    (0..2).for_each(|machine| world.start(machine));
+    world.run(seconds(2));
+    world.start(2);
+    world.judge.allows_other_clusters = true;
+    assert_eq!(world.command(0, INIT), Ok(Outcome::Founded));
+}
+
+#[test]
+fn init_in_a_cluster_with_no_leader_names_the_ways_out() {
+    let mut world = World::with_arbiter(1, 2);
+    world.kill(0);
+    world.run(seconds(2));
+    assert_eq!(world.command(1, INIT), Err(Refusal::InLeaderlessCluster));
+}
+
+#[test]
 fn a_node_that_is_not_at_a_join_address_of_its_own_takes_no_invitation() {
     let mut world = World::new(1, None);
     world.join = vec![address(1)];

@@ -6,7 +6,7 @@ use moorings_protocol::{Change, Flaw};
 
 use crate::{
     judge::Violation,
-    world::{World, millis, seconds},
+    world::{World, address, millis, seconds},
 };
 
 fn leader(world: &World) -> usize {
@@ -252,6 +252,33 @@ fn hosts_can_be_killed_and_restarted_in_turn_as_soon_as_each_has_settled() {
         }
         world.until(seconds(1), |world| has_live_voters(world, hosts.min(5)));
         assert!(!world.table(0).is_in_doubt);
+    }
+}
+
+#[test]
+fn arbiters_can_be_killed_and_restarted_in_turn_as_soon_as_each_has_settled() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, None);
+        world.arbiters.extend(0..3);
+        let mut world = world.launch(5, 3);
+        for machine in (0..3).cycle().skip(seed as usize).take(4) {
+            world.start(machine);
+            world.until(seconds(10), World::is_settled);
+        }
+        world.until(seconds(1), |world| has_live_voters(world, 3));
+        assert_eq!((world.voters(3), world.status(3).recoveries), (vec![0, 1, 2], 0));
+    }
+}
+
+#[test]
+fn voters_are_called_missing_only_once_they_have_had_time_to_answer() {
+    let mut world = World::with_voters(1, 8);
+    let dead = leader(&world);
+    world.kill(dead);
+    for _ in 0..3000 {
+        world.run(millis(1));
+        let missing = world.processes.keys().flat_map(|machine| world.status(*machine).missing);
+        assert!(missing.into_iter().all(|voter| voter.address == address(dead)));
     }
 }
 

@@ -35,6 +35,7 @@ enum Order {
     Host(ToLog),
     Command(Command, mpsc::Sender<Verdict>),
     Resign,
+    BeginToStop,
     Look(Box<dyn FnOnce(&Table) + Send>),
 }
 
@@ -94,6 +95,11 @@ impl Log {
     /// Gives up this node's vote for good. [`Standing::may_stop`] says when that is done.
     pub fn resign(&self) {
         self.order(Order::Resign);
+    }
+
+    /// The same, for a process that is about to end.
+    pub fn begin_to_stop(&self) {
+        self.order(Order::BeginToStop);
     }
 
     /// Waits for the outcome. There is none if the thread has failed.

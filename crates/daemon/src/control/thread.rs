@@ -44,17 +44,21 @@ pub struct Driver {
     last_command: u64,
 }
 
-/// The `--join` addresses but this node's own, each with why its last dial failed, if it did.
+/// The `--join` addresses, each with why its last dial failed, if it did.
 pub struct Seeds(BTreeMap<String, Option<DialFailure>>);
 
 impl Seeds {
     pub fn new(config: &Config) -> Self {
-        let others = config.join.iter().filter(|address| **address != config.profile.address);
-        Self(others.map(|address| (address.clone(), None)).collect())
+        Self(config.join.iter().map(|address| (address.clone(), None)).collect())
     }
 
-    /// Says why, once most of them refuse this node. Otherwise the fault may well be theirs.
-    fn note(&mut self, address: &str, outcome: Result<(), DialFailure>) -> Option<String> {
+    /// Says why, once most of the others refuse this node. Otherwise the fault may well be theirs.
+    fn note(
+        &mut self,
+        address: &str,
+        outcome: Result<(), DialFailure>,
+        includes_self: bool,
+    ) -> Option<String> {
         let failure = outcome.err();
         let last = std::mem::replace(self.0.get_mut(address)?, failure.clone());
         let DialFailure { cause, is_refusal } = failure?;
@@ -62,7 +66,7 @@ impl Seeds {
             info!("no node answers at {address} yet: {cause}");
         }
         let refusals = self.0.values().flatten().filter(|failure| failure.is_refusal).count();
-        (is_refusal && refusals * 2 > self.0.len())
+        (is_refusal && refusals * 2 > self.0.len() - usize::from(includes_self))
             .then(|| format!("can't join the node at {address}: {cause}"))
     }
 }
@@ -111,16 +115,14 @@ impl Driver {
         let now = boottime();
         match order {
             Order::Wire(ControlEvent::Packet(from, packet)) => {
-                let from = match from {
-                    transport::Route::Address(address) => Route::Address(address),
-                    transport::Route::Caller(number) => Route::Caller(number),
-                };
-                self.control.on_packet(now, from, &packet);
+                self.control.on_packet(now, route(from), &packet);
             }
+            Order::Wire(ControlEvent::HungUp(from)) => self.control.on_hang_up(now, &route(from)),
             // A node that has never had a cluster loses nothing by exiting.
             Order::Wire(ControlEvent::Dialled { address, outcome }) => {
                 if !self.last.status.has_cluster
-                    && let Some(why) = self.seeds.note(&address, outcome)
+                    && let Some(why) =
+                        self.seeds.note(&address, outcome, self.control.is_at_join_address())
                 {
                     self.inbox.send(Input::Fail(why));
                 }
@@ -132,6 +134,7 @@ impl Driver {
                 self.control.command(now, self.last_command, command);
             }
             Order::Resign => self.control.resign(now),
+            Order::BeginToStop => self.control.begin_to_stop(now),
             Order::Look(look) => _ = self.control.table().map(look),
         }
     }
@@ -183,6 +186,13 @@ impl Driver {
         self.standing.lock().expect("nothing panics under this lock").clone_from(&standing);
         self.last = standing;
         self.inbox.send(Input::LogChanged);
+    }
+}
+
+fn route(from: transport::Route) -> Route {
+    match from {
+        transport::Route::Address(address) => Route::Address(address),
+        transport::Route::Caller(number) => Route::Caller(number),
     }
 }
 

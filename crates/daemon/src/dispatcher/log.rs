@@ -81,7 +81,7 @@ impl Dispatcher {
 
     pub(super) fn begin_to_stop(&mut self) {
         if self.stop_at.is_none() && self.leave_at.is_none() {
-            self.log.resign();
+            self.log.begin_to_stop();
             self.leave_at = Some(self.now + RESIGN_WITHIN);
             self.on_log_changed();
         }

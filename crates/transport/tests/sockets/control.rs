@@ -66,6 +66,16 @@ fn packets_pass_both_ways_in_order_between_nodes_that_are_not_members() {
 }
 
 #[test]
+fn the_end_of_a_connection_is_reported_with_its_route() {
+    let [dialer, acceptor] = [1, 2].map(Host::new);
+    let route = route_to(&acceptor);
+    send_until_it_arrives(&dialer, &route, &acceptor, &[1]);
+    next_dial(&dialer).unwrap();
+    drop(acceptor);
+    assert!(matches!(dialer.event(), Event::Control(ControlEvent::HungUp(it)) if it == route));
+}
+
+#[test]
 fn a_node_with_another_secret_or_encryption_is_refused_with_the_cause() {
     let acceptor = Host::new(1);
     let stranger = Host::start(2, "127.0.0.1:0", b"the tide is in");

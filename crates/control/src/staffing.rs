@@ -33,6 +33,8 @@ pub struct Staffing {
     /// The tick of the last review, unless there has been news since.
     reviewed: Option<u64>,
     is_settled: bool,
+    /// By the last review, each node that might take a vote had been heard, or had had time to be.
+    knew_all_spares: bool,
     /// The voters that the last review took to be there.
     counted_on: Vec<u64>,
     heard: BTreeMap<u64, Heard>,
@@ -60,6 +62,7 @@ impl Staffing {
             began: voter.ticks,
             reviewed: None,
             is_settled: false,
+            knew_all_spares: false,
             counted_on: Vec::new(),
             heard: BTreeMap::new(),
             enlisting: BTreeMap::new(),
@@ -91,13 +94,13 @@ impl Staffing {
         (self.reviewed, self.is_settled) = (None, false);
     }
 
-    /// Whether the last review found nothing to do.
-    pub fn is_settled(&self) -> bool {
-        self.is_settled
+    /// Whether the last review found nothing to do, and not only because this leader is new.
+    pub fn has_no_choice(&self) -> bool {
+        self.is_settled && self.knew_all_spares
     }
 
-    /// The same, and every voter that it counted on has been heard since then. One that has only just
-    /// died still looks fit, and a joiner is often its successor.
+    /// Whether it found nothing to do, and each voter that it counted on has been heard since then. One
+    /// that has only just died still looks fit, and a joiner is often its successor.
     pub fn is_settled_since(&self, time: Time, voter: &Voter) -> bool {
         self.is_settled && self.counted_on.iter().all(|id| voter.has_heard_since(*id, time))
     }
@@ -127,6 +130,10 @@ impl Staffing {
             change.or_else(|| self.dismissal(table, voter, gone_ticks))
         };
         self.is_settled = !roster.is_swapping() && roster.with_role(Role::Learner).next().is_none();
+        let members = table.view.members.values().map(|member| &member.profile);
+        let mut listed = members.chain(roster.arbiters.values());
+        self.knew_all_spares = voter.ticks - self.began >= SILENT_TICKS
+            || listed.all(|it| it.store == cx.me() || self.heard.contains_key(&it.store));
         let voting = roster.voting().map(|(id, _)| id);
         self.counted_on =
             voting.filter(|id| voter.silence(*id, self.began) < SILENT_TICKS).collect();

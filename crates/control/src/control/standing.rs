@@ -49,7 +49,7 @@ impl Control {
         let (me, has_leader) = (self.cx.me(), self.cx.lead.is_some());
         let is_needed = self.cx.roster().is_some_and(|roster| {
             let is_irreplaceable = roster.voters.len() == 1
-                && self.leader.as_ref().is_some_and(|leader| leader.staffing.is_settled());
+                && self.leader.as_ref().is_some_and(|leader| leader.staffing.has_no_choice());
             let is_listed =
                 roster.voter_id(me).is_some() || (has_leader && roster.arbiter_id(me).is_some());
             is_listed && !is_irreplaceable

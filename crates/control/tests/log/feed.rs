@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use moorings_control::{Halt, Route};
+use moorings_control::Halt;
 
 use crate::{
     judge::Violation,
-    world::{World, address, millis, seconds},
+    world::{World, millis, seconds},
 };
 
 /// Arbiters follow as hosts do, and have no links to slow the test.
@@ -41,13 +41,21 @@ fn the_followers_of_a_voter_that_has_ended_find_another_at_once() {
     let leader = world.leader(0).unwrap();
     for voter in world.voters(leader).into_iter().filter(|voter| *voter != leader) {
         world.run(seconds(4));
-        world.kill(voter);
-        let (now, rest) = (world.now, world.all_but(&[]));
-        for machine in &rest {
-            world.at(*machine).control.on_hang_up(now, &Route::Address(address(voter)));
-        }
+        world.end_process(voter);
+        let rest = world.all_but(&[]);
         assert!(time_to_read(&mut world, &rest) < millis(50));
     }
+}
+
+#[test]
+fn claims_that_come_from_every_host_at_once_make_no_packet_that_grows_with_the_cluster() {
+    let mut world = World::with_voters(1, 30);
+    let hosts = world.all_but(&[]);
+    for (host, worker) in hosts.iter().flat_map(|host| (0..256).map(move |it| (host, it))) {
+        world.at(*host).claim(&format!("{host:0100} {worker:099}"));
+    }
+    world.until(seconds(5), |it| it.processes.values().all(|it| it.confirmed.len() == 256));
+    assert!(world.largest_packet < 300 << 10, "{} bytes", world.largest_packet);
 }
 
 #[test]

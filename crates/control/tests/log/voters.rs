@@ -226,6 +226,20 @@ fn all_voters_can_resign_at_once() {
 }
 
 #[test]
+fn a_new_leader_that_is_the_last_voter_looks_for_a_successor_before_it_stops() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, None).launch(8, 1);
+        for _ in 0..7 {
+            world.until(seconds(1), |it| it.all_but(&[]).iter().any(|m| it.leader(*m) == Some(*m)));
+            let old = leader(&world);
+            resign(&mut world, &[old]);
+            world.end_process(old);
+        }
+        world.claim(world.all_but(&[])[0], "last");
+    }
+}
+
+#[test]
 fn an_arbiter_that_resigns_leaves_the_roster() {
     let mut world = World::with_arbiter(1, 2);
     resign(&mut world, &[0]);

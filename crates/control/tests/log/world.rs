@@ -136,6 +136,15 @@ impl World {
         self.processes.remove(&machine);
     }
 
+    /// The machine runs on, so those that have dialled the process see their connections close.
+    pub fn end_process(&mut self, machine: usize) {
+        self.kill(machine);
+        let (now, route) = (self.now, Route::Address(address(machine)));
+        for other in self.all_but(&[]) {
+            self.at(other).control.on_hang_up(now, &route);
+        }
+    }
+
     /// The process will be polled in the next step.
     pub fn at(&mut self, machine: usize) -> &mut Process {
         let process = self.processes.get_mut(&machine).expect("it runs");

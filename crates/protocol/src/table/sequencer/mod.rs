@@ -14,6 +14,9 @@ use self::{beats::Beats, orders::Orders, views::Views};
 use super::{Batch, Entry, Request, Table};
 use crate::{Change, NodeId, Settings, Time};
 
+/// An entry takes no further batch once it has this many operations, since it must fit in one packet.
+const FULL_ENTRY_OPS: usize = 256;
+
 #[derive(Clone, Debug, Hash)]
 pub struct Sequencer {
     batches: BTreeMap<NodeId, Batch>,
@@ -70,13 +73,13 @@ impl Sequencer {
         if self.beats.unbroken_since(now).is_none() {
             self.orders.note_gap();
         }
-        let batches: Vec<Batch> = std::mem::take(&mut self.batches).into_values().collect();
+        let mut entries = self.take_batches();
         let beat = self.beats.poll(now, table, || self.orders.accused(now));
         let marked = beat.iter().flat_map(|beat| &beat.marked);
         marked.for_each(|node| self.views.decide(Change::Expel(*node)));
         let view = self.views.poll(now, table, || self.orders.take_due());
-        let batches = (!batches.is_empty()).then_some(Entry::Batches(batches));
-        [batches, beat.map(Entry::Beat), view].into_iter().flatten().collect()
+        entries.extend(beat.map(Entry::Beat).into_iter().chain(view));
+        entries
     }
 
     /// When [`Self::poll`] next has something to append.
@@ -84,5 +87,18 @@ impl Sequencer {
         let batches = (!self.batches.is_empty()).then_some(Time::ZERO);
         let view = self.views.next_timer(self.orders.are_due());
         [batches, self.beats.next_timer(), view].into_iter().flatten().min()
+    }
+
+    fn take_batches(&mut self) -> Vec<Entry> {
+        let (mut entries, mut batches, mut ops) = (Vec::new(), Vec::new(), 0);
+        while let Some((_, batch)) = self.batches.pop_first() {
+            ops += batch.ops.len();
+            batches.push(batch);
+            if ops >= FULL_ENTRY_OPS || self.batches.is_empty() {
+                entries.push(Entry::Batches(std::mem::take(&mut batches)));
+                ops = 0;
+            }
+        }
+        entries
     }
 }

@@ -102,11 +102,16 @@ def test_messages_reach_a_full_host_and_leave_it_able_to_fetch(start, connect, b
     wanted = receiver.loads(other.dumps(other.put(noise(100_000, 1))))
     _full = receiver.put(bytes(7 * MB // 2))
     sender.send(receiver, small_values(sender, 128))
-    for _ in range(bodies_behind):
-        sender.send(receiver, bytes(MB))
-    handles = receiver.recv(timeout=10).body
-    for _ in range(bodies_behind):
-        assert receiver.recv(timeout=10).body == bytes(MB)
+
+    def send_bodies(_over):
+        """It blocks while unread bodies take a quarter of the receiver's store."""
+        for _ in range(bodies_behind):
+            sender.send(receiver, bytes(MB), timeout=10)
+
+    with meanwhile(send_bodies):
+        handles = receiver.recv(timeout=10).body
+        for _ in range(bodies_behind):
+            assert receiver.recv(timeout=10).body == bytes(MB)
     assert np.array_equal(wanted.fetch(timeout=5), noise(100_000, 1))
     check_small(handles, 128)
 

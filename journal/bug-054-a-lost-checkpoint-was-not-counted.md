@@ -24,3 +24,5 @@ Once such a group is lost, only `expel --dead` has said so, and the load raises 
 **Attacked.** A second reader read the fix, ran its test under load, and wrote that test.
 A tester checked the argument for giving up, and agrees: two keepers that are cut off may end a ticket by themselves, so nobody else can have the count. No fix is left but a guess.
 The warning ends once the group is lost, which a restart of its keepers also causes. That was only read. The same tester found [bug 281](bug-281-status-hides-a-value-without-bytes.md), where the count could be known.
+
+**Since.** `status` says "at least" while any group is unavailable, and its JSON has `unavailable_is_at_least`. That is a narrower contract, and `test_status_says_at_least_while_the_keepers_of_an_open_ticket_are_silent` replaces the test that was expected to fail.

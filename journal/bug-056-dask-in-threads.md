@@ -24,3 +24,5 @@ No other rule can do better while the object is not copied. After `a = f.result(
 **Attacked.** A second reader returned `(lock, handle)`. The search stopped at the lock, so the handle was shared. It now passes over what can't be pickled.
 A tester found what is given up, which came with the fix. Handles that went to Dask as arguments, in a submitted closure or by `scatter` were dropped as usual.
 Another read the argument for giving up, and agrees: two owners of one object make the same call. The test of the failed attempt passes.
+
+**Since.** [The Dask adapter's last rules](dask-stops-growing.md) says what became of this, and of its tests.

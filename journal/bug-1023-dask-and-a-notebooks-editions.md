@@ -27,3 +27,5 @@ That now holds for a function's enumeration too, which used to be trusted.
 **Attacked.** A tester reran the find, which passes, and both new tests fail without the fix. The fix caused bug 1241: a class made with `type`, or one of a script under cProfile, was not taken for the process's own, so an instance that came home with a changed counter or cache was of another class. The part given up was only read, and its test fails as expected. Its argument is sound so long as Dask loads classes with plain cloudpickle; making Dask's own loads choose a class by edition had not been tried then.
 
 **Attacked again.** A tester saw the test of the enumeration fail without the fix, and pass in three runs with it. About 50 kinds of enumeration were loaded beside cloudpickle's copy, also after use and after a relay by cloudpickle. Those that use a masked array, or a strided one in Fortran order, are now two classes where they were one (bug 1534). The argument for the part given up was only read.
+
+**Since.** [One copy of a class](class-identity.md) says what became of this, and of its tests.

@@ -22,3 +22,5 @@ We tried sorting by a digest of all that each member refers to (`outline`). That
 **Attacked.** A tester reran the find, which passes, and all six cases of the new test fail without the fix. The fix caused bug 1240: with a set of 300 instances that each refer to the set, a `put` took 8 s where it had taken 0.01 s, and with 1,000 it had not ended after 75 s. Only Python 3.11 was run.
 
 **Attacked again.** A tester sent about 80 kinds of class, each from a function and from the top level, through a relay and beside cloudpickle's copy, before and after the fix. Several now arrive as one class that did not. One that uses a masked array, or a strided array in Fortran order, is still another once it is relayed in a message (bug 1533). The part given up was read, and its test fails as expected.
+
+**Since.** [One copy of a class](class-identity.md) says what became of this, and of its tests.

@@ -16,3 +16,5 @@ We wrote and ran a second load that fills the class in again if the first did no
 **Test.** `test_a_relayed_class_is_the_same_though_its_first_load_failed_later_on` in `tests/test_editions.py`. `test_and_so_it_is_if_that_load_began_with_the_set_itself` is expected to fail.
 
 **Attacked.** A tester reran the first case, which passed, and saw the test fail without the fix. Of four other shapes of the interrupted value, three passed. The orders are still lost if the set is written before its class and its members refer to that class (bug 1605).
+
+**Since.** [One copy of a class](class-identity.md) says what became of this, and of its tests.

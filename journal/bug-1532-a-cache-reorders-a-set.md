@@ -18,3 +18,5 @@ Untried: to have the sender keep its first order, which cloudpickle's copy would
 **Test.** `test_a_cache_that_is_not_pickled_makes_no_edition` in `tests/test_editions.py`. `test_nor_does_a_small_one_in_members_without_a_repr` is expected to fail.
 
 **Attacked.** A tester reran the first case, which passed, and saw the test fail without the fix. A large cache in members without a `repr` makes no edition, but a small one still does, as it did before (bug 1606). Members with other hooks than `__getstate__` were not tried.
+
+**Since.** [One copy of a class](class-identity.md) says what became of this, and of its tests.

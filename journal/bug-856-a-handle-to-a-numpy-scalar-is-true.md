@@ -20,3 +20,5 @@ NumPy makes the same call of the handle as `if handle:` or `print(handle)` does,
 **Attacked.** This was before the fix was undone. A tester reran the case, and saw four cases of its test fail without the fix. Five kinds of handle to one element went 27 ways through Moorings, asyncio, a process pool and Dask, and nothing asked for their truth. No saved promise or line of the API speaks of it, but a program's own `if handle:` or `if message.body:` now silently takes the other branch for a NumPy zero. The old test was not wrong for the rule of its day, and the new ones are as strict for the new rule.
 
 **The second attempt, attacked.** A tester saw the new tests fail without the fix, and pass in three runs with it. In 1,596 assignments, of 38 values to seven kinds of array in six ways, a handle never stored another element than its value did, where neither raised. But the fix caused bug 1530: a list runs an iterator in that same instruction, so `handles[:] = filter(None, handles)` silently drops each handle whose value is false, and raises for one to an array.
+
+**Since.** [Handles and elements](handles-and-elements.md) says what became of this, and of its tests.

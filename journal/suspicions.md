@@ -150,6 +150,10 @@ Seed 101625, with the same options, fails the same check for the same cause: "we
 At 30.744 the step lands that replaces the expelled n7, which has the only good copy. So here, unlike in 100842, the value is lost, as it would have been if the same two copies had gone bad 4 ms later.
 The replay does not show when the owner's request left for the registry, and the seed was not run on past that check. It still fails too.
 
+**Later.** A change to the simulator's actions gave every seed another run, and two of those in `make test` failed this check. So it now counts a newcomer's copy that was found bad after the owner had its `Synced`,
+unless the owner had its `Lacks` when the step left for the registry. That is a little stricter than the exact check above. One of the two seeds then still failed, and was right to:
+the owner had planned the step behind a renewal of its lease, heard `Lacks`, and sent it 4 ms later all the same. A `Lacks` from a newcomer now takes back a view that has yet to be sent.
+
 ## Not settled
 
 Testers had no time for these. Each comes from reading, unless it says otherwise.

@@ -653,6 +653,12 @@ impl Host {
     fn handle_incoming(&mut self, from: NodeId) {
         let (Some(node), Some(link)) = (&mut self.node, self.links.get_mut(&from)) else { return };
         while let Some((view, message)) = link.incoming.pop_front() {
+            // A promotion that has yet to be sent may rest on that copy.
+            if let Message::Lacks(value) = message
+                && node.view().group_of(value).is_some_and(|group| group.newcomer == Some(from))
+            {
+                self.membership.retract();
+            }
             if let Err(message) = node.receive(from, view, message) {
                 link.incoming.push_front((view, message));
                 return self.membership.hurry();

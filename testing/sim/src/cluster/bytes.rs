@@ -75,6 +75,7 @@ impl Cluster {
         let store = &mut self.process(machine).store;
         if store.get(&value) == Some(&DAMAGED) {
             store.remove(&value);
+            self.word_of_damage.on_found(self.now, machine, value);
             self.notices.push_back(Notice::Unreadable { machine, value });
             self.call(machine, |node| node.unreadable(value));
         }

@@ -6,6 +6,7 @@ mod agenda;
 mod bytes;
 mod network;
 mod registry;
+mod word_of_damage;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -111,6 +112,7 @@ pub struct Cluster {
     pub refusals: u64,
     /// The values that it has said so of.
     pub refused: FxHashSet<ValueId>,
+    pub word_of_damage: word_of_damage::WordOfDamage,
     /// Prints every frame.
     pub trace: bool,
     rng: Rng,
@@ -193,6 +195,7 @@ impl Cluster {
             reports_stalls: false,
             refusals: 0,
             refused: FxHashSet::default(),
+            word_of_damage: Default::default(),
             trace: false,
             rng: Rng::with_seed(seed),
             agenda: agenda::Agenda::new(),

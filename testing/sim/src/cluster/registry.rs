@@ -25,6 +25,8 @@ pub struct Registry {
     pub leases_read: u64,
     /// Each is a whole view on the wire, and only one that is first is written.
     pub views_proposed: u64,
+    /// When the latest of those left its host.
+    pub proposed_at: Time,
     leases: BTreeMap<NodeId, Lease>,
     annals: BTreeMap<Digest, Lineage>,
     /// The machine and the process of every node that there has been.
@@ -54,6 +56,7 @@ pub(super) struct Visit {
     /// The machine and its life, unless it has already been told that the request failed.
     caller: Option<(usize, u32)>,
     writer: Writer,
+    sent_at: Time,
     request: RegistryRequest,
     /// What the first half of a read saw.
     view: Option<Arc<View>>,
@@ -70,6 +73,7 @@ impl Registry {
             failure_chance: 0.0,
             leases_read: 0,
             views_proposed: 0,
+            proposed_at: Time::ZERO,
             leases: BTreeMap::new(),
             annals: BTreeMap::new(),
             homes: FxHashMap::default(),
@@ -114,7 +118,7 @@ impl Cluster {
             || (failing_until > self.now && self.rng.f64() < failure_chance);
         let caller = Some((machine, self.machines[machine].life));
         let writer = Writer { machine, newest_read: self.process(machine).newest_read };
-        let mut visit = Visit { caller, writer, request, view: None };
+        let mut visit = Visit { caller, writer, sent_at: self.now, request, view: None };
         let mut after = self.latency();
         if fails {
             let wait = seconds_between(&mut self.rng, 0.01, Registry::TIMEOUT.as_secs_f64());
@@ -144,6 +148,7 @@ impl Cluster {
                 RegistryReply::Swapped(self.swap_lease(visit.writer, node, from, to))
             }
             RegistryRequest::SwapView { from, to } => {
+                self.registry.proposed_at = visit.sent_at;
                 RegistryReply::Swapped(self.swap_view(from, to))
             }
             RegistryRequest::Trace { view, back_to } => self.registry.trace(&view, &back_to),

@@ -82,7 +82,8 @@ impl Oracle {
     }
 
     /// Statement 4. Nobody can know of damage that has not been read, or that the newcomer has just
-    /// died or been called dead. So those copies count after the step.
+    /// died or been called dead, or of its damage while word of that is on its way. So those
+    /// copies count after the step.
     pub(super) fn check_none_left_behind(&self, cluster: &Cluster, before: &View) -> Verdict {
         let machine = |keeper: &NodeId| cluster.registry.machine_of(*keeper);
         let is_alive = |keeper: &&NodeId| !self.is_dead(cluster, **keeper);
@@ -90,9 +91,16 @@ impl Oracle {
             let [old, new] = [before, &cluster.registry.view]
                 .map(|view| view.group_of(id).map_or(&[][..], |group| &group.keepers));
             let had = old.iter().filter(is_alive).filter(|k| cluster.can_read(machine(k), id));
+            let is_news = |k| {
+                cluster.word_of_damage.was_on_its_way(
+                    (k, machine(&k)),
+                    id,
+                    cluster.registry.proposed_at,
+                )
+            };
             let has = new.iter().filter(|k| match self.is_dead(cluster, **k) {
                 true => !old.contains(k) && self.values[&id].ever_stored_on & 1 << machine(k) != 0,
-                false => cluster.offers(machine(k), id),
+                false => cluster.offers(machine(k), id) || !old.contains(k) && is_news(**k),
             });
             let (had, has) = (had.count(), has.count());
             let is_short = has < had.min(cluster.settings.copies)

@@ -1,0 +1,40 @@
+//! When damage was found, and when an owner could have known of it.
+
+use moorings_protocol::{GroupId, Message, NodeId, Time, ValueId};
+use rustc_hash::FxHashMap;
+
+/// Each has the latest time.
+#[derive(Default)]
+pub struct WordOfDamage {
+    found: FxHashMap<(usize, ValueId), Time>,
+    heard_synced: FxHashMap<(NodeId, GroupId), Time>,
+    heard_lacks: FxHashMap<(NodeId, ValueId), Time>,
+}
+
+impl WordOfDamage {
+    pub(super) fn on_found(&mut self, now: Time, machine: usize, value: ValueId) {
+        self.found.insert((machine, value), now);
+    }
+
+    pub(super) fn on_message(&mut self, now: Time, from: NodeId, message: &Message) {
+        match *message {
+            Message::Synced(group) => _ = self.heard_synced.insert((from, group), now),
+            Message::Lacks(value) => _ = self.heard_lacks.insert((from, value), now),
+            _ => {}
+        }
+    }
+
+    /// Whether a follower found its copy bad only after its owner had its `Synced`, and word of that
+    /// had not reached the owner by `then`.
+    pub fn was_on_its_way(
+        &self,
+        (node, machine): (NodeId, usize),
+        id: ValueId,
+        then: Time,
+    ) -> bool {
+        self.found.get(&(machine, id)).is_some_and(|&found| {
+            self.heard_synced.get(&(node, id.group())).is_some_and(|&synced| synced < found)
+                && !self.heard_lacks.get(&(node, id)).is_some_and(|at| (found..=then).contains(at))
+        })
+    }
+}

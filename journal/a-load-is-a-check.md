@@ -32,4 +32,5 @@ Bytes that are lost look like bytes on their way ([bug 96](bug-096-node-dies-in-
 In the model the cancel is a step that the worker owes, so the search tries everything between the check and the cancel, the worker's exit included. The oracles became stricter: a load that is under way
 no longer excuses a missing entry. One planted flaw, `NoEpoch`, was no longer caught within its bounds, since it had needed the second round. A check that also makes the ticket catches it in 2,580 states.
 
-19,000 fresh seeds passed, in nine mixes of options. Two of the simulator's fixed seeds now meet [a check that was already known to be too strict](suspicions.md#in-seed-100842-a-newcomer-whose-copy-has-just-gone-bad-replaces-a-good-keeper), about damaged copies and not tickets.
+19,000 fresh seeds passed, in nine mixes of options. The new schedules made two of the simulator's fixed seeds fail, over damaged copies and not tickets. Both looked like a check that was known to be too strict, but one was
+[a promotion that could still have been taken back](suspicions.md#in-seed-100842-a-newcomer-whose-copy-has-just-gone-bad-replaces-a-good-keeper).

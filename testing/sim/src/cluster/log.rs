@@ -11,7 +11,7 @@ use std::{
 use moorings_control::{Config, Control, Output, Route};
 use moorings_protocol::{
     ClusterId, NodeId, Profile, Settings, Time, View,
-    table::{Entry, FromLog, Table, ToLog},
+    table::{Entry, FromLog, Request, Table, ToLog},
 };
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -189,6 +189,9 @@ impl Cluster {
     }
 
     pub(super) fn tell_log(&mut self, machine: usize, message: ToLog) {
+        if let ToLog::Request(Request::Changes(asked)) = &message {
+            self.word_of_damage.on_changes(self.now, &asked.changes);
+        }
         let Place { control, clock_ahead, .. } = &mut self.log.places[machine];
         control.iter_mut().for_each(|it| it.on_host(self.now + *clock_ahead, message.clone()));
         self.poll_control_at(machine, self.now);

@@ -6,6 +6,7 @@ mod agenda;
 mod bytes;
 mod log;
 mod network;
+mod word_of_damage;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -112,6 +113,7 @@ pub struct Cluster {
     pub refusals: u64,
     /// The values that it has said so of.
     pub refused: FxHashSet<ValueId>,
+    pub word_of_damage: word_of_damage::WordOfDamage,
     /// Prints every frame.
     pub trace: bool,
     /// The store of the process at each place.
@@ -196,6 +198,7 @@ impl Cluster {
             reports_stalls: false,
             refusals: 0,
             refused: FxHashSet::default(),
+            word_of_damage: Default::default(),
             trace: false,
             stores: Vec::new(),
             rng: Rng::with_seed(seed),

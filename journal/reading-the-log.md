@@ -29,7 +29,7 @@ It also could not help the first restart, if values were already short. A drain 
 
 ### What is left of 1702
 
-A newcomer can still be taken in by a node that is stopped a moment later, before the newcomer has a vote. It then needs `recover`, or another restart. Nothing is lost by that, since every store
+A newcomer can still be taken in by a node that is stopped a moment later, before the newcomer has a vote. It then needs another restart, as `init` and `recover` both say. Nothing is lost by that, since every store
 was being emptied anyway. Letting a node forget a cluster that it never joined would close this, but the host's table and reads would have to be reset too, for a case that the manual's order of steps avoids.
 
 ## What held
@@ -49,6 +49,9 @@ was being emptied anyway. Letting a node forget a cluster that it never joined w
 | Ctrl-C on `up` and `run --hosts 3`, from 0.1 to 2 s in | No process or file left. At 0.1 s, in Python's imports, there is a traceback |
 
 In the first long run, both loops slowed to under a tenth for about 18 s, with nothing in the logs and no error. A second run did not repeat it. The cause is not known.
+
+Of 900 fresh seeds of the simulator, two failed, as they did without these changes: 700021 with `--voters`, and 700229 with `--voters --ambush --plots`. In each a host was the only voter, and was
+cut off for over 31 s. The others had no way to the log and were expelled, as the manual says. The judge had noted that trouble only for the host that was cut.
 
 Not tried: a real reboot, a slow name service, Ctrl-C under `srun` or `mpirun`, and any run of over two minutes.
 

@@ -122,7 +122,7 @@ test-rust:
 	$(TEST_RUST)
 
 test-package test-python test-heavy: build library .venv/requirements-test.txt
-prepare test-python: .tools/other-python/requirements.txt
+prepare test-python: .tools/other-python/requirements.txt .tools/open-mpi-5/bin/mpirun
 
 test-package:
 	$(PYTEST) -m builds
@@ -136,6 +136,11 @@ test-heavy:
 # Without a second Python, the tests that need it say that they were left out. With CI=true they fail.
 .tools/other-python/requirements.txt: pyproject.toml | $(BIN)/python
 	-scripts/install-other-python
+
+# The same goes for this. Debian 12 has Open MPI 4.
+.tools/open-mpi-5/bin/mpirun:
+	-micromamba create --quiet --yes --prefix "$(CURDIR)/.tools/open-mpi-5" \
+		--override-channels --channel conda-forge openmpi=5
 
 clean:
 	rm -rf .venv .tools build python/moorings/*.so python/*.egg-info

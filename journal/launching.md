@@ -26,7 +26,7 @@ The socket has the same path everywhere, so the variable has one value. Slurm an
 whole environment. Open MPI does not, and its `mca_base_env_list` is documented not to mix with a
 user's own `-x`, so we name a file of `-x` lines instead. At first the launcher wrote that file in the
 job's directory. A test showed that a killed launcher then left it behind on a host with no deputy.
-It now ships in the package.
+It now ships in the package. [Later](real-sites.md), that proved not to be enough.
 
 A Debian host resolves its own name to 127.0.1.1, so the deputy beside the launcher would offer an
 address that nobody can reach. It is told instead the address at which the others reached the launcher.

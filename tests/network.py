@@ -37,13 +37,7 @@ def isolated(test):
     @functools.wraps(test)
     def run(**arguments):
         if INSIDE in os.environ:
-            shell(f"""
-                mount -t tmpfs none /run
-                ip link set lo up
-                ip link add switch address {SWITCH_MAC} type bridge
-                ip address add {SWITCH}/24 dev switch
-                ip link set switch up
-            """)
+            make_switch()
             return test(**arguments)
         need("ip")
         words = "unshare --map-root-user --net --mount --pid --kill-child --mount-proc".split()
@@ -61,6 +55,17 @@ def isolated(test):
             pytest.xfail(mark["reason"])
 
     return run
+
+
+def make_switch():
+    """The first step in new namespaces."""
+    shell(f"""
+        mount -t tmpfs none /run
+        ip link set lo up
+        ip link add switch address {SWITCH_MAC} type bridge
+        ip address add {SWITCH}/24 dev switch
+        ip link set switch up
+    """)
 
 
 def bytes_on_loopback():

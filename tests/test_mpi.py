@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from support import ROOT, await_empty
+from support import ROOT, await_empty, need_memory
 from toolchain import PROGRAMS, need
 
 ALL_PASSED = [f"rank {rank} passed" for rank in range(4)]
@@ -34,6 +34,13 @@ def test_python_ranks(tools, cluster, a, scene):
 @pytest.mark.parametrize("what", ["wait", "load", "send", "collectives", "connect"])
 def test_a_signal_loses_no_message_and_puts_no_rank_out_of_step(tools, cluster, what):
     output = tools.run("mpirun", "--timeout", 60, *python_ranks(4, f"interrupted_{what}", cluster))
+    assert sorted(output.splitlines()) == ALL_PASSED
+
+
+@pytest.mark.parametrize("scene", ["too_large", "over_2_gib"])
+def test_more_than_mpi_can_count_is_refused_and_leaves_the_ranks_in_step(tools, cluster, scene):
+    need_memory(7 << 30 if scene == "over_2_gib" else 0)
+    output = tools.run("mpirun", "--timeout", 120, *python_ranks(4, scene, cluster))
     assert sorted(output.splitlines()) == ALL_PASSED
 
 

@@ -15,7 +15,14 @@ from typing import Any, Self
 
 from . import _native, _notebook
 from ._local_node import WATCH_SECONDS, LocalNode, Supervisor, found_on_arbiter, last_words
-from ._node_command import START_SECONDS, executable, flags, in_background, keep_announcing_death
+from ._node_command import (
+    START_SECONDS,
+    executable,
+    flags,
+    in_background,
+    keep_announcing_death,
+    make_log_directory,
+)
 from .errors import Error, Refused, Unavailable
 
 # 127.0.0.1 is left to everything else, so that a firewall rule can single out one node.
@@ -93,11 +100,10 @@ class LocalCluster:
         # A cluster that outlives these nodes should hear that they have left.
         self._supervisor = Supervisor(grace_seconds=5 if join else 0)
         self.directory = self._supervisor.directory
-        self._log_directory = Path(log_directory or self.directory)
         try:
             if not join and not settings.get("secret_file"):
                 self._settings["secret_file"] = self._supervisor.keep_secret(os.urandom(32).hex())
-            self._log_directory.mkdir(parents=True, exist_ok=True)
+            self._log_directory = make_log_directory(log_directory or self.directory)
             if not join and voters is None:
                 self.arbiter = found_on_arbiter(
                     self._supervisor, ARBITER_HOST, self._log_directory, self._settings

@@ -10,11 +10,13 @@ import socket
 import subprocess
 import sys
 import sysconfig
+import tempfile
 import threading
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, NoReturn
 
+from ._native import path_as_typed
 from .errors import Refused
 
 # How long a cluster's nodes may take to join.
@@ -52,6 +54,24 @@ def flags(settings: dict[str, Any]) -> list[str]:
             whole = isinstance(value, float) and value.is_integer()
             words.append(f"{flag}={int(value) if whole else value}")
     return words
+
+
+def make_log_directory(path: str | os.PathLike[str]) -> Path:
+    folder = path_as_typed(path).absolute()
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        tempfile.TemporaryFile(dir=folder).close()
+    except OSError as error:
+        why = "it is a file" if isinstance(error, FileExistsError) else error.strerror
+        raise Refused(f"can't keep logs in {folder} ({why}); give another directory") from None
+    return folder
+
+
+def path_argument(text: str) -> Path:
+    try:
+        return path_as_typed(text)
+    except Refused as error:
+        raise argparse.ArgumentTypeError(error) from None
 
 
 def announce_death(listen: str, through: str | Path) -> bool:

@@ -235,6 +235,30 @@ def mixed(team):
     check(team.bcast({"sst": put(field(2))} if rank == 2 else None, 2)["sst"], 2)
 
 
+def too_large(team):
+    """With a lower limit than MPI's own. Each part alone would fit in a collective."""
+    moorings.mpi.MOST_BYTES = 1_000_000
+    part = team.put(field(rank)), bytes(400_000)
+    for call in (
+        lambda: team.send([part[0], bytes(1_000_000)], right),
+        lambda: team.bcast([part[0], bytes(1_000_000)]),
+        lambda: team.scatter([part] * size),
+        lambda: team.gather(part),
+        lambda: team.allgather(part),
+    ):
+        with pytest.raises(moorings.Refused, match="in one call|could not send its part"):
+            call()
+    assert team.allgather(bytes(900_000 if rank == 0 else 1))[0] == bytes(900_000)
+
+
+def over_2_gib(team):
+    try:
+        assert len(team.bcast(bytes(2**31) if rank == 0 else None)) == 2**31
+    except moorings.Refused as error:
+        assert MPI.VERSION < 4 and ("`put` what is large" if rank == 0 else "send") in str(error)
+    assert team.bcast(rank) == 0
+
+
 with moorings.mpi.connect(comm, node) as team:
     globals()[scene](team)
     # Before the workers close, which would hide a leak.

@@ -41,7 +41,12 @@ def _parser() -> argparse.ArgumentParser:
     # Gains output that a script can parse; there is nothing to measure. Off, since people read the
     # default. Turn it on in scripts. No journal entry is about it.
     add("--json", action="store_true", help="print JSON instead of a table")
-    add("--save", metavar="FILE", help="write the JSON to this file as well")
+    add(
+        "--save",
+        type=os.path.expanduser,
+        metavar="FILE",
+        help="write the JSON to this file as well",
+    )
     # Gains one transfer in place of two: 1 MB between machines took 20.6 ms, not 38.0, in one run.
     # Off, since the default times a program that does not know its consumer. Turn it on to time one
     # that does. See journal/aimed-puts.md.

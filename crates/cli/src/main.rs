@@ -4,6 +4,7 @@ mod inspect;
 mod node;
 mod outlet;
 mod secret;
+mod spelling;
 mod watch;
 mod words;
 

@@ -3,7 +3,7 @@
 use std::{
     backtrace::Backtrace,
     io::{self, IsTerminal},
-    net::{SocketAddr, ToSocketAddrs},
+    net::SocketAddr,
     num::NonZeroU64,
     os::fd::AsFd,
     panic,
@@ -25,9 +25,15 @@ use signal_hook::{
     consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2},
     iterator::Signals,
 };
+use tracing::warn;
 use tracing_subscriber::EnvFilter;
 
-use crate::{outlet::Outlet, secret, watch::http};
+use crate::{
+    outlet::Outlet,
+    secret,
+    spelling::{self, address, path, seconds, store_size},
+    watch::http,
+};
 
 const NO_THREAD: &str = "can't start a thread; raise `ulimit -u`, or the job's limit on processes";
 
@@ -63,7 +69,7 @@ pub struct Options {
     #[arg(long, hide = true, aliases = ["etcd-ca", "etcd-cert", "etcd-key"])]
     registry: Vec<String>,
     /// Where this host's workers connect.
-    #[arg(long, value_name = "PATH", default_value_os_t = moorings_ipc::default_socket())]
+    #[arg(long, value_name = "PATH", default_value_os_t = moorings_ipc::default_socket(), value_parser = path())]
     socket: PathBuf,
     /// Where other nodes reach this one, if that is not where it listens.
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
@@ -85,14 +91,17 @@ pub struct Options {
     // live data can outgrow --memory. See journal/spilling.md.
     /// When that room is full, move copies that no program is using to this directory, which
     /// should be on a local disk. Nothing stays there once the node has ended.
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", value_parser = path())]
     spill_directory: Option<PathBuf>,
     /// How many nodes on this machine share that default.
     #[arg(long, default_value = "1", hide = true)]
     nodes_here: NonZeroU64,
+    /// The bytes that a batch system has given the job on this host.
+    #[arg(long, hide = true)]
+    job_memory: Option<u64>,
     /// A file with the same secret on every host, which only you can read [default, on loopback:
     /// ~/.config/moorings/secret, which is made if need be]
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = path())]
     secret_file: Option<PathBuf>,
     // Gains secrecy for the elements of arrays. Off, since an exchange of 1 MB to 2 GB took 1.10 to
     // 1.41 times as long, and the rule for a default was under a tenth more. Full load was not
@@ -155,39 +164,15 @@ pub struct Options {
     flaw: Option<moorings_protocol::Flaw>,
 }
 
-fn seconds(text: &str) -> Result<Duration> {
-    let seconds = text.parse().ok().and_then(|number| Duration::try_from_secs_f64(number).ok());
-    let seconds = seconds.context("give a number of seconds with no unit, such as 2.5")?;
-    ensure!(seconds <= Duration::from_secs(86_400), "give at most a day");
-    Ok(seconds)
-}
-
-fn address(text: &str) -> Result<String> {
-    let (text, advice) = (text.trim(), "give HOST:PORT, such as node1:7400");
-    let (host, port) = text.rsplit_once(':').context(advice)?;
-    let is_host = !host.is_empty() && !host.contains(['/', ' ']);
-    ensure!(is_host && port.parse::<u16>().is_ok_and(|port| port > 0), advice);
-    Ok(text.into())
-}
-
-fn store_size(text: &str) -> Result<ByteSize> {
-    let size: ByteSize = text.parse().ok().context("give a size, such as 16GiB")?;
-    // To Slurm, a bare number is megabytes.
-    ensure!(
-        size >= ByteSize::mib(1),
-        "that is only {size}; give a unit, as in 16GiB, and at least 1MiB"
-    );
-    Ok(size)
-}
-
 pub fn run(options: Options) -> Result<()> {
     ensure!(options.registry.is_empty(), "--registry and --etcd-* are gone: {NO_REGISTRY}");
     ensure!(
         options.found || !options.join.is_empty(),
         "give --join with the addresses of some of the cluster's nodes, which may include this one"
     );
+    let filter = spelling::log_filter()?;
     let log = Outlet::start("log", io::stderr()).context(NO_THREAD)?;
-    log_to(log.clone());
+    log_to(log.clone(), filter);
     abort_on_panic(log.clone());
     let outcome = serve(options);
     log.drain();
@@ -227,8 +212,7 @@ pub fn run_janitor() -> Result<()> {
     Ok(moorings_daemon::run_janitor(io::stdin().as_fd().try_clone_to_owned()?.into())?)
 }
 
-fn log_to(log: Arc<Outlet>) {
-    let filter = EnvFilter::try_from_env("MOORINGS_LOG").unwrap_or_else(|_| "info".into());
+fn log_to(log: Arc<Outlet>, filter: EnvFilter) {
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_target(false)
@@ -269,10 +253,21 @@ fn stop_when_asked(stopper: Stopper, exit_with_stdin: bool) -> Result<()> {
 }
 
 impl Options {
-    fn listen(&self) -> Result<SocketAddr> {
-        (self.listen.to_socket_addrs().ok().and_then(|mut found| found.next())).with_context(|| {
-            format!("--listen {}: give HOST:PORT, such as 127.0.0.1:7400", self.listen)
-        })
+    fn memory_bytes(&self) -> Result<u64> {
+        let (limits, job) = (Limits::of_this_process(), self.job_memory.unwrap_or(u64::MAX));
+        let Some(size) = self.memory else { return Ok(limits.default_bytes(job, self.nodes_here)) };
+        let limit = ByteSize(limits.of_control_groups());
+        ensure!(
+            size <= limit,
+            "--memory {size} is above the limit of {limit} on this container or job (its cgroup), \
+             so the kernel would kill a process before the store was full; give less, or leave it \
+             out for half of the limit"
+        );
+        if size.0 > job {
+            // With no cgroup, the site may well not enforce it.
+            warn!("--memory {size} is above the {} that this job has on this host", ByteSize(job));
+        }
+        Ok(size.0)
     }
 
     fn secret_file(&self) -> Result<PathBuf> {
@@ -281,7 +276,7 @@ impl Options {
         }
         // Each host would make up a secret of its own.
         ensure!(
-            self.listen()?.ip().to_canonical().is_loopback(),
+            spelling::listen(&self.listen)?.ip().to_canonical().is_loopback(),
             "refusing to listen on {} without a secret: give every node the same --secret-file, \
              or listen on 127.0.0.1",
             self.listen
@@ -296,7 +291,7 @@ impl Options {
             self.ticket_ttl != Some(Duration::ZERO),
             "--ticket-ttl must be over 0 s; leave it out for no deadline"
         );
-        let listen = self.listen()?;
+        let (listen, memory_bytes) = (spelling::listen(&self.listen)?, self.memory_bytes()?);
         Ok(Config {
             listen,
             advertise: self.advertise,
@@ -308,10 +303,7 @@ impl Options {
                 false => Start::Join,
             },
             socket: self.socket,
-            memory_bytes: self.memory.map_or_else(
-                || Limits::of_this_process().default_bytes(self.nodes_here),
-                |size| size.0,
-            ),
+            memory_bytes,
             reserve_bytes: self.reserve.map_or(0, |size| size.0),
             spill_directory: self.spill_directory,
             carry_limit: self.carry_limit.0,

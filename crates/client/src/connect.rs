@@ -23,17 +23,29 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// How long past its timeout a take-over that has been sent is awaited.
 const TAKE_OVER_GRACE: Duration = Duration::from_secs(2);
 
-/// `$MOORINGS_NODE`, or else the usual socket.
+/// `$MOORINGS_NODE`. `moorings run` also gives it the names that srun and Open MPI always pass on.
+pub fn address_in_environment() -> Option<PathBuf> {
+    let names = ["MOORINGS_NODE", "SLURM_MOORINGS_NODE", "OMPI_MOORINGS_NODE"];
+    names.into_iter().filter_map(env::var_os).find(|path| !path.is_empty()).map(Into::into)
+}
+
+/// That, or else the usual socket.
 pub fn default_address() -> PathBuf {
-    env::var_os("MOORINGS_NODE")
-        .filter(|path| !path.is_empty())
-        .map_or_else(default_socket, Into::into)
+    address_in_environment().unwrap_or_else(default_socket)
+}
+
+/// See [`moorings_ipc::path_as_typed`].
+pub fn path_as_typed(path: &Path) -> Result<PathBuf> {
+    moorings_ipc::path_as_typed(path).map_err(refused)
+}
+
+pub(crate) fn socket_at(address: Option<&Path>) -> Result<PathBuf> {
+    path_as_typed(&address.map_or_else(default_address, Into::into))
 }
 
 /// Asks a node one question, without becoming a worker. The answer is JSON.
 pub fn operate(address: Option<&Path>, operation: Operation, wait: Wait) -> Result<String> {
-    let address = address.map_or_else(default_address, Into::into);
-    Ok(greet(&address, Purpose::Operate(operation), wait)?.answer)
+    Ok(greet(&socket_at(address)?, Purpose::Operate(operation), wait)?.answer)
 }
 
 pub(crate) struct Greeted<T> {

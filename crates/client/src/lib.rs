@@ -47,7 +47,7 @@ mod worker;
 pub use address::To;
 pub use bell::Bell;
 pub use buffer::Buffer;
-pub use connect::{default_address, operate};
+pub use connect::{address_in_environment, default_address, operate, path_as_typed};
 pub use description::{Description, Order};
 pub use envelope::Tag;
 pub use error::{Error, ErrorKind, Result};

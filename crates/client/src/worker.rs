@@ -13,7 +13,7 @@ use moorings_types::{ClusterId, WorkerId};
 use crate::{
     Result, Wait,
     address::{check_name, parse_id},
-    connect::{self, Greeted, default_address},
+    connect::{self, Greeted},
     error::refused,
     session::{Completer, Completion, Session},
 };
@@ -50,7 +50,7 @@ impl Worker {
         if let Some(name) = name.filter(|name| parse_id(name).is_some()) {
             return Err(refused(format!("{name:?} looks like an id; pick another name")));
         }
-        let address = address.map_or_else(default_address, Into::into);
+        let address = connect::socket_at(address)?;
         // It is dialled again later, perhaps from another directory or process.
         let absolute = path::absolute(&address).unwrap_or_else(|_| address.clone());
         let name = name.map(String::from);

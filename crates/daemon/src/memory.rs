@@ -75,9 +75,15 @@ impl Limits {
         Self { meminfo, host_bytes, groups }
     }
 
+    /// The least of their limits, or `u64::MAX`.
+    pub fn of_control_groups(&self) -> u64 {
+        self.groups.iter().map(|group| group.limit).fold(u64::MAX, u64::min)
+    }
+
     /// A node's room for values when it is not told: half, shared among the nodes on this machine.
-    pub fn default_bytes(&self, nodes: NonZeroU64) -> u64 {
-        let least = self.groups.iter().map(|group| group.limit).fold(self.host_bytes, u64::min);
+    /// A batch system may give a job less than any cgroup says.
+    pub fn default_bytes(&self, job_bytes: u64, nodes: NonZeroU64) -> u64 {
+        let least = self.of_control_groups().min(self.host_bytes).min(job_bytes);
         (least / 2 / nodes / MIB).max(LEAST_MIB) * MIB
     }
 
@@ -147,7 +153,7 @@ mod tests {
     #[test]
     fn the_least_limit_of_a_batch_job_and_its_container_counts() {
         let machine = Machine::of_100_gib("1:cpu:/other\n0::/slurm/job/step");
-        let default_gib = || machine.limits().default_bytes(NonZeroU64::MIN) / GIB;
+        let default_gib = || machine.limits().default_bytes(u64::MAX, NonZeroU64::MIN) / GIB;
         assert_eq!(default_gib(), 50);
         machine.write("sys/fs/cgroup/memory.max", 18 * GIB);
         machine.write("sys/fs/cgroup/slurm/memory.max", "max");

@@ -10,12 +10,14 @@
 //! side learns of the other's death, and it releases the worker's pins, once no process has its mark.
 
 pub mod frame;
+mod paths;
 
-use std::{ops::Range, path::PathBuf, time::Duration};
+use std::{ops::Range, time::Duration};
 
 use moorings_types::{
     CallId, ClusterId, Handle, Handles, NodeId, Slab, Ticket, TicketId, WorkerId,
 };
+pub use paths::{default_socket, path_as_typed};
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
@@ -43,13 +45,6 @@ pub fn check_published_name(name: &str) -> Result<(), Failure> {
     };
     let message = format!("{fault}; use 1 to {MAX_NAME_BYTES} bytes of printable text");
     Err(Failure::new(FailureKind::Refused, message))
-}
-
-/// Where a node listens, and a worker looks, when neither is told otherwise.
-///
-/// It depends on no environment variable, because batch jobs and login shells seldom agree on any.
-pub fn default_socket() -> PathBuf {
-    format!("/tmp/moorings-{}/node.sock", rustix::process::geteuid().as_raw()).into()
 }
 
 #[derive(Debug, Serialize, Deserialize)]

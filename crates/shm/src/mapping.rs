@@ -123,8 +123,16 @@ impl Mapping {
         let (start, end) = (self.start.addr() + bytes.start, self.start.addr() + bytes.end);
         match self.bring_in(start..end) {
             Err(error @ (Errno::NOMEM | Errno::FAULT)) => Err(error.into()),
-            // Kernels before 5.14 don't know it, and take the faults instead.
-            _ => Ok(()),
+            Err(_) => {
+                // Kernels before 5.14 don't know that advice, so take the faults one by one.
+                let page = rustix::param::page_size();
+                for address in (start - start % page..end).step_by(page) {
+                    // SAFETY: the page is ours and can be read. The byte is not used.
+                    unsafe { self.start.with_addr(address).cast::<u8>().read_volatile() };
+                }
+                Ok(())
+            }
+            Ok(()) => Ok(()),
         }
     }
 

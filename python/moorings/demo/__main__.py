@@ -5,12 +5,12 @@ import contextlib
 import multiprocessing
 import sys
 import time
-from pathlib import Path
 
 import numpy as np
 
 import moorings
 
+from .._node_command import path_argument
 from . import model, picture, strip
 
 HOSTS = 3
@@ -21,7 +21,9 @@ BAR_WIDTH = 24
 def main():
     parser = argparse.ArgumentParser(prog="moorings demo", description=__doc__)
     parser.add_argument("--days", type=int, default=7, help="how long to simulate (default: 7)")
-    parser.add_argument("--picture", type=Path, default="moorings-demo.svg", metavar="FILE.svg")
+    parser.add_argument(
+        "--picture", type=path_argument, default="moorings-demo.svg", metavar="FILE.svg"
+    )
     options = parser.parse_args()
     if options.days < 1:
         parser.error("--days must be at least 1")

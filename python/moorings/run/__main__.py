@@ -33,7 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     add = parser.add_argument_group("where").add_mutually_exclusive_group().add_argument
     add("--hosts", type=int, metavar="N", help="N nodes, all on this machine")
-    add("--host-list", metavar="A,B,C", help="a node on each of these, started with mpirun")
+    add("--host-list", metavar="A,B,C[1-9]", help="a node on each of these, started with mpirun")
     add("--hostfile", metavar="FILE", help="the same, from an MPI host file or $PBS_NODEFILE")
     add = parser.add_argument_group("across hosts").add_argument
     add("--interface", metavar="NAME", help="the network to use, such as ib0")
@@ -75,7 +75,7 @@ def cluster(options: argparse.Namespace) -> Iterator[tuple[dict[str, str], str |
     if launcher := launchers.choose(options):
         settings = node_settings(options, launcher.hosts)
         with Job(launcher, options.directory, options.interface, settings) as job:
-            yield job.environment(), job.page
+            yield launchers.variables_for_ranks(job.node, options.command), job.page
     else:
         hosts = 1 if options.hosts is None else options.hosts
         settings = node_settings(options, hosts)

@@ -21,16 +21,20 @@ from pathlib import Path
 from typing import Any, Self
 
 from .._local_node import WATCH_SECONDS, LocalNode, Supervisor, found_on_arbiter, last_words
-from .._node_command import START_SECONDS, flags, in_background, keep_announcing_death
+from .._native import path_as_typed
+from .._node_command import (
+    START_SECONDS,
+    flags,
+    in_background,
+    keep_announcing_death,
+    make_log_directory,
+)
 from ..errors import Refused, Unavailable
 from .channel import PING, STOP, STOP_SECONDS, Channel, address_of, say
 from .launchers import SECRET_VARIABLE, Launcher
 
 # Callers that have yet to ask for the job by its name in TLS. Beyond this the oldest is cut off.
 MOST_STRANGERS = 128
-# Open MPI takes a variable to other hosts only if told to. Of the ways to tell it from outside,
-# only a file goes together with the user's own `-x`.
-OPEN_MPI_FILE = Path(__file__).with_name("open-mpi.conf")
 
 
 class Job:
@@ -41,7 +45,8 @@ class Job:
     ) -> None:
         self._launcher, self._interface, self._settings = launcher, interface, settings
         # The same on every host, so that one MOORINGS_NODE is right everywhere.
-        self._directory = Path(parent).absolute() / f"moorings-{secrets.token_hex(6)}"
+        self._directory = path_as_typed(parent).absolute() / f"moorings-{secrets.token_hex(6)}"
+        self.node = str(self._directory / "node.sock")
         self._secret = secrets.token_hex(32)
         self._arbiter: LocalNode | None = None
         self._listener, self._is_over = socket.socket(), threading.Event()
@@ -76,17 +81,6 @@ class Job:
         with self._listener, contextlib.suppress(OSError):
             self._listener.shutdown(socket.SHUT_RDWR)
 
-    def environment(self) -> dict[str, str]:
-        variables = {"MOORINGS_NODE": str(self._directory / "node.sock")}
-        setting = "OMPI_MCA_mca_base_envar_file_prefix"
-        files = filter(None, [os.environ.get(setting), str(OPEN_MPI_FILE)])
-        variables[setting] = ",".join(files)
-        # After `sbatch --export=NONE`, srun passes on only what is listed here.
-        if (exported := os.environ.get("SLURM_EXPORT_ENV", "ALL")) != "ALL":
-            kept = [] if exported == "NONE" else [exported]
-            variables["SLURM_EXPORT_ENV"] = ",".join([*kept, "MOORINGS_NODE"])
-        return variables
-
     def _start(self) -> None:
         deadline = time.monotonic() + START_SECONDS
         here = address_of(self._interface) if self._interface else ""
@@ -102,23 +96,23 @@ class Job:
         # The first serves the page, so it is this host if that is among them.
         in_order = sorted(hellos, key=lambda it: hellos[it]["host"] != socket.gethostname())
         settings = dict(self._settings)
-        logs = settings.pop("log_directory")
+        logs = (given := settings.pop("log_directory")) and str(make_log_directory(given))
         settings["join"] = self._start_arbiter(own_address, logs).listen
         for channel in in_order:
             address = hellos[channel]["address"]
             listen = f"{own_address if is_loopback(address) else address}:0"
-            words = flags(settings | {"listen": listen})
-            channel.send({"flags": words, "logs": logs and os.path.abspath(logs)})
+            memory = self._launcher.memory.get(hellos[channel]["slurm_name"])
+            words = flags(settings | {"listen": listen, "job_memory": memory})
+            channel.send({"flags": words, "logs": logs})
             settings["http"] = None
         self.page = self._hear_from_all("joined", deadline)[in_order[0]]["page"]
-        if not (self._directory / "node.sock").exists():
+        if not os.path.exists(self.node):
             say("this host has no node: start the workers on the job's hosts, with srun or mpirun")
 
     def _start_arbiter(self, address: str, logs: str | None) -> LocalNode:
         parent = Supervisor()
         settings = self._settings | {"secret_file": parent.keep_secret(self._secret)}
         folder = Path(logs or parent.directory)
-        folder.mkdir(parents=True, exist_ok=True)
         self._arbiter = found_on_arbiter(parent, address, folder, settings)
         start_thread(self._watch, self._arbiter)
         return self._arbiter
@@ -148,8 +142,8 @@ class Job:
         supervisor = [sys.executable, "-P", "-m", "moorings.run.supervisor"]
         arguments = [host, str(port), str(self._directory), *filter(None, [self._interface])]
         self._supervisors = subprocess.Popen(
-            [*self._launcher.words, *supervisor, *arguments],
-            env=os.environ | {SECRET_VARIABLE: self._secret},
+            self._launcher.words([*supervisor, *arguments]),
+            env=self._launcher.environment | {SECRET_VARIABLE: self._secret},
             # The input, the output and Ctrl-C are all the command's.
             stdin=subprocess.DEVNULL,
             stdout=sys.stderr,
@@ -183,7 +177,7 @@ class Job:
                 channel, news = self._news.get(timeout=0.1)
             except queue.Empty:
                 if (code := self._supervisors.poll()) is not None:
-                    program = self._launcher.words[0]
+                    program = self._launcher.program[0]
                     raise Refused(f"{program} ended with code {code}, and {progress}") from None
                 if time.monotonic() > deadline:
                     raise Unavailable(f"after {START_SECONDS} s, only {progress}") from None

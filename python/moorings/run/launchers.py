@@ -1,63 +1,156 @@
-"""How to start one process on each of a job's hosts."""
+"""How to start one process on each of a job's hosts, and to tell the job's ranks of their node."""
 
 import argparse
 import os
+import re
 import shlex
 import subprocess
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
+from .._native import path_as_typed
 from ..errors import Refused
+from .channel import say
+from .host_lists import host_names
 
 # The secret travels in the environment, because anyone on a host can read command lines.
-SECRET_VARIABLE = "MOORINGS_JOB_SECRET"
+# Open MPI passes it on for its prefix. Version 4 refuses `-x` beside a job's `mca_base_env_list`.
+SECRET_VARIABLE = "OMPI_MOORINGS_JOB_SECRET"
+# Before this, a step with --overlap still takes memory and GPUs from the others.
+OLDEST_SLURM = (22, 5)
+# srun reads most of its options from variables too, which a job sets for its own steps. So the
+# nodes' srun gets only those that say which job this is, and how to reach Slurm and the hosts.
+OF_SLURM = re.compile(r"(SLURMD?|SRUN)_")
+OF_THE_ALLOCATION = re.compile(
+    r"SLURM_(CONF|CONF_SERVER|JWT|SACK_\w+|CLUSTER_NAME|WORKING_CLUSTER|HET_SIZE|CONTAINER|SPANK_\w+"
+    r"|JOB_?ID|JOB_NODELIST|JOB_CPUS_PER_NODE|NODE_ALIASES)(_HET_GROUP_\d+)?"
+)
+OPEN_MPI_4_FILE = Path(__file__).with_name("open-mpi.conf")
 
 
 class Launcher(NamedTuple):
-    words: list[str]
+    program: list[str]
+    parts: list[list[str]]
+    """The options for each part of the job. Only a heterogeneous one has several."""
     hosts: int
+    environment: dict[str, str]
+    memory: dict[str, int]
+    """The bytes that the job has on each host, by Slurm's name for it."""
+
+    def words(self, command: list[str]) -> list[str]:
+        return self.program + [word for part in self.parts for word in [":", *part, *command]][1:]
 
 
 def choose(options: argparse.Namespace) -> Launcher | None:
     """None if everything is to run on this machine."""
     if options.host_list is not None:
-        return mpirun(options.launcher, options.host_list.split(","))
+        return mpirun(options.launcher, [options.host_list])
     if options.hostfile is not None:
-        return mpirun(options.launcher, Path(options.hostfile).read_text().splitlines())
+        text = path_as_typed(options.hostfile).read_text("utf-8-sig", "replace")
+        return mpirun(options.launcher, text.splitlines())
     if options.hosts is None and "SLURM_JOB_NUM_NODES" in os.environ:
         if int(os.environ.get("SLURM_STEP_NUM_TASKS", 1)) > 1:
             raise Refused(
                 "each of srun's tasks would get its own cluster; "
                 "write `moorings run -- srun ...` and not `srun moorings run ...`"
             )
-        return srun(options.launcher, int(os.environ["SLURM_JOB_NUM_NODES"]))
+        return srun(options.launcher)
     return None
 
 
-def srun(program: str | None, hosts: int) -> Launcher:
+def srun(program: str | None) -> Launcher:
+    words = words_of(program or "srun")
+    found = re.match(r"slurm\S* (\d+)\.(\d+)", output(words[0], "--version"))
+    if found and (int(found[1]), int(found[2])) < OLDEST_SLURM:
+        raise Refused(
+            f"this is Slurm {found[1]}.{found[2]}, and the nodes need 22.05 or later to run beside "
+            'your steps; start them with mpirun, by --host-list "$SLURM_JOB_NODELIST"'
+        )
+    groups = range(int(os.environ.get("SLURM_HET_SIZE", 0)))
+    suffixes = [f"_HET_GROUP_{group}" for group in groups] or [""]
+    counts = [int(os.environ[f"SLURM_JOB_NUM_NODES{it}"]) for it in suffixes]
+    parts = [step_options(hosts) for hosts in counts]
+    for group in groups:
+        parts[group].insert(0, f"--het-group={group}")
+    environment = {
+        name: value
+        for name, value in os.environ.items()
+        if not OF_SLURM.match(name) or OF_THE_ALLOCATION.fullmatch(name)
+    }
+    jobs = [job for it in suffixes if (job := os.environ.get(f"SLURM_JOB_ID{it}"))]
+    return Launcher(words, parts, sum(counts), environment, memory_of(jobs))
+
+
+def step_options(hosts: int) -> list[str]:
     words = [f"--nodes={hosts}", f"--ntasks={hosts}", "--ntasks-per-node=1", "--job-name=moorings"]
     # The nodes may use all that the job has, and take none of it from the job's own steps.
     words += ["--overlap", "--whole", "--mem=0", "--cpu-bind=none", "--gres=none", "--mpi=none"]
     # The cluster outlives the loss of a host, so the step must too.
-    words += ["--kill-on-bad-exit=0", "--wait=0", "--no-kill"]
-    return Launcher([*shlex.split(program or "srun"), *words, "--export=ALL"], hosts)
+    return [*words, "--kill-on-bad-exit=0", "--wait=0", "--no-kill", "--export=ALL"]
 
 
-def mpirun(program: str | None, entries: Iterable[str]) -> Launcher:
-    words, names = shlex.split(program or "mpirun"), host_names(entries)
-    version = subprocess.run([words[0], "--version"], capture_output=True, text=True).stdout
+def memory_of(jobs: list[str]) -> dict[str, int]:
+    """Slurm's variables say only what was asked for, which may be by the processor or the GPU."""
+    memory: dict[str, int] = {}
+    for job in jobs:
+        try:
+            records = output("scontrol", "--details", "--oneliner", "show", "job", job)
+        except OSError:
+            records = ""
+        # The id of an array's last job also stands for all the others.
+        record = "".join(it for it in records.splitlines() if it.startswith(f"JobId={job} "))
+        if not (shares := re.findall(r" Nodes=(\S+) CPU_IDs=\S* Mem=(\d+)", record)):
+            say("scontrol does not say how much memory this job has, so consider giving --memory")
+        for hosts, mib in shares:
+            # It is 0 where Slurm does not count memory.
+            memory |= dict.fromkeys(host_names([hosts]) if int(mib) else [], int(mib) << 20)
+    return memory
+
+
+def mpirun(program: str | None, lines: Iterable[str]) -> Launcher:
+    words, names = words_of(program or "mpirun"), host_names(lines)
+    version = output(words[0], "--version")
     if "Open MPI" in version or "OpenRTE" in version:
-        words += ["--host", ",".join(names), "--bind-to", "none", "-x", SECRET_VARIABLE]
+        options = ["--host", ",".join(names), "--map-by", "node", "--bind-to", "none"]
     else:  # Hydra, of MPICH and its relatives, passes on the whole environment.
-        words += ["-hosts", ",".join(names), "-ppn", "1"]
-    return Launcher([*words, "-n", str(len(names))], len(names))
+        options = ["-hosts", ",".join(names), "-ppn", "1"]
+    return Launcher(words, [[*options, "-n", str(len(names))]], len(names), dict(os.environ), {})
 
 
-def host_names(entries: Iterable[str]) -> list[str]:
-    """Each host once, from entries such as `a`, `a:4` and `a slots=4  # comment`."""
-    lines = (entry.partition("#")[0].split() for entry in entries)
-    names = list(dict.fromkeys(words[0].partition(":")[0] for words in lines if words))
-    if not names:
-        raise Refused("the list of hosts is empty")
-    return names
+def variables_for_ranks(node: str, command: list[str]) -> dict[str, str]:
+    """What makes the srun or mpirun in a job's command tell ranks on other hosts of their node."""
+    # Whatever else they are told, srun and Open MPI pass on variables with their own prefixes.
+    # The client looks at these too.
+    variables = dict.fromkeys(["MOORINGS_NODE", "SLURM_MOORINGS_NODE", "OMPI_MOORINGS_NODE"], node)
+
+    def extend(name: str, addition: str, default: str = "", separator: str = ",") -> None:
+        variables[name] = separator.join(filter(None, [os.environ.get(name, default), addition]))
+
+    # The rest is for programs that read MOORINGS_NODE themselves.
+    for name in "SLURM_EXPORT_ENV", "SRUN_EXPORT_ENV":
+        if (exported := os.environ.get(name, "ALL").upper()) == "NONE":
+            variables[name] = "MOORINGS_NODE"
+        elif exported != "ALL":
+            extend(name, "MOORINGS_NODE")
+    extend("PMIX_MCA_pmdl_ompi_include_envars", "MOORINGS_NODE", "OMPI_*,OPAL_*")  # Open MPI 5
+    # Open MPI 4 has the list and `-x`, and refuses both together. Only a file can add to `-x`.
+    if os.environ.get(listed := "OMPI_MCA_mca_base_env_list"):
+        extend(listed, "MOORINGS_NODE", separator=os.environ.get(f"{listed}_delimiter", ";"))
+    elif not any("mca_base_env_list" in word for word in command):
+        extend("OMPI_MCA_mca_base_envar_file_prefix", str(OPEN_MPI_4_FILE))
+    return variables
+
+
+def words_of(program: str) -> list[str]:
+    try:
+        first, *rest = shlex.split(program)
+    except ValueError:
+        raise Refused(f"--launcher {program!r} is no command; check its quotes") from None
+    return [str(path_as_typed(first)) if first.startswith("~") else first, *rest]
+
+
+def output(*words: str) -> str:
+    return subprocess.run(
+        words, stdin=subprocess.DEVNULL, capture_output=True, text=True, errors="replace"
+    ).stdout

@@ -21,7 +21,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import IO, Any
 
-from .._node_command import executable
+from .._node_command import executable, make_log_directory
 from ..errors import Error, Refused
 from .channel import PING, STOP, Channel, address_of, say
 from .launchers import SECRET_VARIABLE
@@ -136,7 +136,7 @@ def node(directory: Path, secret: str, flags: list[str], logs: str | None) -> It
     words.append(f"--secret-file={directory}/secret")
     environment = {"MOORINGS_LOG": "info" if logs else "warn"} | os.environ
     if logs:
-        os.makedirs(logs, exist_ok=True)
+        make_log_directory(logs)
     pipe = subprocess.PIPE
     with (
         open(f"{logs}/{HOST}.log", "ab") if logs else contextlib.nullcontext() as log,
@@ -189,7 +189,8 @@ def keep_node(launcher: Launcher, directory: Path, secret: str, interface: str |
     with contextlib.ExitStack() as stack:
         stack.callback(launcher.await_mourner)
         stack.callback(shutil.rmtree, directory, ignore_errors=True)
-        launcher.channel.send({"host": HOST, "address": address})
+        slurm_name = os.environ.get("SLURMD_NODENAME")
+        launcher.channel.send({"host": HOST, "address": address, "slurm_name": slurm_name})
         output = stack.enter_context(node(directory, secret, **launcher.receive()))
         try:
             serve(launcher, output)

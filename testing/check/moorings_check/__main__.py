@@ -13,6 +13,8 @@ import tempfile
 import tomllib
 from pathlib import Path
 
+from moorings._node_command import path_argument
+
 from . import loss, machine, plan
 from .cluster import Cluster
 from .history import History
@@ -60,7 +62,7 @@ def parser() -> argparse.ArgumentParser:
     add = one.add_argument
     add("--host", type=int, required=True, help="this machine's number, from 0")
     add("--node", default=os.environ.get("MOORINGS_NODE"), help="its socket ($MOORINGS_NODE)")
-    add("--record", type=Path, required=True, help="the folder to write to")
+    add("--record", type=path_argument, required=True, help="the folder to write to")
     verdict = argparse.ArgumentParser(add_help=False)
     # Gains output that a script can parse; there is nothing to measure. Off, since people read the
     # default. Turn it on in scripts. No journal entry is about it.
@@ -80,11 +82,11 @@ def parser() -> argparse.ArgumentParser:
     add("--seed", type=int, default=random.randrange(1 << 20), help="picks the faults (random)")
     add("--faults", help=f"none, or some of {','.join(plan.NAMES)} (all that are possible)")
     add("--series", type=int, default=1, help="of episodes at once, each on its own hosts (1)")
-    add("--record", type=Path, help="a new folder to keep the record and the logs in")
+    add("--record", type=path_argument, help="a new folder to keep the record and the logs in")
     add("--voters", type=int, help="how many hosts vote, with no arbiter (one arbiter votes)")
     # Gains the disk's faults: one run met 2,915 refused writes and 204 damaged copies. Off, since
     # it needs a disk. Turn it on after a change to spilling. See journal/spilling.md.
-    add("--spill-directory", type=Path, help="for the nodes; the disk's faults need it")
+    add("--spill-directory", type=path_argument, help="for the nodes; the disk's faults need it")
     # Gains proof that the check can fail; there is nothing to measure. Off, since it breaks a
     # safety rule. Turn it on only to test the check. See journal/checking.md.
     add("--flaw", help="a deliberate fault for a debug build of the node, to test the check")
@@ -93,8 +95,12 @@ def parser() -> argparse.ArgumentParser:
     add("--faults", default="none", help=f"some of {','.join(plan.WORKER_FAULTS)} (none)")
     command(drain_one_host, binary, one)
     add = command(judge_records, verdict)
-    add("records", type=Path, nargs="+", help="folders, searched to any depth")
-    add("--faults", type=Path, help="a TOML file of the faults that were injected from outside")
+    add("records", type=path_argument, nargs="+", help="folders, searched to any depth")
+    add(
+        "--faults",
+        type=path_argument,
+        help="a TOML file of the faults that were injected from outside",
+    )
     return top
 
 

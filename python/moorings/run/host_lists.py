@@ -1,0 +1,39 @@
+"""Lists of hosts, as MPI and Slurm write them."""
+
+import itertools
+import re
+from collections.abc import Iterable, Iterator
+
+from ..errors import Refused
+
+MOST_HOSTS = 100_000
+COMMA_BETWEEN_HOSTS = re.compile(r",(?![^\[]*\])")
+BRACKETS = re.compile(r"\[(\d{1,18}(?:-\d{1,18})?(?:,\d{1,18}(?:-\d{1,18})?)*)\]")
+
+
+def host_names(lines: Iterable[str]) -> list[str]:
+    """Each host once, from lines such as `a,b`, `a:4`, `c[01-16,20]` and `a slots=4  # comment`."""
+    texts = (line.partition("#")[0] for line in lines)
+    entries = (entry.split() for text in texts for entry in COMMA_BETWEEN_HOSTS.split(text))
+    patterns = dict.fromkeys(words[0].partition(":")[0] for words in entries if words)
+    names = list(itertools.islice((n for it in patterns for n in expand(it)), MOST_HOSTS + 1))
+    if not names:
+        raise Refused("the list of hosts is empty")
+    if len(names) > MOST_HOSTS:
+        raise Refused(f"the list has more than {MOST_HOSTS} hosts")
+    return list(dict.fromkeys(names))
+
+
+def expand(pattern: str) -> Iterator[str]:
+    if not (found := BRACKETS.search(pattern)):
+        if "[" in pattern or "]" in pattern:
+            raise Refused(f"can't read the hosts {pattern}; write a range as in c[01-16,20]")
+        yield pattern
+        return
+    for span in found[1].split(","):
+        first, _, last = span.partition("-")
+        if not (numbers := range(int(first), int(last or first) + 1)):
+            raise Refused(f"the range {span} in the hosts {pattern} runs backwards")
+        for number in numbers:
+            digits = str(number).zfill(len(first))
+            yield from expand(pattern[: found.start()] + digits + pattern[found.end() :])

@@ -1,0 +1,95 @@
+"""Jobs in a real Slurm. test_slurm.py runs this file, in namespaces of its own."""
+
+import os
+import re
+import sys
+
+import pytest
+
+from slurm import Slurm
+from support import MB, MOORINGS
+from toolchain import PROGRAMS
+
+RUN = f"{MOORINGS} run --directory=/run/local"
+RANK = f"{sys.executable} {PROGRAMS}/rank_and_node.py"
+
+
+@pytest.fixture(scope="module")
+def slurm(tmp_path_factory):
+    assert os.getpid() == 1, "this changes the host's name and network; run test_slurm.py"
+    return Slurm(tmp_path_factory.mktemp("slurm"))
+
+
+def ranks(said):
+    """Each one's host, the number of nodes that it sees, and whether it has MOORINGS_NODE."""
+    return sorted(re.findall(r"^rank on (\w+) sees (\d+) nodes, told (\w+)", said, re.MULTILINE))
+
+
+@pytest.mark.parametrize(
+    "options, each",
+    [
+        ("--nodes=2 --ntasks-per-node=3", 3),
+        ("--nodes=2 --gpus-per-node=2", 1),
+        ("--nodes=2 --gpus=4 --ntasks-per-gpu=1", 2),
+        ("--nodes=2 --gpus-per-node=2 --cpus-per-gpu=2", 1),
+        ("--nodes=2 --ntasks-per-node=2 --gpus-per-task=1", 2),
+        ("--nodes=2 --gres=gpu:2 --mem-per-gpu=500", 1),
+        ("--nodes=2 --exclusive --mem=0 --hint=nomultithread --distribution=cyclic", 1),
+    ],
+)
+def test_every_rank_of_a_job_has_its_node(slurm, options, each):
+    said = slurm.batch(options, f"{RUN} -- srun {RANK}")
+    assert ranks(said) == [(host, "2", "True") for host in ("c1", "c2") for _ in range(each)], said
+
+
+def test_the_ranks_have_the_jobs_gpus(slurm):
+    said = slurm.batch("-N2 --gpus-per-node=2", f"{RUN} -- srun printenv CUDA_VISIBLE_DEVICES")
+    assert said.splitlines().count("0,1") == 2
+
+
+def test_what_a_script_sets_for_its_own_steps_leaves_the_nodes_all_its_processors(slurm):
+    settings = "SRUN_CPUS_PER_TASK=1 SLURM_EXACT=1 SLURM_DISTRIBUTION=plane=2 SLURM_LABELIO=1"
+    settings += " SLURM_MEM_PER_CPU=100 SLURM_TIMELIMIT=1 SLURM_HOSTFILE=none SLURM_GPUS=1"
+    script = f"export {settings}\n{RUN} -- scontrol --oneliner show step"
+    said = slurm.batch("--nodes=2 --ntasks-per-node=4 --cpus-per-task=1", script)
+    (step,) = (line.split() for line in said.splitlines() if "Name=moorings" in line)
+    assert {"CPUs=8", "Nodes=2", "Tasks=2", "TimeLimit=UNLIMITED"} <= set(step)
+
+
+@pytest.mark.parametrize(
+    "job, before, step, is_told",
+    [
+        ("--export=NONE", "", "", True),
+        ("", "SRUN_EXPORT_ENV=HOME", "", True),
+        ("", "", "--export=NONE", False),
+    ],
+)
+def test_ranks_find_their_node_whatever_is_exported(slurm, job, before, step, is_told):
+    said = slurm.batch(f"--nodes=2 {job}", f"{before} {RUN} -- srun {step} {RANK}")
+    assert ranks(said) == [(host, "2", str(is_told)) for host in ("c1", "c2")], said
+
+
+def memory_by_host(said):
+    return {host: int(n) // MB for host, n in re.findall(r"rank on (\w+) .* room (\d+)", said)}
+
+
+def test_each_part_of_a_heterogeneous_job_has_nodes_sized_for_it(slurm):
+    options = "-N1 -n2 --mem=1000 --gpus-per-node=1 : -N2 -n2 --cpus-per-task=2 --mem=600"
+    said = slurm.batch(options, f"{RUN} -- srun --het-group=0,1 {RANK}")
+    assert ranks(said) == [(host, "3", "True") for host in ("c1", "c1", "c2", "c3")], said
+    assert memory_by_host(said) == {"c1": 500, "c2": 300, "c3": 300}
+
+
+def test_each_node_takes_half_of_what_the_job_has_on_its_host(slurm):
+    said = slurm.batch("--nodes=2 --ntasks=5 --mem-per-cpu=200", f"{RUN} -- srun {RANK}")
+    assert memory_by_host(said) == {"c1": 400, "c2": 100}
+
+
+def test_more_memory_than_the_job_has_is_warned_of(slurm):
+    said = slurm.batch("--mem=200", f"{RUN} --memory=1GiB true")
+    assert "above the 200.0 MiB that this job has" in said
+
+
+def test_a_cluster_for_each_task_is_refused(slurm):
+    said = slurm.batch("--ntasks=2", f"srun {RUN} true", code=125)
+    assert "its own cluster" in said

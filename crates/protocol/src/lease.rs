@@ -78,7 +78,9 @@ impl Lease {
             self.stops[1].1 = self.stops[1].1 + self.stops[0].1;
             self.stops.pop_front();
         }
-        if gap >= settings.timing().fatal_stop() && !settings.has(Flaw::SurviveStop) {
+        // Before its first lease it has no workers, and may know only a time from before an outage.
+        let is_judged = self.renewed.is_some() && !settings.has(Flaw::SurviveStop);
+        if gap >= settings.timing().fatal_stop() && is_judged {
             let time_without_stop = self.fence.map_or(self.report.time, |it| it.time_without_stop);
             (self.fence, self.until) = (Some(Fence { woke, time_without_stop }), Time::ZERO);
         }

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use moorings_protocol::{
     Flaw, Time,
-    table::{FromLog, ReadId, Table, ToLog},
+    table::{Entry, FromLog, ReadId, Table, ToLog},
 };
 
 use self::tasks::Task;
@@ -151,12 +151,22 @@ impl Control {
             let (applied, outputs) = (self.cx.applied(), &mut self.cx.outputs);
             let done = self.reads.extract_if(.., |(_, index)| Some(*index) <= applied);
             outputs.extend(done.map(|(read, _)| Output::Host(FromLog::Read(read))));
+            self.announce_last_view();
         }
         let shown = self.status_inputs();
         if std::mem::replace(&mut self.shown, shown) != self.shown {
             self.cx.outputs.push(Output::Changed);
         }
         std::mem::take(&mut self.cx.outputs)
+    }
+
+    /// A host that wakes to many views would otherwise repair, and start puts again, for each.
+    fn announce_last_view(&mut self) {
+        let is_view = |output: &&Output| matches!(output, Output::Host(FromLog::Entry(_, it)) if matches!(**it, Entry::View { .. }));
+        let has_several = self.cx.outputs.iter().filter(is_view).nth(1).is_some();
+        if let Some(last) = self.cx.table().filter(|_| has_several).map(|it| it.view.number) {
+            self.cx.outputs.insert(0, Output::Host(FromLog::Upcoming(last)));
+        }
     }
 
     pub fn next_timer(&self) -> Time {

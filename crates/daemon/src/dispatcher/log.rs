@@ -20,7 +20,7 @@ pub(super) fn may_expel(message: &FromLog) -> bool {
     match message {
         FromLog::Snapshot(_) => true,
         FromLog::Entry(_, entry) => !matches!(**entry, Entry::Batches(_)),
-        FromLog::Read(_) | FromLog::Leader => false,
+        FromLog::Upcoming(_) | FromLog::Read(_) | FromLog::Leader => false,
     }
 }
 

@@ -101,7 +101,10 @@ impl Host {
                 let view = table.view.number;
                 let effects = table.apply(index, &entry);
                 let is_new_view = table.view.number != view;
-                if is_new_view || matches!(*entry, Entry::Beat(_)) {
+                let is_news = !effects.is_empty() || matches!(*entry, Entry::Batches(_));
+                // What is said of names must come after the view.
+                let has_skipped = is_news && std::mem::take(&mut self.upcoming_view) > view;
+                if is_new_view || has_skipped || matches!(*entry, Entry::Beat(_)) {
                     self.review_table(is_new_view);
                 }
                 self.events.extend(effects.into_iter().map(HostEvent::Effect));
@@ -112,6 +115,7 @@ impl Host {
                 self.membership.on_read(&table.view);
                 self.events.push_back(HostEvent::Read(read));
             }
+            (FromLog::Upcoming(view), _) => self.upcoming_view = view,
             (FromLog::Leader, _) => {
                 self.proposer.on_leader();
                 self.membership.hurry();
@@ -168,7 +172,7 @@ impl Host {
         if node.take_wish_for_view() {
             self.wishes.review_at(self.now);
         }
-        if self.now < self.wishes.next_timer() {
+        if self.now < self.wishes.next_timer() || node.view().number < table.view.number {
             return;
         }
         let mut changes = node.wanted_changes(self.reach.health());
@@ -212,7 +216,8 @@ impl Host {
     }
 
     fn install(&mut self, me: NodeId, view: &Arc<View>) {
-        if self.node.as_ref().is_some_and(|node| node.view().number >= view.number) {
+        let is_over = view.number < self.upcoming_view;
+        if self.node.as_ref().is_some_and(|node| is_over || node.view().number >= view.number) {
             return;
         }
         self.collect_node_events();

@@ -63,6 +63,8 @@ pub struct Host {
     settings: Settings,
     now: Time,
     table: Option<Table>,
+    /// Views before this one are skipped.
+    upcoming_view: u64,
     membership: Membership,
     wishes: Wishes,
     proposer: Proposer,
@@ -104,6 +106,7 @@ impl Host {
             settings,
             now: Time::ZERO,
             table: None,
+            upcoming_view: 0,
             wishes: Wishes::default(),
             proposer,
             to_log: VecDeque::new(),

@@ -23,6 +23,9 @@ pub enum FromLog {
     Snapshot(Box<Table>),
     /// The next committed entry, with its index.
     Entry(u64, Arc<Entry>),
+    /// The entries that follow at once lead to the view with this number. Those on the way are over, so
+    /// the host need not act on them.
+    Upcoming(u64),
     /// The host has been given every entry that was committed before it first asked for this read.
     Read(ReadId),
     /// There is a new leader, or a new way to it, so what was asked before should be asked again.

@@ -131,6 +131,11 @@ impl Cluster {
         controls.flatten().filter_map(Control::table).all(has_majority)
     }
 
+    pub fn votes_alone(&self, place: usize) -> bool {
+        let mut voting = self.log.table.iter().flat_map(|table| table.roster.voting());
+        voting.all(|(_, voter)| place_at(&voter.address) == place)
+    }
+
     pub fn pause_arbiter(&mut self, place: usize, until: Time) {
         let paused_until = &mut self.log.places[place].paused_until;
         *paused_until = until.max(*paused_until);
@@ -206,11 +211,20 @@ impl Cluster {
             return;
         };
         if paused_until > now {
+            if visit.packet.is_none() {
+                // Once it wakes, its timer comes after the packets that wait.
+                it.poll_at = Time::MAX;
+                return self.poll_control_at(place, paused_until + Duration::from_micros(1));
+            }
             let visit = Visit { life: Some(it.life), ..visit };
             return self.agenda.plan(paused_until, Happening::Control(visit));
         }
         match visit.packet {
-            Some((route, bytes)) => control.on_packet(now + it.clock_ahead, route, &bytes),
+            Some((route, bytes)) => {
+                control.on_packet(now + it.clock_ahead, route, &bytes);
+                // A node reads all that has come before it polls.
+                return self.poll_control_at(place, now);
+            }
             None if it.poll_at > now => return,
             None => it.poll_at = Time::MAX,
         }
@@ -293,7 +307,7 @@ impl Cluster {
                 return;
             }
             FromLog::Entry(index, entry) => (*index, entry),
-            FromLog::Read(_) | FromLog::Leader => return,
+            FromLog::Upcoming(_) | FromLog::Read(_) | FromLog::Leader => return,
         };
         let table = log.table.as_mut().expect("a snapshot comes first");
         if *log.digests.entry(index).or_insert_with(|| digest(entry)) != digest(entry) {

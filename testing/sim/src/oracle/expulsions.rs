@@ -59,6 +59,22 @@ impl Oracle {
         Ok(())
     }
 
+    pub(super) fn on_renewed(&mut self, cluster: &Cluster, node: NodeId) {
+        let (now, members) = (cluster.now, &cluster.log.view.members);
+        let machine = cluster.log.machine_of(node);
+        let is_cut = |peer: &&NodeId| {
+            let pair = [machine, cluster.log.machine_of(**peer)];
+            let mut cuts = self.cuts.iter().filter(|(_, it)| it.end + RECONNECTED_WITHIN >= now);
+            **peer != node && cuts.any(|(cut, _)| pair.iter().all(|it| cut.contains(it)))
+        };
+        if members.keys().filter(is_cut).count() * 2 > members.len() {
+            self.parted_during.entry(node).or_insert(now..now).end = now;
+        } else {
+            self.parted_during.remove(&node);
+        }
+        self.renewed_at.insert(node, now);
+    }
+
     pub(super) fn on_condemned(&mut self, cluster: &Cluster, view: &View, node: NodeId) -> Verdict {
         self.check_deserves_expulsion(cluster, view, node, self.renewed_at[&node])?;
         let process = cluster.machines[cluster.log.machine_of(node)].process.as_ref();
@@ -123,6 +139,9 @@ impl Oracle {
         };
         let first = since(Some(machine)).map(|trouble| trouble.during.start).min();
         let last = since(Some(machine)).map(|trouble| trouble.during.end.min(now)).max();
+        // A stranded node's renewals end no silence, so one that stops renewing has a start.
+        let stranded = self.parted_during.get(&node).map(|during| during.start);
+        let first = first.map(|first| stranded.map_or(first, |since| since.min(first)));
         let span = last.unwrap_or_default() - first.unwrap_or_default();
         let is_pause = |it: &Trouble| self.pauses.contains(&(machine, it.during.clone()));
         let survived = if since(Some(machine)).all(is_pause) { SURVIVED } else { CUT_SURVIVED };

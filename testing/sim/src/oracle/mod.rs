@@ -112,6 +112,8 @@ pub struct Oracle {
     /// Those that have heard that they are members.
     have_run: BTreeSet<NodeId>,
     renewed_at: BTreeMap<NodeId, Time>,
+    /// From the first to the last of its latest renewals in a row at which most members were cut off from it.
+    parted_during: BTreeMap<NodeId, Range<Time>>,
     values: FxHashMap<ValueId, values::Value>,
     /// The values that have a copy somewhere.
     stored: BTreeSet<ValueId>,
@@ -169,7 +171,7 @@ impl Oracle {
             }
             Notice::Unreadable { machine, value } => self.remove_copy(machine, value),
             Notice::WorkerExpelled(worker) => self.on_worker_expelled(cluster.now, worker)?,
-            Notice::Renewed(node) => drop(self.renewed_at.insert(node, cluster.now)),
+            Notice::Renewed(node) => self.on_renewed(cluster, node),
             Notice::Leased { node, until } => {
                 let limit = self.must_stop_at.get(&node).map_or(until, |at| cluster.now.max(*at));
                 ensure!(until <= limit, SilentExpelled, "{node} is expelled, and has a new lease");

@@ -371,5 +371,11 @@ impl Trial {
         let cut_until = &mut self.cluster.machines[machine].cut_from_log_until;
         *cut_until = until.max(*cut_until);
         self.note_trouble(Some(machine), until + Log::FOUND_WITHIN, true);
+        if self.cluster.votes_alone(machine) {
+            // Then it is all the others that are cut off from the log.
+            for other in (0..self.shape.machines).filter(|other| *other != machine) {
+                self.note_trouble(Some(other), until + Log::FOUND_WITHIN, true);
+            }
+        }
     }
 }

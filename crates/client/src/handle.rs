@@ -176,6 +176,11 @@ impl Handle {
         self.carried.load(Relaxed)
     }
 
+    /// Whether a node holds anything for it: its value, or the nest of a container that is carried.
+    pub fn holds_stored_values(&self) -> bool {
+        !self.is_carried() || self.is_container
+    }
+
     /// How many bytes go with it, which is none unless it is carried.
     pub(crate) fn carried_bytes(&self) -> u64 {
         if self.is_carried() { self.stored_bytes } else { 0 }

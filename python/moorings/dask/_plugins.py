@@ -33,7 +33,7 @@ from . import (
     _stored,
     _threads,
 )
-from ._pickles import Anchor, LostHandle, listed, own_worker
+from ._pickles import Anchor, LostHandle, holding, own_worker
 from ._tickets import TicketsByKey
 
 logger = logging.getLogger(__name__)
@@ -169,7 +169,7 @@ class OnWorker(WorkerPlugin):
                 self.worker.data[key] = adopted
 
     def tell_scheduler(self, key: Any) -> None:
-        if handles := listed(anchor.handle for anchor in self.results[key] if anchor.worker.alive):
+        if handles := holding(anchor.handle for anchor in self.results[key] if anchor.worker.alive):
             own_worker().send(self.scheduler, (key, handles))
 
     async def find_mailbox(self) -> None:

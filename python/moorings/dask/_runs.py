@@ -14,7 +14,7 @@ from distributed.core import Status
 
 from .. import Error, Handle
 from . import _pickles
-from ._pickles import Anchor, listed, own_worker
+from ._pickles import Anchor, holding, own_worker
 from ._requests import Handlers, UnreadAnswers
 
 # With a run's id, it follows the pickle of the function. A worker without the plugin ignores it.
@@ -76,7 +76,7 @@ class WorkersAnswers:
             self._tell(run, anchors)
 
     def _tell(self, run: bytes, anchors: list[Anchor]) -> None:
-        body = Answer(run, self.handlers.server.id), listed(each.handle for each in anchors)
+        body = Answer(run, self.handlers.server.id), holding(each.handle for each in anchors)
         own_worker().send(self.plugin.scheduler, body, timeout=TELL_SECONDS)
 
     def _release(self, run: bytes) -> None:

@@ -68,10 +68,26 @@ def test_handles_keep_their_order_identity_and_bytes_when_some_are_put_again(sta
 
 def test_a_value_is_put_again_once_however_many_of_its_handles_go(start, connect):
     a, b = map(connect, start(2).nodes)
-    (handle,) = all_carried(a, 1)
-    got = by_message(a, b, [a.loads(a.dumps(handle)) for _ in range(200)])
+    *others, handle = all_carried(a, MOST_CARRIED + 1)
+    copies = [a.loads(a.dumps(handle)) for _ in range(200)]
+    _, got = by_message(a, b, (others, copies))
     await_stats(b, values=1)
-    assert set(got) == {handle} and np.array_equal(got[-1].fetch(), noise(SIZE, 0))
+    assert set(got) == {handle} and np.array_equal(got[-1].fetch(), noise(SIZE, MOST_CARRIED))
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_body_has_the_bytes_of_a_value_once_however_many_of_its_handles_go(start, connect, way):
+    a, b = map(connect, start(2).nodes)
+    grid, mask = all_carried(a, 2)
+    tasks = [(step, grid, mask) for step in range(100)]
+    assert len(a.dumps(tasks)) < 3 * SIZE
+    got = WAYS[way](a, b, tasks)
+    assert got == tasks and all(it.carried for _, *handles in got for it in handles)
+    a.close()
+    for _, *handles in got:
+        for seed, handle in enumerate(handles):
+            with handle:
+                assert np.array_equal(handle.fetch(), noise(SIZE, seed))
 
 
 def test_a_carried_container_that_is_put_again_keeps_its_nest(start, connect):

@@ -24,7 +24,7 @@ impl Carried {
         self.total_bytes + len <= MAX_CARRIED_BYTES || self.values.contains_key(&id)
     }
 
-    /// Counts one more handle.
+    /// Counts one more handle. `bytes` are ignored if the value is carried already.
     pub fn insert(&mut self, id: ValueId, bytes: &[u8]) {
         let value = self.values.entry(id).or_insert_with(|| {
             self.total_bytes += bytes.len() as u64;

@@ -4,6 +4,7 @@
 //! are carried, each [`WithBytes`], then the graph of any nests, and then the listed handles' labels.
 
 use moorings_types::{self as protocol, ValueId};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -30,6 +31,7 @@ pub(crate) struct WithBytes<'a> {
     pub tail: Tail,
     #[serde(with = "serde_bytes")]
     pub meta: &'a [u8],
+    /// Empty if an earlier one has the same id.
     #[serde(with = "serde_bytes")]
     pub bytes: &'a [u8],
 }
@@ -81,17 +83,25 @@ pub(crate) fn write_handles(
     Ok(count)
 }
 
+/// How many bytes of values [`write_carried`] would write.
+pub(crate) fn carried_bytes(handles: &[&Handle]) -> u64 {
+    let mut seen = FxHashSet::default();
+    let firsts = handles.iter().filter(|it| it.is_carried() && seen.insert(it.first_id()));
+    firsts.map(|handle| handle.carried_bytes()).sum()
+}
+
 /// Writes nothing unless some are carried, and says how many are.
 pub(crate) fn write_carried(
     handles: &[&Handle],
     carried: &Carried,
     out: &mut Vec<u8>,
 ) -> Result<usize> {
-    let mut with_bytes = Vec::new();
+    let (mut with_bytes, mut seen) = (Vec::new(), FxHashSet::default());
     for (place, handle) in handles.iter().enumerate().filter(|(_, handle)| handle.is_carried()) {
         handle.listed()?;
         let (id, Label { tail, meta, .. }) = (handle.first_id(), handle.label());
-        with_bytes.push(WithBytes { place, id, tail, meta, bytes: carried.bytes(id) });
+        let bytes: &[u8] = if seen.insert(id) { carried.bytes(id) } else { &[] };
+        with_bytes.push(WithBytes { place, id, tail, meta, bytes });
     }
     if !with_bytes.is_empty() {
         moorings_types::append(&with_bytes, out);

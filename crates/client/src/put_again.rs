@@ -3,8 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use moorings_ipc::{Call, MAX_CARRIED_BYTES};
+use rustc_hash::FxHashMap;
 
-use crate::{Handle, Result, Value, Wait, Worker, put::Room, session::Pending};
+use crate::{
+    Handle, Result, Value, Wait, Worker, packing::carried_bytes, put::Room, session::Pending,
+};
 
 /// Enough to keep the backups busy. Far more would queue for so long that each was tried elsewhere too.
 const MAX_PARALLEL_PUTS: usize = 1024;
@@ -13,17 +16,29 @@ const WHAT: &str = "a value to be put again";
 
 /// Whether one body can't take the bytes of all these.
 pub(crate) fn carry_too_much(handles: &[&Handle]) -> bool {
-    handles.iter().map(|handle| handle.carried_bytes()).sum::<u64>() > MAX_CARRIED_BYTES
+    carried_bytes(handles) > MAX_CARRIED_BYTES
 }
 
 impl Worker {
     /// Copies that no other thread can drop or carry in the middle of a call. Those whose bytes would
     /// be too many for one body are listed again.
     pub(crate) fn copies_for_a_body(&self, handles: &[&Handle], wait: Wait) -> Result<Vec<Handle>> {
+        self.copies_within(MAX_CARRIED_BYTES, handles, wait)
+    }
+
+    /// The same for a body that has `room` for carried bytes.
+    pub(crate) fn copies_within(
+        &self,
+        mut room: u64,
+        handles: &[&Handle],
+        wait: Wait,
+    ) -> Result<Vec<Handle>> {
         let mut copies = handles.iter().map(|it| it.duplicate()).collect::<Result<Vec<_>>>()?;
-        let mut room = MAX_CARRIED_BYTES;
-        let beyond = copies.iter_mut().filter(|handle| {
-            room.checked_sub(handle.carried_bytes()).map(|left| room = left).is_none()
+        let mut is_beyond = FxHashMap::default();
+        let beyond = copies.iter_mut().filter(|handle| handle.is_carried()).filter(|handle| {
+            *is_beyond.entry(handle.first_id()).or_insert_with(|| {
+                room.checked_sub(handle.carried_bytes()).map(|left| room = left).is_none()
+            })
         });
         self.put_again(beyond, wait)?;
         Ok(copies)

@@ -16,7 +16,7 @@ use crate::{
     carried::Carried,
     envelope::Envelope,
     nest::Packed,
-    packing::{Layout, pack_nests, write_carried, write_handles},
+    packing::{Layout, carried_bytes, pack_nests, write_carried, write_handles},
     put_again::carry_too_much,
     session::{Outbox, Session, Step},
 };
@@ -309,8 +309,7 @@ fn encode_inline(
     out: &mut Vec<u8>,
 ) -> Result<bool> {
     if layout != Layout::default() {
-        let carried_bytes: u64 = handles.iter().map(|handle| handle.carried_bytes()).sum();
-        if carried_bytes as usize + nests.graph.len() > MAX_INLINE_BODY {
+        if carried_bytes(handles) as usize + nests.graph.len() > MAX_INLINE_BODY {
             return Ok(false);
         }
         write_carried(handles, carried, out)?;

@@ -31,6 +31,11 @@ def test_python_ranks(tools, cluster, a, scene):
     await_empty(a)
 
 
+def test_a_send_of_fetched_values_does_not_wait_for_its_receiver(tools, start):
+    output = tools.run("mpirun", "--timeout", 60, *python_ranks(4, "fetched_first", start(3)))
+    assert sorted(output.splitlines()) == ALL_PASSED
+
+
 @pytest.mark.parametrize("what", ["wait", "load", "send", "collectives", "connect"])
 def test_a_signal_loses_no_message_and_puts_no_rank_out_of_step(tools, cluster, what):
     output = tools.run("mpirun", "--timeout", 60, *python_ranks(4, f"interrupted_{what}", cluster))
@@ -129,6 +134,32 @@ def test_a_fortran_broadcast_in_place(tools, cluster, tmp_path):
     """)
     program = tools.compile_fortran(source, tmp_path, mpi=True)
     assert tools.run("mpirun", "-n", 2, program, node=cluster.nodes[0]) == "day 3\n" * 2
+
+
+def test_a_fortran_send_of_a_fetched_value_does_not_wait_for_its_receiver(tools, start, tmp_path):
+    source = tmp_path / "fetched_first.f90"
+    source.write_text("""
+        use mpi_f08
+        use moorings
+        use moorings_mpi
+        type(moorings_team) :: team
+        type(moorings_handle) :: handle
+        type(moorings_message) :: m
+        type(moorings_pin) :: pin
+        integer, pointer :: edge(:)
+        call MPI_Init()
+        call moorings_mpi_connect(MPI_COMM_WORLD, team)
+        call moorings_put(team%worker, [(3, i = 1, 4000)], handle)
+        call moorings_fetch(handle, edge, pin)
+        call moorings_mpi_send(team, 1 - team%rank, 0, handle)
+        call moorings_mpi_recv(team, 1 - team%rank, 0, m)
+        call moorings_fetch(m%handles(1), edge, pin)
+        print "(i0)", sum(edge)
+        call MPI_Finalize()
+        end
+    """)
+    program, node = tools.compile_fortran(source, tmp_path, mpi=True), start(2).nodes[0]
+    assert tools.run("mpirun", "--timeout", 60, "-n", 2, program, node=node) == "12000\n" * 2
 
 
 @pytest.mark.parametrize("kill", [[], ["--kill"]], ids=["calm", "kill"])

@@ -226,7 +226,7 @@ contains
 
   !> Packs what moorings_send would send as bytes for your own channel. The handles stay alive until
   !> each worker in `to` has loaded them or is gone; with no `to`, until anyone has.
-  subroutine moorings_dumps(worker, ticket, handles, text, to, reusable, ttl, timeout, stat)
+  subroutine moorings_dumps(worker, ticket, handles, text, to, reusable, ttl, timeout, stat, short)
     type(moorings_worker), intent(in) :: worker
     integer(c_int8_t), allocatable, intent(out) :: ticket(:)
     type(moorings_handle), intent(in), optional :: handles(..)
@@ -235,6 +235,9 @@ contains
     logical, intent(in), optional :: reusable
     real(c_double), intent(in), optional :: ttl, timeout
     integer, intent(out), optional :: stat
+    ! With no value's bytes in it. Off for the reasons at `Terms`: journal/reading-the-client.md.
+    logical, intent(in), optional :: short
+    logical :: is_short
     type(moorings_message), target :: parts, names
     type(c_ptr), allocatable, target :: name_starts(:)
     integer(c_int8_t), pointer :: bytes(:)
@@ -252,7 +255,13 @@ contains
     if (present(reusable)) terms%reusable = logical(reusable, c_bool)
     if (present(ttl)) terms%ttl = ttl
     lent%nbytes = 0
-    if (status == moorings_ok) status = c_dumps(worker, body, terms, seconds(timeout), lent)
+    is_short = .false.
+    if (present(short)) is_short = short
+    if (status == moorings_ok .and. is_short) then
+      status = c_dumps_short(worker, body, terms, seconds(timeout), lent)
+    else if (status == moorings_ok) then
+      status = c_dumps(worker, body, terms, seconds(timeout), lent)
+    end if
     call report(status, stat)
     allocate(ticket(lent%nbytes))
     if (lent%nbytes == 0) return

@@ -275,6 +275,16 @@ interface
     type(ticket_t), intent(out) :: ticket
   end function
 
+  integer(c_int) function c_dumps_short(worker, body, terms, timeout, ticket) &
+      bind(c, name="moorings_dumps_short")
+    import
+    type(moorings_worker), value :: worker
+    type(body_t), intent(in) :: body
+    type(terms_t), intent(in) :: terms
+    real(c_double), value :: timeout
+    type(ticket_t), intent(out) :: ticket
+  end function
+
   integer(c_int) function c_loads(worker, data, nbytes, timeout, message) &
       bind(c, name="moorings_loads")
     import

@@ -39,7 +39,7 @@ contains
     call moorings_refuse("another rank could not connect to its node; see its error", stat)
   end subroutine
 
-  !> One MPI_Send of a ticket for `dest`. The handles may be dropped at once.
+  !> One MPI_Send of a short ticket for `dest`. The handles may be dropped at once.
   subroutine moorings_mpi_send(team, dest, tag, handles, text, stat)
     type(moorings_team), intent(in) :: team
     integer, intent(in) :: dest, tag
@@ -54,7 +54,8 @@ contains
       call moorings_refuse("`dest` is not a rank of this communicator", stat)
       return
     end if
-    call moorings_dumps(team%worker, ticket, handles, text, team%ids(dest:dest), stat=stat)
+    call moorings_dumps(team%worker, ticket, handles, text, team%ids(dest:dest), stat=stat, &
+                        short=.true.)
     if (.not. failed(stat)) call MPI_Send(ticket, size(ticket), MPI_BYTE, dest, tag, team%comm)
   end subroutine
 

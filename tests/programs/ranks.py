@@ -51,6 +51,17 @@ def point_to_point(team):
         team.send(put(b"lost"), size)
 
 
+def fetched_first(team):
+    """Every rank sends before any receives, which works only while MPI buffers the messages."""
+    edges = [team.put(np.full(2000, 10.0 * rank + side)) for side in range(8)]
+    team.worker.fetch_many(edges)
+    assert all(edge.carried for edge in edges)
+    team.send(edges, right)
+    for side, edge in enumerate(team.recv(left)):
+        with edge:
+            np.testing.assert_array_equal(edge.fetch(), np.full(2000, 10.0 * left + side))
+
+
 def collectives(team):
     put = team.worker.put
     for root in range(size):

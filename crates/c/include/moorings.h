@@ -244,6 +244,14 @@ moorings_status moorings_dumps(moorings_worker worker,
                                double timeout,
                                moorings_ticket *ticket);
 
+// The same with no value's bytes in the ticket, for a channel that blocks on a long message, as
+// MPI_Send does. The values of carried handles are put again.
+moorings_status moorings_dumps_short(moorings_worker worker,
+                                     const moorings_body *body,
+                                     const moorings_terms *terms,
+                                     double timeout,
+                                     moorings_ticket *ticket);
+
 // The body of a ticket made in any language, with handles that are this worker's own. After
 // MOORINGS_BAD_MESSAGE the ticket is as it was.
 moorings_status moorings_loads(moorings_worker worker,

@@ -154,6 +154,32 @@ pub unsafe extern "C" fn moorings_dumps(
     ticket: *mut moorings_ticket,
 ) -> moorings_status {
     // SAFETY: the caller's promise.
+    unsafe { dumps(worker, body, terms, false, timeout, ticket) }
+}
+
+/// The same with no value's bytes in the ticket, for a channel that blocks on a long message, as
+/// MPI_Send does. The values of carried handles are put again.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorings_dumps_short(
+    worker: moorings_worker,
+    body: Option<&moorings_body>,
+    terms: Option<&moorings_terms>,
+    timeout: f64,
+    ticket: *mut moorings_ticket,
+) -> moorings_status {
+    // SAFETY: the caller's promise.
+    unsafe { dumps(worker, body, terms, true, timeout, ticket) }
+}
+
+unsafe fn dumps(
+    worker: moorings_worker,
+    body: Option<&moorings_body>,
+    terms: Option<&moorings_terms>,
+    is_short: bool,
+    timeout: f64,
+    ticket: *mut moorings_ticket,
+) -> moorings_status {
+    // SAFETY: the caller's promise.
     let ticket = unsafe { Out::new(ticket) };
     answer(ticket, || {
         let open = moorings_terms::default();
@@ -164,7 +190,7 @@ pub unsafe extern "C" fn moorings_dumps(
             return Err(refused(format!("a ticket can't last {} seconds", terms.ttl)));
         }
         let ttl = Duration::try_from_secs_f64(terms.ttl).ok().filter(|_| terms.ttl > 0.0);
-        let terms = Terms { to: to.as_deref(), reusable: terms.reusable, ttl };
+        let terms = Terms { to: to.as_deref(), reusable: terms.reusable, ttl, is_short };
         let data = worker.get()?.dumps(&bytes, &borrow(&handles), terms, wait(timeout))?;
         let (start, nbytes) = (data.as_ptr().cast(), data.len());
         Ok(moorings_ticket { data: start, nbytes, pin: moorings_pin::new(data) })

@@ -403,7 +403,27 @@ def test_a_comparison_of_a_list_of_handles_to_numbers_is_refused(a):
         np.array_equal([a.put(np.float64(2.5))], [2.5])
 
 
-def test_numpy_calls_anything_unequal_that_it_cannot_make_an_array_of(a):
+@pytest.mark.parametrize("compare", [np.array_equal, np.array_equiv])
+@pytest.mark.parametrize(
+    "element", [np.array(2.5), np.array(3), np.array("2027-01-08", "M8[D]"), np.float64(2.5)]
+)
+def test_a_list_of_handles_to_single_elements_is_never_called_unequal(a, compare, element):
+    handle = a.put(element)
+    for other in [element], np.array([element]), [a.put(element)]:
+        for operands in ([handle], other), (other, [handle]):
+            with pytest.raises(TypeError, match="fetch"):
+                compare(*operands)
+    assert compare([handle], [handle]) and handle != a.put(element)
+
+
+def test_a_handle_is_not_compared_with_a_list_of_numpys_arrays_or_truths(a):
+    rows = np.array([[True, False], [False, True]])
+    for handle, other in (a.put(rows), list(rows)), (a.put(rows[0]), list(rows[0])):
+        with pytest.raises(TypeError, match="fetch"):
+            _ = handle == other
+
+
+def test_numpy_calls_anything_unequal_that_it_cannot_make_an_array_of():
     class Lazy:
         def __array__(self, dtype=None, copy=None):
             return np.array(2.5)
@@ -412,7 +432,7 @@ def test_numpy_calls_anything_unequal_that_it_cannot_make_an_array_of(a):
         def __array__(self, dtype=None, copy=None):
             raise OSError("the file is gone")
 
-    for unread in [Lazy()], [Unreadable()], [a.put(np.array(2.5))]:
+    for unread in [Lazy()], [Unreadable()]:
         assert not np.array_equal(unread, [2.5])
 
 

@@ -32,6 +32,11 @@ def would_hide_an_error() -> bool:
     return _comparison() is not None
 
 
+def compares_a_list() -> bool:
+    frame = _comparison()
+    return bool(frame and any(isinstance(frame.f_locals[it], list | tuple) for it in ("a1", "a2")))
+
+
 def _depth(nest: Any) -> int:
     return 1 + _depth(nest[0]) if isinstance(nest, list | tuple) and nest else 0
 

@@ -11,6 +11,7 @@ import math
 import numbers
 from typing import Any
 
+from . import _comparisons
 from ._native import Handle
 from ._pickling import pickling_module
 from ._values import is_scalar, layout
@@ -53,13 +54,25 @@ def _only_element(handle: Handle, kind: type) -> Any:
 
 def compare(meta: bytes, other: object) -> Any:
     """`==` or `!=` of a handle and something that is no handle."""
-    if isinstance(other, str | bytes) or not type(other).__module__.startswith("numpy"):
-        if _may_mean_elements(meta, other):
-            raise TypeError(
-                f"a handle can't be compared with this {type(other).__name__}, since it does not "
-                "stand for its elements; compare handle.fetch()"
-            )
+    if not _is_numpys(other) and _may_mean_elements(meta, other):
+        raise TypeError(
+            f"a handle can't be compared with this {type(other).__name__}, since it does not "
+            "stand for its elements; compare handle.fetch()"
+        )
     return NotImplemented  # NumPy's own arrays and numbers go on to fetch it.
+
+
+def check_unequal(meta: bytes) -> None:
+    """Of two handles to different values, whose single elements NumPy may mean to compare."""
+    if _comparisons.would_hide_an_error() and (is_scalar(meta) or layout(meta).shape == ()):
+        raise TypeError(
+            "NumPy would compare these handles, and not their single elements; "
+            "compare what fetch() returns"
+        )
+
+
+def _is_numpys(value: object) -> bool:
+    return not isinstance(value, str | bytes) and type(value).__module__.startswith("numpy")
 
 
 def _may_mean_elements(meta: bytes, other: object) -> bool:
@@ -70,7 +83,7 @@ def _may_mean_elements(meta: bytes, other: object) -> bool:
     if isinstance(other, datetime.date | datetime.timedelta):
         return _kind(meta) in ("M", "m", "O")
     if isinstance(other, list | tuple | range) and other and _kind(meta):
-        return all(_may_mean_elements(meta, each) for each in other)
+        return all(_is_numpys(each) or _may_mean_elements(meta, each) for each in other)
     return False
 
 

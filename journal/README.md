@@ -26,6 +26,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Handles and elements](handles-and-elements.md): when `==` and `bool` of a handle raise.
 - [Carried in the handle](carried-in-the-handle.md): why nodes know nothing of carrying, and how two full hosts swap.
 - [Dask stops growing](dask-stops-growing.md): inner pickles, scattered tickets, the shuffle's fallback, and versions.
+- [Reading the client](reading-the-client.md): four faults that a second reading found, and what held.
 
 ## The protocol
 

@@ -484,3 +484,7 @@ A page ends where its bug stood before [the log and the client's rules](README.m
 | [1620](bug-1620-a-suspension-does-not-break-a-watch.md) | Peers that had been suspended too said that they had watched a host throughout | fixed |
 | [1640](bug-1640-a-late-note-of-a-load.md) | A ticket was loaded twice, if its loader was expelled as it settled with a full ring | fixed |
 | [1642](bug-1642-a-slow-sender-is-no-slow-backup.md) | A repair stayed with a lossy host when the sound hosts were slow only towards its owner | fixed |
+| [1750](reading-the-client.md#four-faults) | Dask let go of the nest of a container that had been fetched | fixed |
+| [1751](reading-the-client.md#four-faults) | A body had a carried value's bytes once for each of its handles | fixed |
+| [1752](reading-the-client.md#four-faults) | An MPI send of a fetched value waited for its receiver | fixed |
+| [1753](reading-the-client.md#four-faults) | Some comparisons of handles with lists were silently false | now refused |

@@ -258,6 +258,9 @@ impl Oracle {
     }
 
     pub(super) fn on_ended(&mut self, cluster: &Cluster, node: NodeId) -> Verdict {
+        // It may have heard in one burst that it had joined, and that it had been silent ever since.
+        self.have_run.insert(node);
+        self.check_those_that_have_ended(cluster)?;
         ensure!(self.is_lost(node), Cause, "{node} takes itself for expelled");
         self.lose_workers(|worker, _| worker.node == node);
         self.last_expulsion = cluster.now;

@@ -304,6 +304,11 @@ impl Trial {
         }
         self.oracle.cuts.push(([one, other], self.cluster.now..until));
         self.note_trouble(Some(one), until, false);
+        if one != other && matches!(self.cluster.log.voters, Voters::Hosts(_)) {
+            // Either may have no other way to the leader.
+            self.note_trouble(Some(one), until + Log::FOUND_WITHIN, true);
+            self.note_trouble(Some(other), until + Log::FOUND_WITHIN, true);
+        }
     }
 
     fn fault_length(&mut self) -> Duration {

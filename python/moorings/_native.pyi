@@ -107,19 +107,41 @@ class Worker:
     @property
     def alive(self) -> bool:
         """False once it is closed or known to be expelled, and in a forked child."""
-    def _send(
+    def send(
         self,
         to: _Addressee,
         body: object,
-        tag: str | int | None,
-        timeout: float | None,
-    ) -> None: ...
-    def _recv(
-        self, sender: _Addressee | None, tag: str | int | None, timeout: float | None
-    ) -> Message: ...
-    def _recv_many(
-        self, max: int, sender: _Addressee | None, tag: str | int | None, timeout: float | None
-    ) -> list[Message]: ...
+        *,
+        tag: str | int | None = None,
+        timeout: float | None = None,
+    ) -> None:
+        """Hands any picklable object, with the handles in it, to the worker with this id or name.
+
+        The sender keeps its own handles, and may drop them or exit at once. Messages from one
+        sender arrive once and in order. It waits only for a slow receiver, or for a name that is
+        not yet known, in which case it raises `PeerGone` in the end.
+        """
+    def recv(
+        self,
+        *,
+        sender: _Addressee | None = None,
+        tag: str | int | None = None,
+        timeout: float | None = None,
+    ) -> Message:
+        """The oldest message, or the oldest with this `sender` and `tag`. The rest stay, in order.
+
+        `timeout=0` polls, raising `Timeout` if there is none. With a `sender`, it raises `PeerGone`
+        once that worker is gone and nothing of its matches.
+        """
+    def recv_many(
+        self,
+        max: int,
+        *,
+        sender: _Addressee | None = None,
+        tag: str | int | None = None,
+        timeout: float | None = None,
+    ) -> list[Message]:
+        """Waits for one message, and returns it with any that are already here, up to `max`."""
     def flush(self, *, timeout: float | None = None) -> None:
         """Returns once all that was sent has reached its receiver's host, or raises `PeerGone`."""
     def fetch_many(self, handles: Iterable[Handle], *, timeout: float | None = None) -> list[Any]:

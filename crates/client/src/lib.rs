@@ -54,7 +54,10 @@ pub use error::{Error, ErrorKind, Result};
 pub use fetch::Fetched;
 pub use handle::Handle;
 pub use moorings_ipc::Operation;
-pub use moorings_shm::{awake_time, fork::postpone as postpone_forks};
+pub use moorings_shm::{
+    awake_time,
+    fork::{is_main_thread, postpone as postpone_forks},
+};
 pub use moorings_types::{Axis, ClusterId, Slab, WorkerId};
 pub use put::{Draft, Value};
 pub use recv::{Body, Message};

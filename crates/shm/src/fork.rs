@@ -1,11 +1,13 @@
 //! Tells objects that the process is forking, so that a child can't harm what it inherits.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     io,
     mem::{self, ManuallyDrop},
     sync::{Arc, Mutex, MutexGuard, Once, PoisonError, Weak},
 };
+
+use rustix::{process::getpid, thread::gettid};
 
 use crate::{Anchor, mapping::Headroom};
 
@@ -41,6 +43,18 @@ thread_local! {
     /// It has no destructor, since a thread can fork after those have run.
     static FORKING: ManuallyDrop<RefCell<Option<Forking>>> =
         const { ManuallyDrop::new(RefCell::new(None)) };
+
+    static IS_MAIN: Cell<Option<bool>> = const { Cell::new(None) };
+}
+
+/// Whether this is the process's first thread, as one that forks becomes in the child.
+pub fn is_main_thread() -> bool {
+    IS_MAIN.get().unwrap_or_else(|| {
+        install_handlers();
+        let is_main = gettid() == getpid();
+        IS_MAIN.set(Some(is_main));
+        is_main
+    })
 }
 
 /// No thread forks while this lives, so whoever has it must not wait for anything.
@@ -48,12 +62,16 @@ pub struct Postponement(MutexGuard<'static, Watchers>);
 
 /// It comes before any lock that a [`Watcher`] takes.
 pub fn postpone() -> Postponement {
+    install_handlers();
+    Postponement(WATCHERS.lock().unwrap_or_else(PoisonError::into_inner))
+}
+
+fn install_handlers() {
     static INSTALL: Once = Once::new();
     INSTALL.call_once(|| {
         // SAFETY: the handlers are safe functions that live as long as this library does.
         unsafe { libc::pthread_atfork(Some(before), Some(in_parent), Some(in_child)) };
     });
-    Postponement(WATCHERS.lock().unwrap_or_else(PoisonError::into_inner))
 }
 
 /// Makes an object and watches forks for it for as long as it lives. No fork can come in between.
@@ -90,6 +108,7 @@ extern "C" fn in_parent() {
 }
 
 extern "C" fn in_child() {
+    IS_MAIN.set(None);
     let Some(mut forking) = FORKING.with(|forking| forking.take()) else { return };
     // They are inert from here on, so the child's own forks need not hear of them.
     forking.registered.clear();

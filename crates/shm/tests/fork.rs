@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use moorings_shm::{Arena, Connection, Writable, page_bytes, sums};
+use moorings_shm::{Arena, Connection, Writable, fork::is_main_thread, page_bytes, sums};
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 
 fn arena() -> Arc<Arena> {
@@ -144,4 +144,19 @@ fn a_socket_is_made_private() {
     let mode = rustix::fs::stat(&path).unwrap().st_mode;
     std::fs::remove_file(path).unwrap();
     assert_eq!(mode & 0o777, 0o600);
+}
+
+#[test]
+fn a_thread_that_forks_is_the_main_one_in_the_child_alone() {
+    let fork_and_ask = || {
+        assert!(!is_main_thread());
+        let child = || {
+            if !is_main_thread() {
+                // SAFETY: always safe.
+                unsafe { libc::_exit(1) };
+            }
+        };
+        forked(child, || assert!(!is_main_thread()));
+    };
+    std::thread::spawn(fork_and_ask).join().unwrap();
 }

@@ -4,6 +4,7 @@
 //! numbers. It may also close ours and open its own files under the same numbers.
 
 use std::{
+    ffi::c_int,
     fs::File,
     io, iter, mem,
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd},
@@ -94,6 +95,26 @@ impl Drop for Opened {
             mem::forget(self.fd.take());
         }
     }
+}
+
+/// `libc` lacks these two.
+const F_SETSIG: c_int = 10;
+const F_GETSIG: c_int = 11;
+
+/// The C library keeps this signal for itself, so no program chooses it for a file of its own.
+const BRAND: c_int = 32;
+
+/// Makes an eventfd one that can be told from all of a program's files, its eventfds included.
+/// This chooses the signal that would announce input, and an eventfd never sends one.
+pub(crate) fn brand(event: BorrowedFd) -> io::Result<()> {
+    // SAFETY: it takes an integer, and touches no memory.
+    let failed = unsafe { libc::fcntl(event.as_raw_fd(), F_SETSIG, BRAND) } == -1;
+    if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
+}
+
+pub(crate) fn is_branded(file: BorrowedFd) -> bool {
+    // SAFETY: it takes no argument, and changes nothing.
+    unsafe { libc::fcntl(file.as_raw_fd(), F_GETSIG) == BRAND }
 }
 
 fn inode_of(file: BorrowedFd) -> io::Result<(u64, u64)> {

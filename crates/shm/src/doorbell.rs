@@ -6,7 +6,6 @@
 use std::{
     io,
     os::fd::{AsFd, BorrowedFd, OwnedFd},
-    sync::Arc,
     sync::atomic::Ordering::{Relaxed, SeqCst},
 };
 
@@ -16,8 +15,7 @@ use rustix::{
 };
 
 use crate::{
-    Connection,
-    descriptors::Opened,
+    descriptors::{Opened, brand, is_branded},
     mapping::{Shareable, Shared},
     sync::{AtomicU32, fence},
 };
@@ -90,7 +88,6 @@ impl AsFd for Doorbell {
 /// A worker's end of the [`Doorbell`].
 pub struct Bellpull {
     event: Opened,
-    connection: Option<Arc<Connection>>,
     sleep: Shared<Sleep>,
     last_rung: AtomicU32,
 }
@@ -98,29 +95,21 @@ pub struct Bellpull {
 impl Bellpull {
     pub fn open([event, sleep_file]: [OwnedFd; 2]) -> io::Result<Self> {
         let sleep = Shared::open(sleep_file.as_fd(), ProtFlags::READ)?;
-        Ok(Self {
-            event: Opened::new(event)?,
-            connection: None,
-            sleep,
-            last_rung: AtomicU32::new(0),
-        })
+        brand(event.as_fd())?;
+        Ok(Self { event: Opened::new(event)?, sleep, last_rung: AtomicU32::new(0) })
     }
 
-    /// One eventfd can't be told from another, so it then rings only while these descriptors are ours.
-    pub fn beside(self, connection: Arc<Connection>) -> Self {
-        Self { connection: Some(connection), ..self }
-    }
-
-    /// Makes a system call only if the node sleeps, wants to hear, and has not been told yet.
+    /// Makes system calls only if the node sleeps, wants to hear, and has not been told yet.
     pub(crate) fn ring(&self, urgent: bool) {
         fence(SeqCst);
         let sleep = self.sleep.state.load(Relaxed);
         let least = if urgent { Wake::Urgent } else { Wake::Anything };
-        if sleep & WAKE_BITS >= least as u32
-            && self.last_rung.swap(sleep, Relaxed) != sleep
-            && self.connection.as_deref().is_none_or(Connection::is_intact)
-        {
-            let _ = self.event.fd().map(|event| rustix::io::write(event, &1u64.to_ne_bytes()));
+        if sleep & WAKE_BITS >= least as u32 && self.last_rung.swap(sleep, Relaxed) != sleep {
+            // The program may have closed it. If another doorbell has the number, that wakes for nothing.
+            let event = self.event.unchecked_fd();
+            if is_branded(event) {
+                let _ = rustix::io::write(event, &1u64.to_ne_bytes());
+            }
         }
     }
 }

@@ -2,7 +2,10 @@
 
 use std::{
     fs::File,
-    os::{fd::AsFd, unix::fs::FileExt},
+    os::{
+        fd::{AsFd, AsRawFd},
+        unix::fs::FileExt,
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -11,7 +14,7 @@ use moorings_shm::{
     Bellpull, Corrupt, Doorbell, NodeSession, PinIds, RING_BYTES, Signal, Wake, WorkerEnds,
     WorkerSession,
 };
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 
 /// A sleep this long means that a wake-up was lost.
 const STUCK: Duration = Duration::from_secs(30);
@@ -208,4 +211,22 @@ fn the_node_knows_which_pins_are_taken_in_whatever_order_and_however_many() {
             assert_eq!(is_kept, is_taken, "{pin:x} among {at_once}");
         }
     }
+}
+
+#[test]
+fn an_eventfd_that_takes_only_the_doorbells_number_is_not_rung() {
+    let bell = Doorbell::new().unwrap();
+    let (_node, file) = NodeSession::create().unwrap();
+    let descriptors = bell.descriptors().map(|fd| fd.try_clone_to_owned().unwrap());
+    let number = descriptors[0].as_raw_fd();
+    let pull = Bellpull::open(descriptors).unwrap();
+    let mut worker = WorkerSession::open(file.as_fd(), pull).unwrap();
+    let programs = eventfd(0, EventfdFlags::NONBLOCK).unwrap();
+    #[allow(unsafe_code)]
+    // SAFETY: both are open, and the worker's number stays taken until the worker closes it.
+    let taken = unsafe { libc::dup2(programs.as_raw_fd(), number) };
+    assert_eq!(taken, number);
+    bell.arm(Wake::Anything);
+    worker.requests.write(b"tide", true).unwrap();
+    assert_eq!(rustix::io::read(&programs, &mut [0; 8]), Err(rustix::io::Errno::AGAIN));
 }

@@ -98,7 +98,7 @@ impl Session {
         connection: Arc<Connection>,
         [session, marks, arena, bell_event, bell_state]: [OwnedFd; 5],
     ) -> io::Result<Arc<Self>> {
-        let bell = Bellpull::open([bell_event, bell_state])?.beside(connection.clone());
+        let bell = Bellpull::open([bell_event, bell_state])?;
         let ends = WorkerSession::open(session.as_fd(), bell)?;
         let arena = Arena::open(arena)?;
         let session = fork::watched(|| {

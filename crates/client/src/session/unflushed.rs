@@ -5,8 +5,9 @@
 
 use std::{
     cell::RefCell,
-    collections::BTreeSet,
+    collections::{BTreeSet, hash_map::Entry},
     hash::{Hash, Hasher},
+    mem,
     sync::{Arc, Weak},
 };
 
@@ -20,12 +21,40 @@ const MOST_NAMED: usize = 16;
 pub(crate) struct Unflushed {
     messages: u64,
     /// For each receiver, who has sent to it, and the number of their last message.
-    senders: FxHashMap<WorkerId, BySender<u64>>,
+    senders: FxHashMap<WorkerId, LastSent>,
     /// Receivers that a sender's messages may have missed, as another's flush has found.
     untold: BySender<Vec<WorkerId>>,
     /// How many flushes have found a loss, and the receivers that the last one found.
     findings: u64,
     last_found: Vec<WorkerId>,
+}
+
+/// Who has sent to one receiver, and the number of their last message. Mostly that is one thread,
+/// which then needs no map: with a thousand receivers, that would never be in the cache.
+struct LastSent {
+    latest: (Sender, u64),
+    /// It may also have the latest sender, with an earlier number.
+    earlier: Option<Box<BySender<u64>>>,
+}
+
+impl LastSent {
+    fn note(&mut self, sender: Sender, number: u64) {
+        let (previous, its_number) = mem::replace(&mut self.latest, (sender, number));
+        if previous != self.latest.0 {
+            let earlier = self.earlier.get_or_insert_default();
+            forget_the_ended(earlier);
+            earlier.insert(previous, its_number);
+        }
+    }
+
+    fn number(&self) -> u64 {
+        self.latest.1
+    }
+
+    fn senders(&self) -> impl Iterator<Item = &Sender> {
+        let (latest, earlier) = (&self.latest.0, self.earlier.iter().flat_map(|map| map.keys()));
+        earlier.filter(move |sender| *sender != latest).chain([latest])
+    }
 }
 
 /// Where things stood when a flush began.
@@ -42,10 +71,13 @@ impl Unflushed {
 
     pub fn note_sent(&mut self, receiver: WorkerId) {
         self.messages += 1;
-        let senders = self.senders.entry(receiver).or_default();
         for sender in Sender::current() {
-            forget_the_ended(senders);
-            senders.insert(sender, self.messages);
+            match self.senders.entry(receiver) {
+                Entry::Occupied(last) => last.into_mut().note(sender, self.messages),
+                Entry::Vacant(none) => {
+                    none.insert(LastSent { latest: (sender, self.messages), earlier: None });
+                }
+            }
         }
     }
 
@@ -57,8 +89,7 @@ impl Unflushed {
 
     /// For a flush that has failed: gives up on the receivers of its messages that have gone.
     pub fn give_up(&mut self, flush: Beginning, has_gone: impl Fn(WorkerId) -> bool) {
-        let is_covered =
-            |senders: &BySender<u64>| senders.values().all(|last| *last <= flush.messages);
+        let is_covered = |last: &LastSent| last.number() <= flush.messages;
         let gone = self.senders.iter().filter(|(to, from)| has_gone(**to) && is_covered(from));
         let gone: BTreeSet<_> = gone.map(|(to, _)| *to).collect();
         self.note_lost(&gone);
@@ -67,9 +98,11 @@ impl Unflushed {
 
     /// For a flush that has been answered, after [`Self::note_lost`].
     pub fn confirm(&mut self, flush: Beginning) {
-        self.senders.retain(|_, senders| {
-            senders.retain(|_, last| *last > flush.messages);
-            !senders.is_empty()
+        self.senders.retain(|_, last| {
+            if let Some(earlier) = &mut last.earlier {
+                earlier.retain(|_, number| *number > flush.messages);
+            }
+            last.number() > flush.messages
         });
     }
 
@@ -80,7 +113,7 @@ impl Unflushed {
         self.findings += 1;
         self.last_found = receivers.iter().copied().take(MOST_NAMED).collect();
         for receiver in receivers {
-            for sender in self.senders.get(receiver).into_iter().flat_map(BySender::keys) {
+            for sender in self.senders.get(receiver).into_iter().flat_map(LastSent::senders) {
                 forget_the_ended(&mut self.untold);
                 let missed = self.untold.entry(sender.clone()).or_default();
                 missed.extend((missed.len() < MOST_NAMED).then_some(*receiver));

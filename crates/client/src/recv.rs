@@ -31,7 +31,7 @@ pub struct Body(Bytes);
 #[derive(Debug)]
 enum Bytes {
     /// The usual body is a few bytes, which need no allocation.
-    Copied(SmallVec<[u8; 32]>),
+    Copied(SmallVec<[u8; 64]>),
     Pinned {
         buffer: Buffer,
         start: usize,

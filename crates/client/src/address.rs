@@ -113,8 +113,13 @@ impl Worker {
     /// Ask before looking at the notices, since the node's word covers only those that it had written.
     #[inline]
     pub(crate) fn may_be_stale(&self, to: To) -> bool {
-        let has_lapsed = || self.session().shared.name_lease() <= boottime();
-        matches!(to, To::Text(text) if has_lapsed() && parse_id(text).is_none())
+        matches!(to, To::Text(text) if self.have_names_lapsed() && parse_id(text).is_none())
+    }
+
+    /// The same for all names. They stay so while nobody on this host uses one.
+    #[inline]
+    pub(crate) fn have_names_lapsed(&self) -> bool {
+        self.session().shared.name_lease() <= boottime()
     }
 
     fn resolve_by(&self, to: To, call: fn(Address) -> Call, wait: Wait) -> Result<WorkerId> {

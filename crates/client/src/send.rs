@@ -183,12 +183,10 @@ impl Worker {
         handles.iter().try_for_each(|handle| handle.check(self))?;
         session.check()?;
         let to = to.into();
-        if self.may_be_stale(to) {
-            return Ok(false);
-        }
+        let have_names_lapsed = matches!(to, To::Text(_)) && self.have_names_lapsed();
         let ready = {
             let peers = &session.notices().peers;
-            peers.find(to).filter(|to| !peers.throttled.contains(to))
+            peers.find_fresh(to, have_names_lapsed).filter(|to| !peers.throttled.contains(to))
         };
         let is_simple = handles.len() <= MAX_HANDLES_AT_ONCE
             && !handles.iter().any(|handle| handle.is_container());

@@ -18,7 +18,7 @@ pub(crate) struct Peers {
     /// Resolved, so the node will say when they go.
     pub live: FxHashSet<WorkerId>,
     /// The names and written ids of live peers.
-    by_text: FxHashMap<Box<str>, WorkerId>,
+    by_text: FxHashMap<Box<str>, Known>,
     /// How often a name has come into doubt. An answer about a name is good while this stays the same.
     doubts: u64,
     last_holders: FxHashMap<Box<str>, LastHolder>,
@@ -27,6 +27,12 @@ pub(crate) struct Peers {
     pub throttled: FxHashSet<WorkerId>,
     /// The receivers that a message has missed since the last flush.
     pub bounced: BTreeSet<WorkerId>,
+}
+
+struct Known {
+    id: WorkerId,
+    /// Noted once, since telling a name from an id is too slow for every send.
+    is_name: bool,
 }
 
 /// The latest worker that is known to have had a name. Its messages may outlive it.
@@ -61,9 +67,18 @@ impl Rank {
 impl Peers {
     #[inline]
     pub fn find(&self, to: To) -> Option<WorkerId> {
+        self.find_fresh(to, false)
+    }
+
+    /// Finds nobody by a name that may be stale.
+    #[inline]
+    pub fn find_fresh(&self, to: To, have_names_lapsed: bool) -> Option<WorkerId> {
         match to {
             To::Id(id) => self.live.contains(&id).then_some(id),
-            To::Text(text) => self.by_text.get(text).copied(),
+            To::Text(text) => {
+                let known = self.by_text.get(text)?;
+                (!(known.is_name && have_names_lapsed)).then_some(known.id)
+            }
         }
     }
 
@@ -73,10 +88,11 @@ impl Peers {
 
     /// Notes the answer to a question that was asked when there had been so many doubts.
     pub fn learn(&mut self, text: &str, Holder { worker: id, as_of }: Holder, doubts: u64) {
+        let is_name = parse_id(text).is_none();
         if doubts == self.doubts && self.live.contains(&id) {
-            self.by_text.insert(text.into(), id);
+            self.by_text.insert(text.into(), Known { id, is_name });
         }
-        if parse_id(text).is_none() {
+        if is_name {
             self.note_holder(text, id, Rank::AsOf(as_of));
         }
     }
@@ -109,13 +125,13 @@ impl Peers {
 
     pub fn doubt_name_of(&mut self, peer: WorkerId) {
         self.doubts += 1;
-        self.by_text.retain(|_, id| *id != peer);
+        self.by_text.retain(|_, known| known.id != peer);
     }
 
     pub fn forget(&mut self, peer: WorkerId) {
         self.throttled.remove(&peer);
         if self.live.remove(&peer) {
-            self.by_text.retain(|_, id| *id != peer);
+            self.by_text.retain(|_, known| known.id != peer);
         }
     }
 }

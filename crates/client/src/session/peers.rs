@@ -7,6 +7,7 @@ use std::{collections::BTreeSet, time::Instant};
 use moorings_ipc::Holder;
 use moorings_types::WorkerId;
 use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 
 use crate::{To, address::parse_id};
 
@@ -18,7 +19,7 @@ pub(crate) struct Peers {
     /// Resolved, so the node will say when they go.
     pub live: FxHashSet<WorkerId>,
     /// The names and written ids of live peers.
-    by_text: FxHashMap<Box<str>, Known>,
+    by_text: FxHashMap<Text, Known>,
     /// How often a name has come into doubt. An answer about a name is good while this stays the same.
     doubts: u64,
     last_holders: FxHashMap<Box<str>, LastHolder>,
@@ -28,6 +29,9 @@ pub(crate) struct Peers {
     /// The receivers that a message has missed since the last flush.
     pub bounced: BTreeSet<WorkerId>,
 }
+
+/// An id fits in the table itself, so finding it misses the cache once and not twice.
+type Text = SmallVec<[u8; 40]>;
 
 struct Known {
     id: WorkerId,
@@ -76,7 +80,7 @@ impl Peers {
         match to {
             To::Id(id) => self.live.contains(&id).then_some(id),
             To::Text(text) => {
-                let known = self.by_text.get(text)?;
+                let known = self.by_text.get(text.as_bytes())?;
                 (!(known.is_name && have_names_lapsed)).then_some(known.id)
             }
         }
@@ -90,7 +94,7 @@ impl Peers {
     pub fn learn(&mut self, text: &str, Holder { worker: id, as_of }: Holder, doubts: u64) {
         let is_name = parse_id(text).is_none();
         if doubts == self.doubts && self.live.contains(&id) {
-            self.by_text.insert(text.into(), Known { id, is_name });
+            self.by_text.insert(text.as_bytes().into(), Known { id, is_name });
         }
         if is_name {
             self.note_holder(text, id, Rank::AsOf(as_of));

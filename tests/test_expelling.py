@@ -34,11 +34,11 @@ def test_an_expel_that_was_interrupted_is_not_carried_out_later(start, connect, 
     Saved.put(survivor, MB).check()
 
 
-@pytest.mark.parametrize("seconds", [0.5, 1.5, 2])
+@pytest.mark.parametrize("seconds", [0.5, 1.5, 2, 2.5, 3])
 def test_a_death_that_waits_in_a_paused_leader_spares_a_host_that_has_come_back(
     start, connect, seconds
 ):
-    """Bug 6. The leader stops with the report in hand, and wakes after the host has."""
+    """Bug 6. The leader stops, and wakes after the host has. It has the report from 2 s on."""
     cluster = start(2, copies=1, expel_after=120)
     here, other = cluster.nodes
     worker, holder = connect(here), connect(other)
@@ -54,6 +54,20 @@ def test_a_death_that_waits_in_a_paused_leader_spares_a_host_that_has_come_back(
     time.sleep(5)
     assert members(worker) == {here.id, other.id}
     saved.check()
+
+
+def test_an_expel_that_has_reached_a_leader_who_then_stops_says_that_it_may_be_made(start):
+    """What is left of bug 6."""
+    cluster = start(2, expel_after=120)
+    here, other = cluster.nodes
+    words = [MOORINGS, "expel", other.id, "--dead", "--node", here.address]
+    with paused(other.pid), subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as expel:
+        time.sleep(
+            3
+        )  # The command first tries the host for 2 s, and the leader then waits as long.
+        with paused(cluster.arbiter.pid):
+            assert "its outcome is unknown" in expel.communicate(timeout=30)[1]
+    assert expel.returncode != 0
 
 
 def test_an_absent_host_that_answers_cannot_be_called_dead(start, connect):

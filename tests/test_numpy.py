@@ -208,7 +208,12 @@ def test_a_single_element_that_numpy_would_misread_in_a_list_is_refused(a, eleme
 
 
 @pytest.mark.parametrize(
-    "element", [2.5, np.float32(0.1), -7, np.uint64(2**64 - 1), np.datetime64(5, "D")], ids=repr
+    "element",
+    [
+        *(2.5, np.float32(0.1), -7, np.uint64(2**64 - 1), np.datetime64(5, "D")),
+        *(np.longdouble(1) / 3, b"\xff", np.zeros((), "?,?")),
+    ],
+    ids=repr,
 )
 def test_a_list_of_handles_to_single_numbers_or_times_is_an_error(a, element):
     handle = a.put(np.array(element))

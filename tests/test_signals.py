@@ -146,6 +146,19 @@ def test_any_handlers_exception_leaves_a_body_to_be_read_again(a, b, call, handl
     assert load()[0].fetch() == VALUE
 
 
+@pytest.mark.parametrize("is_many", [False, True], ids=["recv", "recv_many"])
+def test_a_signal_as_a_bodys_decoding_tidies_up_does_not_lose_the_message(a, b, is_many):
+    with a.put(VALUE) as handle:
+        a.send(b, Hook(handle))
+    actions.append(signal_when_freed)
+    received = None
+    with pytest.raises(Stop):
+        received = b.recv_many(5, timeout=10) if is_many else b.recv(timeout=10)
+        time.sleep(0)
+    assert bool(received) + len(all_that_came(a, b)) == 1
+    await_empty(a)
+
+
 class Tripwire:
     """Only its unpickler keeps the object that it makes, which signals as it is freed."""
 

@@ -54,6 +54,18 @@ fn late_bytes_serve_only_a_host_that_has_not_called_the_value_lost() {
     }
 }
 
+#[cfg(debug_assertions)]
+#[test]
+fn late_bytes_would_revive_a_lost_value_on_a_host_that_kept_no_note() {
+    let flaw = Some(moorings_protocol::Flaw::TakeBackLost);
+    let mut k = Cluster::new(5, Settings { flaw, ..Settings::default() });
+    let [o, _b, a, c, _d] = k.workers();
+    let v = put_for_both(&mut k, o, [a, c]);
+    kill_keepers(&mut k, v);
+    assert_eq!(k.call(c, Op::Fetch(v)), LOST);
+    assert!(fetches_late_bytes(&k, a, c, v));
+}
+
 #[test]
 fn a_host_does_not_forget_what_it_called_lost_when_it_lets_go() {
     let (mut k, [o, _b, a, c, d]) = cluster();

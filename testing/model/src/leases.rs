@@ -132,8 +132,7 @@ impl Leases {
                 count(client.plainly_silent_ticks, is_silent && is_watched);
             client.healthy_ticks = count(client.healthy_ticks, !is_unheard).min(2);
             client.deserves_expulsion &= client.healthy_ticks < 2;
-            client.deserves_expulsion |= client.unheard_ticks >= TICKS_TO_DESERVE_EXPULSION
-                && client.silent_ticks >= TICKS_TO_DESERVE_EXPULSION - 1;
+            client.deserves_expulsion |= client.silent_ticks >= TICKS_TO_DESERVE_EXPULSION;
         }
         let end = self.now + TICK;
         while self.now < end {

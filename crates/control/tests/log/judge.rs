@@ -21,7 +21,7 @@ pub enum Violation {
     StaleRead,
     SharedVoterId,
     TwoClusters,
-    /// A generation has a second child that is not in doubt, or while a node of the first lives.
+    /// A generation has a further child that is not in doubt, or while a node of an earlier one lives.
     Split,
     /// A recovery that called itself whole lacks an entry that some node has applied.
     LostEntry,
@@ -38,7 +38,7 @@ pub struct Judge {
     tables: BTreeMap<(u64, u64), u64>,
     /// The last entry of each generation that any node has applied.
     latest: BTreeMap<u64, u64>,
-    children: BTreeMap<u64, u64>,
+    children: BTreeMap<u64, BTreeSet<u64>>,
     /// The generations that have a younger sibling.
     superseded: BTreeSet<u64>,
     /// Where each generation ended, if a whole recovery ended it.
@@ -64,10 +64,10 @@ impl Judge {
                 self.ends.extend(is_whole.then_some((generation, index - 1)));
             }
             Entry::Roster(Change::Begin { generation: child, .. }) => {
-                let first = *self.children.entry(generation).or_insert(child.id);
-                if first != child.id {
+                let children = self.children.entry(generation).or_default();
+                if children.insert(child.id) && children.len() > 1 {
+                    self.superseded.extend(children.iter().filter(|id| **id != child.id));
                     self.require(table.is_in_doubt, Violation::Split);
-                    self.superseded.insert(first);
                 }
             }
             _ => {
@@ -93,6 +93,11 @@ impl Judge {
         let first =
             *self.tables.entry((generation_of(table), table.index)).or_insert(hasher.finish());
         self.require(first == hasher.finish(), Violation::Disagreement);
+    }
+
+    /// Every process has been killed, so the next cluster is the only one.
+    pub fn forget_cluster(&mut self) {
+        self.cluster = None;
     }
 
     pub fn has_siblings(&self) -> bool {

@@ -141,7 +141,7 @@ fn has_survivor(world: &World) -> bool {
 fn found_afresh(world: &mut World, machines: usize) {
     world.processes.clear();
     world.run(seconds(1));
-    world.judge.allows_other_clusters = true;
+    world.judge.forget_cluster();
     (0..machines).for_each(|machine| world.start(machine));
     assert_eq!(world.command(0, Command::Init { voters: 5 }), Ok(Outcome::Founded));
 }

@@ -257,7 +257,9 @@ impl Cluster {
             (Op::MakeTicket(ticket, _), Reason::BackupFull) => {
                 let handles = self.oracle.with_nest(&ticket.handles);
                 let mut groups = handles.iter().filter_map(|h| view.group_of(h.value));
-                ticket.kind == TicketKind::Open && groups.any(|group| group.keepers.len() == 1)
+                ticket.kind == TicketKind::Open
+                    && view.copies > 1
+                    && groups.any(|group| group.keepers.len() == 1)
             }
             (Op::MakeTicket(ticket, _), Reason::NoBackup | Reason::BackupGone) => {
                 let handles = self.oracle.with_nest(&ticket.handles);

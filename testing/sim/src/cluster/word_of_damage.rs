@@ -8,8 +8,9 @@ use rustc_hash::FxHashMap;
 pub struct WordOfDamage {
     found: FxHashMap<(usize, ValueId), Time>,
     heard_synced: FxHashMap<(NodeId, GroupId), Time>,
-    heard_lacks: FxHashMap<(NodeId, ValueId), Time>,
-    /// When a promotion in each epoch of a group first left its owner.
+    /// Every time, since a later word must not hide an earlier one.
+    heard_lacks: FxHashMap<(NodeId, ValueId), Vec<Time>>,
+    /// When a promotion in each epoch of a group last left its owner.
     promoted: FxHashMap<(GroupId, u64), Time>,
 }
 
@@ -21,7 +22,7 @@ impl WordOfDamage {
     pub(super) fn on_message(&mut self, now: Time, from: NodeId, message: &Message) {
         match *message {
             Message::Synced(group) => _ = self.heard_synced.insert((from, group), now),
-            Message::Lacks(value) => _ = self.heard_lacks.insert((from, value), now),
+            Message::Lacks(value) => self.heard_lacks.entry((from, value)).or_default().push(now),
             _ => {}
         }
     }
@@ -29,13 +30,13 @@ impl WordOfDamage {
     pub(super) fn on_changes(&mut self, now: Time, changes: &[Change]) {
         for change in changes {
             if let Change::Step { group, epoch, step: Step::Promote { .. } } = *change {
-                self.promoted.entry((group, epoch)).or_insert(now);
+                self.promoted.insert((group, epoch), now);
             }
         }
     }
 
     /// Whether a follower found its copy bad only after its owner had its `Synced`, and word of that
-    /// had not reached the owner when it asked for the promotion in that epoch.
+    /// had not reached the owner when it last asked for the promotion in that epoch.
     pub fn was_on_its_way(
         &self,
         (node, machine): (NodeId, usize),
@@ -45,7 +46,12 @@ impl WordOfDamage {
         let Some(&then) = self.promoted.get(&(id.group(), epoch)) else { return false };
         self.found.get(&(machine, id)).is_some_and(|&found| {
             self.heard_synced.get(&(node, id.group())).is_some_and(|&synced| synced < found)
-                && !self.heard_lacks.get(&(node, id)).is_some_and(|at| (found..=then).contains(at))
+                && !self
+                    .heard_lacks
+                    .get(&(node, id))
+                    .into_iter()
+                    .flatten()
+                    .any(|at| (found..=then).contains(at))
         })
     }
 }

@@ -272,7 +272,9 @@ impl Oracle {
                     node.view().group_of(value).is_some_and(|group| group.keepers.len() == 1)
                         && cluster.refused.iter().any(|other| other.group() == value.group())
                 };
-                self.is_open(index) && handles.iter().any(|handle| has_one_copy(handle.value))
+                self.is_open(index)
+                    && cluster.settings.copies > 1
+                    && handles.iter().any(|handle| has_one_copy(handle.value))
             }
             (_, Reason::Abandoned) => call.abandoned,
             (Goal::Flush(receivers, _), Reason::PeerGone) => {

@@ -12,7 +12,7 @@ const CUT_SURVIVED: Duration = Duration::from_secs(27);
 const FATAL: Duration = Duration::from_secs(33);
 
 /// An operator's word that a node is dead counts only if it has not been heard for this long.
-const SILENT_IF_DEAD: Duration = Duration::from_millis(1500);
+const SILENT_IF_DEAD: Duration = Duration::from_secs(2);
 
 /// After an outage of the log, a node has at least this long to renew.
 const GRACE: Duration = Duration::from_secs(9);

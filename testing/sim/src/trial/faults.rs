@@ -334,10 +334,22 @@ impl Trial {
         let during = self.cluster.now..until;
         self.oracle.troubles.push(Trouble { machine, during, stops_renewals });
         self.calm_at = self.calm_at.max(until);
-        if machine.is_some() && matches!(self.cluster.log.voters, Voters::Hosts(_)) {
-            // It may take the log's majority with it.
-            self.note_trouble(None, until + Log::FOUND_WITHIN * 2, true);
+        if let (Some(machine), Voters::Hosts(_)) = (machine, self.cluster.log.voters) {
+            let found_by = until + Log::FOUND_WITHIN * 2;
+            self.calm_at = self.calm_at.max(found_by);
+            if self.may_stop_the_log(machine) {
+                self.note_trouble(None, found_by, true);
+            }
         }
+    }
+
+    /// A lone fault on a host that does not lead, and that the voters can spare, excuses no other.
+    fn may_stop_the_log(&self, machine: usize) -> bool {
+        let lately = self.cluster.now.saturating_sub(Log::FOUND_WITHIN * 2);
+        let is_another = |it: &Trouble| it.machine != Some(machine) && it.during.end > lately;
+        self.cluster.leader().is_none_or(|leader| leader == machine)
+            || !self.cluster.can_spare(machine)
+            || self.oracle.troubles.iter().any(is_another)
     }
 
     fn start_mishaps(&mut self, until: Time) {

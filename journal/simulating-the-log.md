@@ -34,7 +34,15 @@ was a suspension, and a node may be struck only if it has not been heard for 1.5
 
 - **A renewal that was heard twice put off an expulsion by a whole lease.** The model copied a host's renewal, paused the
   host, and let the copy arrive 30 s later. The leader now ignores one that a later renewal has overtaken.
-- Nothing else in the protocol, in the first 5,000 seeds. Three failures were the simulator's own:
+- **A host that woke to several views acted on each.** A long put began three times, where two is right. The registry had given only
+  the latest view. The log now tells the host which view its burst leads to, and the host skips the rest.
+- **A suspension expelled a host that had only just joined** (seed 31), because it knew only a cluster time from before an outage.
+  A stop is now judged only after a first lease, since before that there are no workers.
+- **A leader dropped a draining voter while two of the other four were dead** (seed 942), and the log stopped. For 1.5 s a dead voter
+  looks fit. No voter is now dropped unless most of the rest have just been heard.
+- The other failures were the simulator's own. With `--voters`, its oracle had to learn that a cut between hosts can stop renewals, and that a
+  stranded host's silence goes on into a pause. A trial whose deaths race a change of voters, and take the majority, now ends
+  with no verdict on progress. The test fails if over 1% do. The first three were these:
   - A mark and its view come in one step, so the oracle saw the node gone before it saw why: 47 of 200 seeds.
   - The oracle took a node for dead as soon as an operator said so. The leader now refuses a wrong word, so 3 of 400 seeds with
     `--slow` counted a sound copy as lost. I first blamed the new rule for an isolated owner, which was innocent.

@@ -4,6 +4,7 @@
 //!
 //! - A learner votes only once it has caught up and dialled the leader, and every voter that
 //!   answers has dialled it.
+//! - No voter is dropped unless most of the rest have just been heard.
 //! - A leader that is on its way out hands over first, so the log is not left without one.
 //! - Time is counted in the voter's ticks, so a leader that was paused calls nobody silent.
 
@@ -126,7 +127,7 @@ impl Staffing {
         } else if let Some((_, arbiter)) = self.enlisting.pop_first() {
             Some(Change::Enlist(arbiter))
         } else {
-            let change = self.change_voters(table, voter, gone_ticks);
+            let change = self.change_voters(cx.now, table, voter, gone_ticks);
             change.or_else(|| self.dismissal(table, voter, gone_ticks))
         };
         self.is_settled = !roster.is_swapping() && roster.with_role(Role::Learner).next().is_none();
@@ -140,7 +141,13 @@ impl Staffing {
         change.inspect(|_| self.review_soon())
     }
 
-    fn change_voters(&mut self, table: &Table, voter: &Voter, gone_ticks: u64) -> Option<Change> {
+    fn change_voters(
+        &mut self,
+        now: Time,
+        table: &Table,
+        voter: &Voter,
+        gone_ticks: u64,
+    ) -> Option<Change> {
         let roster = &table.roster;
         let arbiters = roster.arbiters.values().map(|profile| (profile, Kind::Arbiter, false));
         let members =
@@ -175,6 +182,7 @@ impl Staffing {
             let swap = choose(roster.wanted, &voters, &spares)?;
             return Some(match swap.incoming {
                 Some(it) => Change::AddLearner { id: roster.next_voter_id(), profile: it.clone() },
+                None if !would_have_quorum(now, table, voter, swap.outgoing) => return None,
                 None => Change::BeginSwap { learner: None, outgoing: swap.outgoing },
             });
         };
@@ -220,6 +228,14 @@ impl Staffing {
     fn is_leaving(&self, store: u64) -> bool {
         self.heard.get(&store).is_some_and(|heard| heard.is_leaving)
     }
+}
+
+/// Whether most of the other voters have just been heard. To a new leader, dead ones still look fit.
+fn would_have_quorum(now: Time, table: &Table, voter: &Voter, without: Option<u64>) -> bool {
+    let rest = table.roster.voting().map(|(id, _)| id).filter(|id| Some(*id) != without);
+    let since = now.saturating_sub(TICK * 3);
+    let heard = Vec::from_iter(rest.map(|id| voter.has_heard_since(id, since)));
+    heard.iter().filter(|is_heard| **is_heard).count() * 2 > heard.len()
 }
 
 fn end_swap(table: &Table, voter: &mut Voter, since: u64) -> Option<Change> {

@@ -76,7 +76,7 @@ fn every_promise_holds_while_several_voters_keep_the_log_and_its_leader_fails() 
     let voters = Options { actions: 1_000, voters: true, ..Options::default() };
     let options = |seed: u64| Options { ambush: seed % 2 == 1, laggards: seed % 4 == 3, ..voters };
     let total = all_pass((0..seeds).map(|seed| (seed, options(seed))).collect());
-    assert!(total.nodes_expelled > seeds / 2, "{total:?}");
+    assert!(total.nodes_expelled > seeds / 2 && total.cut_short <= seeds / 100, "{total:?}");
 }
 
 #[test]

@@ -257,6 +257,19 @@ fn a_draining_host_gives_up_its_vote() {
 }
 
 #[test]
+fn a_draining_host_keeps_its_vote_while_two_others_have_only_just_died() {
+    let mut world = World::with_voters(1, 5);
+    assert_eq!(world.leader(0), Some(0));
+    world.kill(3);
+    world.kill(4);
+    world.run(millis(500));
+    let id = world.processes[&1].id().unwrap();
+    world.at(1).host.as_mut().unwrap().order(Change::Drain(id));
+    world.until(seconds(5), |world| world.voters(0) == [0, 2]);
+    world.claim(2, "after");
+}
+
+#[test]
 fn hosts_can_be_killed_and_restarted_in_turn_as_soon_as_each_has_settled() {
     for (seed, hosts) in (0..40).zip([2, 3, 4, 5, 7].into_iter().cycle()) {
         let mut world = World::with_voters(seed, hosts);

@@ -131,6 +131,13 @@ impl Cluster {
         controls.flatten().filter_map(Control::table).all(has_majority)
     }
 
+    /// Whether most of some set of voters have ended, so that only an operator's `recover` can go on.
+    pub fn needs_recovery(&self) -> bool {
+        let Some(Table { roster, .. }) = &self.log.table else { return false };
+        let runs = |id: &&u64| self.stores.contains(&Some(roster.voters[id].profile.store));
+        roster.sets().iter().any(|set| set.iter().filter(runs).count() * 2 <= set.len())
+    }
+
     pub fn votes_alone(&self, place: usize) -> bool {
         let mut voting = self.log.table.iter().flat_map(|table| table.roster.voting());
         voting.all(|(_, voter)| place_at(&voter.address) == place)

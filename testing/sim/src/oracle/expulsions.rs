@@ -123,10 +123,13 @@ impl Oracle {
         let renewing =
             renewing.fold(0, |set: Machines, (node, _)| set | 1 << cluster.log.machine_of(*node));
         let renewing = (renewing & !(1 << machine)).count_ones() as usize;
+        // It answers no member whose join it has not read.
+        let has_stranger = self.joined_at.values().any(|at| *at > renewed);
         let judges = (0..cluster.machines.len()).filter(|judge| *judge != machine);
         let unheard = judges.map(|judge| self.longest_unheard(cluster, node, judge, renewed)).max();
         ensure!(
             renewing * 2 >= view.members.len()
+                || has_stranger
                 || unheard > Some(CUT_SURVIVED)
                 || !self.have_run.contains(&node),
             Cause,

@@ -8,7 +8,7 @@ use super::{Trial, shape::pick};
 use crate::{
     cluster::{Log, Mishaps, Voters},
     log_uniform,
-    oracle::{Trouble, Verdict},
+    oracle::{Oracle, Trouble, Verdict},
     seconds_between,
 };
 
@@ -128,7 +128,7 @@ impl Trial {
                 self.crash(machine, until);
                 self.any_operator(machine).into_iter().for_each(|from| self.call_dead(from, node));
             }
-            (Fault::Stop, Some(node)) => {
+            (Fault::Stop, Some(node)) if !self.is_last_to_vote(node) => {
                 self.call_dead(machine, node);
                 if self.rng.u8(..4) == 0 {
                     self.crash(machine, until);
@@ -275,12 +275,31 @@ impl Trial {
         self.note_trouble(Some(machine), at, true);
     }
 
+    /// Where hosts vote, the last that is staying takes the log with it, and only `init` can follow that.
+    fn is_last_to_vote(&self, node: NodeId) -> bool {
+        let Oracle { drained, dismissed, .. } = &self.oracle;
+        let stays = |it: &NodeId| {
+            *it != node
+                && !drained.contains(it)
+                && !dismissed.contains(it)
+                && !self.oracle.is_lost(*it)
+        };
+        matches!(self.cluster.log.voters, Voters::Hosts(_))
+            && !self.cluster.log.view.members.keys().any(stays)
+    }
+
     pub(super) fn expel(&mut self, from_machine: usize, node: NodeId) {
+        if self.is_last_to_vote(node) {
+            return;
+        }
         self.oracle.dismissed.insert(node);
         self.cluster.order(from_machine, Change::Expel(node));
     }
 
     pub(super) fn drain(&mut self, from_machine: usize, node: NodeId) {
+        if self.is_last_to_vote(node) {
+            return;
+        }
         self.oracle.drained.insert(node);
         self.cluster.order(from_machine, Change::Drain(node));
     }

@@ -134,6 +134,8 @@ pub struct Report {
     pub aimed_groups: u64,
     /// The longest that a group needed a steadily silent host, if it could do without.
     pub slowest_repair: Duration,
+    /// Trials that lost most of their voters, and so say nothing of progress.
+    pub cut_short: u64,
     pub simulated: Duration,
 }
 
@@ -150,6 +152,7 @@ impl std::ops::AddAssign for Report {
         self.owners_changed += other.owners_changed;
         self.aimed_groups += other.aimed_groups;
         self.slowest_repair = self.slowest_repair.max(other.slowest_repair);
+        self.cut_short += other.cut_short;
         self.simulated += other.simulated;
     }
 }
@@ -157,7 +160,12 @@ impl std::ops::AddAssign for Report {
 pub fn run(seed: u64, options: Options) -> Result<Report, Violation> {
     panic::catch_unwind(|| {
         let mut trial = Trial::new(seed, options);
-        let verdict = trial.play(options);
+        let mut verdict = trial.play(options);
+        // A death can race a change of voters, and so take more than the trial meant it to.
+        let is_stuck = verdict.as_ref().is_err_and(|it| it.promise == Promise::Progress);
+        if is_stuck && trial.cluster.needs_recovery() {
+            (verdict, trial.report.cut_short) = (Ok(()), 1);
+        }
         let simulated = trial.cluster.now;
         verdict.map(|()| Report { simulated, ..trial.report }).map_err(|violation| Violation {
             detail: format!("at {simulated:.3?}, {}", violation.detail),

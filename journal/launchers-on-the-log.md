@@ -27,3 +27,11 @@ which the proxies share. So the seed fixes when and how, but not whom.
 
 **Its judge lost two excuses.** A host that was cut off from the registry alone could be expelled, and a cut of most hosts from it stopped
 everything. Members now relay for each other, so neither explains anything while one well host reaches the arbiter.
+
+**What the first runs found.** Most of their failures were every cluster stalling in the same seconds, on a shared machine. We first blamed
+our own load, and then found that the machine was also losing up to 87% of its time to its host. Two were the system's.
+
+- `expel --dead` took 6 s to refuse a host that still renews. It now refuses once that host has been heard over 1.5 s and three beats.
+- An operator's question followed a detour only while it dialled. If a cut fell between the call and the answer, the host was reported late
+  after 6 s, and `ls` left out its values. The checker lists at the very moment of its first cut. The question is now asked again when the
+  path changes. The test is `test_an_operators_question_goes_round_a_cut_that_falls_before_its_answer`.

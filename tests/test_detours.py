@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 
 import moorings
-from faults import Saved, paused
+from faults import Saved, loop_slowed, paused
 from network import Hosts, isolated, members, shell
 from support import MB, MOORINGS, await_empty, eventually, noise, takes
 
@@ -94,6 +94,23 @@ def test_messages_go_round_a_cut_and_every_host_names_it(tmp_path, lost):
         said = subprocess.check_output([MOORINGS, "status", "--node=/run/2.sock"], text=True)
         assert f"broken pair: {pair[0]} and {pair[1]}, going through {node_of(c)}" in said
     await_empty(c)
+
+
+@isolated
+def test_an_operators_question_goes_round_a_cut_that_falls_before_its_answer(tmp_path):
+    hosts = Hosts(tmp_path, flags=["--copies=1"])
+    a, b, _ = hosts.workers
+    saved = Saved.put(b, MB)
+    words = [MOORINGS, "ls", "--json", "--node=/run/0.sock"]
+    with conversation(a, b), contextlib.ExitStack() as cut:
+        # Its other threads take the call, and its main loop can't answer yet.
+        with loop_slowed(hosts.nodes[1].pid):
+            asking = subprocess.Popen(words, stdout=subprocess.PIPE)
+            time.sleep(0.3)
+            cut.enter_context(hosts.losing(*BOTH_WAYS))
+        listed = json.loads(asking.communicate(timeout=30)[0])
+    assert listed["late_hosts"] == []
+    assert saved.handle.id in [value["id"] for value in listed["values"]]
 
 
 @isolated

@@ -112,14 +112,18 @@ impl Taken {
         self.is_left()
     }
 
+    /// Waits until another path is taken.
+    pub async fn left(&self) {
+        _ = self.path.through.subscribe().wait_for(|through| *through != self.through).await;
+    }
+
     /// Doubts the path while `work` takes long, and gives `None` if the path is then left.
     pub async fn guard<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         let doubting = async {
-            let mut changes = self.path.through.subscribe();
             loop {
                 tokio::select! {
                     () = sleep(DOUBT_AFTER) => self.path.doubt(),
-                    _ = changes.wait_for(|through| *through != self.through) => break,
+                    () = self.left() => break,
                 }
             }
         };

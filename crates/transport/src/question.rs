@@ -28,6 +28,7 @@ impl Answerer {
 }
 
 /// No answer within `limit` does not show that the peer is silent. It may be only slow.
+/// A question is asked again if the path changes under it.
 pub async fn ask(
     shared: &Shared,
     peer: &Peer,
@@ -36,10 +37,20 @@ pub async fn ask(
 ) -> Option<Vec<u8>> {
     let membership = shared.membership()?;
     let exchange = async {
-        let session = handshake::dial(shared, &membership, peer, Purpose::Question).await?;
-        let mut channel = session.into_channel();
-        send(&mut channel, question).await?;
-        receive(&mut channel).await
+        loop {
+            let session = handshake::dial(shared, &membership, peer, Purpose::Question).await?;
+            let taken = membership.pool(peer.node).path.take();
+            let mut channel = session.into_channel();
+            let asking = async {
+                send(&mut channel, question).await?;
+                receive(&mut channel).await
+            };
+            tokio::select! {
+                biased;
+                answer = asking => return answer,
+                () = taken.left() => {}
+            }
+        }
     };
     within(limit, exchange).await.ok()
 }

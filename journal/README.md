@@ -15,6 +15,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Names on the log](names-on-the-log.md): claims and publishes as entries, and readers that never write.
 - [The log in the node](the-log-in-the-node.md): its thread and connections, refusals at a join, and sleeping for a lease.
 - [Launchers on the log](launchers-on-the-log.md): one arbiter beside the launcher, and faults aimed at a leader.
+- [Reading the log](reading-the-log.md): eight faults in starting and stopping, and what held.
 - [Simulating the log](simulating-the-log.md): a real log for seeds and a perfect one for searches.
 
 ## The client's rules
@@ -81,6 +82,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 
 ## Languages and tools
 
+- [Real sites](real-sites.md): what a job's settings did to the nodes' step, and how a rank finds its node.
 - [Python messages](python-messages.md): four ways to find the handles in a body.
 - [Classes in a message](python-classes.md): dataclasses, named tuples and NumPy scalars without pickle, and with its results.
 - [C and Fortran](c-and-fortran.md): why a handle is a number and not a pointer.

@@ -118,7 +118,7 @@ impl Trial {
                     (self.rng.usize(..self.shape.machines), (true, self.rng.bool()));
                 self.cut(machine, other, ways, until);
             }
-            (Fault::CallDead, Some(_)) => {
+            (Fault::CallDead, Some(own)) if !self.is_last_to_vote(own) => {
                 let view = &self.cluster.log.view;
                 let known: Vec<_> =
                     view.members.keys().chain(view.absent.keys()).copied().collect();

@@ -4,7 +4,7 @@ Two redesigns changed or deleted about 13,000 lines of tests and judges. A test 
 whole change since 358d5260 was read again, apart from that work. For a changed test the question was whether it is as strict as the design allows.
 For a deleted one it was whether a user can still meet its case.
 
-No test that was put back or tightened has found a fault in the product. Seven excuses were wider than they had to be, one test did not reach its case, and several cases had lost their tests.
+No test that was put back or tightened has found a fault in the product. Eight excuses were wider than they had to be, one test did not reach its case, and several cases had lost their tests.
 
 ## Changed after a failure
 
@@ -16,6 +16,10 @@ No test that was put back or tightened has found a fault in the product. Seven e
 | The oracle counts a stranding before a pause | As designed: a stranded node's silence grows. |
 | A cut of the only voter is a cut of all the others | Right, and only then. |
 | Where hosts vote, a cut between two may stop the renewals of both | Right for a host with no relay, and wider than needed for the rest. Left. |
+| A trial that has lost most of its voters is cut short, and owes no progress | Weaker: a leader that drops a voter wrongly looks just the same. One trial in a hundred may end so. **Tightened** for the seeds that once failed, of which none may. Seeds 620 and 869 (`--ambush --laggards`) and 389, at 1,000 actions, end so, and were not traced. |
+| Where hosts vote, trials no longer drain, stop or expel the last that is staying | **A changed workload,** so seeds 20, 40 and 300 no longer play the scene that failed. In seed 20 the last member, which was draining, gave its vote up to a host that had left the view. That scene now has no test. |
+| Any join since a node's last renewal excuses its expulsion by a minority | Wider than its cause, which is a member that the node has not heard of. Left. The length of its trouble is still judged. |
+| A ticket need not be kept while a load is finding one of its values lost | Right: that load ends it. |
 | A confirmed publish outlives all hosts but a backup: the dead are declared first | Right: a lookup has always waited for a keeper that may be alive. The answer that it demands is the same. |
 | A new host gives a name out only once: awaits the keeper's return | Right, for the same reason. |
 | Bug 1541's scene: a cut in place of a pause | Right: paused hosts that had applied nothing more may follow the recovery, so only a cut gives two sides. |

@@ -120,7 +120,9 @@ fn every_seed_that_ever_failed_passes() {
     let trials = trials.flat_map(|(seed, options)| {
         [false, true].map(|plain_ending| (seed, Options { plain_ending, ..options }))
     });
-    assert!(all_pass(trials.collect()).faults > 0);
+    let total = all_pass(trials.collect());
+    // A lost quorum is how one of them failed.
+    assert!(total.faults > 0 && total.cut_short == 0, "{total:?}");
 }
 
 #[test]

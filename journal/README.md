@@ -17,6 +17,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Launchers on the log](launchers-on-the-log.md): one arbiter beside the launcher, and faults aimed at a leader.
 - [Reading the log](reading-the-log.md): eight faults in starting and stopping, and what held.
 - [Simulating the log](simulating-the-log.md): a real log for seeds and a perfect one for searches.
+- [Test changes for the log](test-changes-for-the-log.md): a verdict on each fault test and judge that the two redesigns changed.
 
 ## The client's rules
 

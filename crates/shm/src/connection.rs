@@ -63,7 +63,10 @@ impl Connection {
     pub fn wait(&self, timeout: Duration) -> bool {
         let Some(descriptors) = self.descriptors() else { return true };
         let mut polled = descriptors.each_ref().map(|fd| PollFd::new(fd, PollFlags::IN));
-        let _ = poll(&mut polled, Timespec::try_from(timeout).ok().as_ref());
+        if poll(&mut polled, Timespec::try_from(timeout).ok().as_ref()) == Ok(0) {
+            // Nothing is read, so the next wait's check is soon enough.
+            return false;
+        }
         let Some([_, nudge]) = self.descriptors() else { return true };
         if !polled[1].revents().is_empty() {
             let _ = rustix::io::read(nudge, &mut [0; 8]);

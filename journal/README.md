@@ -69,6 +69,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Four hosts, and one of them silent](four-hosts.md): stores that were full, a backlog that stopped everyone, and bytes that went twice.
 - [A value that everyone fetches](broadcast.md): passing it on from host to host, chunk by chunk.
 - [The 1 MB exchange](exchange-latency.md): where the wait at full load goes, and what shortened it.
+- [The workers' CPU](workers-cpu.md): nine small changes that win back half of what a handoff had come to cost more.
 - [A node's loop](node-loop.md): what made four nodes fast, what did not help sixty, and where a handoff's microseconds go.
 - [Winning back the 1 MB exchange](small-transfers.md): it was wake-ups more than the seal, and what saved them did not pay at full load.
 - [Aimed puts](aimed-puts.md): one transfer that both saves and delivers, in place of two guesses.

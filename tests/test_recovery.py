@@ -134,7 +134,7 @@ def test_a_value_whose_keepers_are_expelled_is_unavailable_and_then_whole(start,
     value.assert_is_back()
 
 
-def test_a_pickle_whose_second_handle_is_unavailable_keeps_its_first_for_a_retry(start, connect):
+def test_a_pickle_whose_second_handle_is_unavailable_keeps_both_for_a_retry_of_its_use(start, connect):
     cluster = start(5, expel_after=EXPEL_AFTER_SECONDS)
     second = Saved.put(connect(cluster.nodes[0]), MB)
     away = keepers(second.handle, cluster)
@@ -145,11 +145,13 @@ def test_a_pickle_whose_second_handle_is_unavailable_keeps_its_first_for_a_retry
         first = Saved.put(loader, MB, to=neighbour)
     with first.handle, second.handle:
         data = pickle.dumps([first.handle, second.handle])
-    with paused(*(node.pid for node in away)), pytest.raises(moorings.Unavailable):
-        pickle.loads(data)
+    with paused(*(node.pid for node in away)):
+        loaded = pickle.loads(data)
+        with pytest.raises(moorings.Unavailable):
+            loaded[1].fetch()
     time.sleep(SETTLE_SECONDS)
     await_stats(loader, values=2, unavailable=0, absent={})
-    for handle, saved in zip(pickle.loads(data), (first, second), strict=True):
+    for handle, saved in zip(loaded, (first, second), strict=True):
         with handle:
             Saved(handle, saved.seed).check()
     await_empty(loader)

@@ -82,3 +82,17 @@ The gate reports the first look at which no store has over 16 MB. Freed pages go
 On 24 nodes, looked at every 10 ms, the largest store had 133 MB at 9.15 s, 113 at 9.27, 19 at 9.29 and 3 from 9.31 on.
 In two more runs, on 6 and 24 nodes, every store stayed between 2 and 3.7 MB for 12 s after the gate. That is the idle pool, of at most 4 MB.
 So nothing was seen to stay, though no run here ended on 12 or 16, and none had 60 nodes.
+
+## At full load
+
+`counts` on 60 nodes for 30 s, on a 32-core AMD machine that ran nothing else. Each build ran in turn with f7ed91f, by one benchmark.
+
+| build | the exchange's p99, ms | thousands of handoffs a second | the workers' cores |
+| --- | --- | --- | --- |
+| f7ed91f | 55, 35, 29 | 200, 200, 200 | 13.9, 13.8, 14.0 |
+| b76d8fb3: the client's rules and the log | 188, 49, 37 | **193**, 200, 200 | 14.2, 15.7, 16.0 |
+| f7ed91f, in the second series | 32, 26, 26 | 200, 200, 200 | 14.5, 14.6, 14.8 |
+| d9b4688a: with this page's changes | 30, 29, 34 | 200, 200, 200 | 15.1, 15.4, 15.5 |
+
+Every run passed the memory gate, with no error. In the run that missed its rate, the machine's processors waited 183 s for their host, against
+40 s at most in any other. So the second series does not show that the changes would have held it. The machine is still full, at 30 to 31 cores.

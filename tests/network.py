@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 
 import moorings
-from support import MB, MOORINGS, ROOT, eventually, leave_out
+from support import MB, MOORINGS, ROOT, arbiter, eventually, leave_out
 from toolchain import need
 
 # The test's own address, on the switch that joins the hosts.
@@ -25,8 +25,10 @@ SWITCH = "10.9.0.254"
 SWITCH_MAC = "02:00:00:00:00:fe"
 PORT = 7400
 HOSTS = 3
+LONG_NAME = "x" * 240
 NOBODY = "02:00:00:00:00:01"
 INSIDE = "MOORINGS_TEST_IS_ISOLATED"
+LASTING = contextlib.ExitStack()
 
 
 def isolated(test):
@@ -35,13 +37,7 @@ def isolated(test):
     @functools.wraps(test)
     def run(**arguments):
         if INSIDE in os.environ:
-            shell(f"""
-                mount -t tmpfs none /run
-                ip link set lo up
-                ip link add switch address {SWITCH_MAC} type bridge
-                ip address add {SWITCH}/24 dev switch
-                ip link set switch up
-            """)
+            make_switch()
             return test(**arguments)
         need("ip")
         words = "unshare --map-root-user --net --mount --pid --kill-child --mount-proc".split()
@@ -61,6 +57,17 @@ def isolated(test):
     return run
 
 
+def make_switch():
+    """The first step in new namespaces."""
+    shell(f"""
+        mount -t tmpfs none /run
+        ip link set lo up
+        ip link add switch address {SWITCH_MAC} type bridge
+        ip address add {SWITCH}/24 dev switch
+        ip link set switch up
+    """)
+
+
 def bytes_on_loopback():
     """In both directions, with every header."""
     lines = Path("/proc/net/dev").read_text().splitlines()
@@ -71,6 +78,43 @@ def shell(script):
     """Debian keeps `tc` where only root's PATH finds it."""
     path = f"{os.environ['PATH']}:/usr/sbin:/sbin"
     subprocess.run(["sh", "-ec", script], check=True, env=os.environ | {"PATH": path})
+
+
+def cut_off(some, others, verdict="drop"):
+    """In an isolated test, parts some of a LocalCluster's processes from others, until `heal`."""
+    need("nft")
+    ours, theirs = (", ".join(node.host for node in side) for side in (some, others))
+    shell(f"""
+        nft add table inet cut
+        nft add chain inet cut in '{{ type filter hook input priority 0; }}'
+        nft add rule inet cut in 'ip saddr {{ {ours} }} ip daddr {{ {theirs} }} {verdict}'
+        nft add rule inet cut in 'ip saddr {{ {theirs} }} ip daddr {{ {ours} }} {verdict}'
+    """)
+
+
+def heal():
+    shell("nft delete table inet cut")
+
+
+@contextlib.contextmanager
+def holding_up_names(node, cluster):
+    """Holds up this node's first change to LONG_NAME, and all that it sends behind that.
+
+    It is cut off from the other hosts, and only its short packets reach the arbiter. This gives
+    a function that waits until a long one has been held.
+    """
+
+    def is_held():
+        words = "PATH=$PATH:/usr/sbin:/sbin nft list chain inet cut in | grep -q 'packets [1-9]'"
+        return subprocess.run(["sh", "-c", words]).returncode == 0
+
+    cut_off([node], [other for other in cluster.nodes if other is not node])
+    route = f"ip saddr {node.host} ip daddr {cluster.arbiter.host}"
+    shell(f"nft add rule inet cut in '{route} meta length > {52 + len(LONG_NAME)} counter drop'")
+    try:
+        yield lambda: eventually(is_held)
+    finally:
+        heal()
 
 
 def add_host(number):
@@ -88,18 +132,26 @@ def add_host(number):
 
 
 class Hosts:
-    """Nodes, each with a worker. With an `attacker`, all between them goes through it."""
+    """Nodes, each with a worker. With an `attacker`, all between them goes through it.
 
-    def __init__(self, directory, attacker=None, flags=(), count=HOSTS, registries=None):
+    Their arbiter is on the switch.
+    """
+
+    SHARED_FLAGS = ("--copies", "--no-backups", "--expel-after", "--encrypt-values")
+
+    def __init__(self, directory, attacker=None, flags=(), count=HOSTS):
         self.directory, self.addresses, self.nodes = directory, [], []
         (directory / "secret").touch(0o600)
         (directory / "secret").write_text(os.urandom(32).hex())
+        shared = [flag for flag in flags if flag.startswith(self.SHARED_FLAGS)]
+        shared.append(f"--secret-file={directory}/secret")
+        # It ends with the namespace, as the nodes do.
+        self.arbiter = LASTING.enter_context(arbiter(directory, *shared, listen=f"{SWITCH}:0"))
         for number in range(count):
             address, enter = add_host(number)
             self.addresses.append((address, PORT))
             words = [*enter, "prlimit", "--nofile=512", MOORINGS, "node", "--memory=512MiB", *flags]
-            registry = registries[number] if registries else f"file://{directory}/registry"
-            words += [f"--listen={address}:{PORT}", f"--registry={registry}"]
+            words += [f"--listen={address}:{PORT}", f"--join={self.arbiter.listen}"]
             words += [f"--socket=/run/{number}.sock", f"--secret-file={directory}/secret"]
             if attacker:
                 port = attacker.stand_before(lambda address=address: (address, PORT))
@@ -121,6 +173,10 @@ class Hosts:
         yield
         for source, entry in entries:
             shell(f"ip -n h{source} neighbour delete {entry}")
+
+    def cut_from_arbiter(self, host):
+        """The other hosts can still relay for it."""
+        shell(f"ip -n h{host} neighbour replace {SWITCH} dev eth0 lladdr {NOBODY} nud permanent")
 
     def logs(self):
         return "".join(log.read_text() for log in self.directory.glob("*.log"))

@@ -2,14 +2,17 @@
 
 import atexit
 import contextlib
+import json
 import multiprocessing
 import os
 import socket
 import subprocess
 import sys
+import tempfile
 import textwrap
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import psutil
@@ -57,6 +60,15 @@ def available_memory(**where):
 CORES = available_cores()
 
 
+class WrongAnswer(Exception):
+    """Only this is expected, so that a test which fails for another reason is noticed."""
+
+
+def demand(is_right, answer):
+    if not is_right:
+        raise WrongAnswer(answer)
+
+
 def note_left_out(what):
     """Adds a line to the list that `make test` ends with."""
     if path := os.environ.get("LEFT_OUT"):
@@ -83,10 +95,41 @@ def free_port():
     return holder.getsockname()[1]
 
 
-def etcd_program():
-    if not (program := ROOT / ".tools" / "etcd").exists():
-        leave_out("needs etcd: run scripts/install-etcd")
-    return program
+# For a node that is started by hand, and is the first or only one of its cluster.
+FOUND = ["--found", "--voters=1"]
+
+
+@contextlib.contextmanager
+def arbiter(directory, *flags, listen="127.0.0.1:0", how=FOUND):
+    """Founds a cluster for nodes that are started by hand. Its `listen` is their `--join`."""
+    # A socket's path must be short, and a test's directory may not be.
+    short = tempfile.TemporaryDirectory()
+    address = f"{short.name}/arbiter.sock"
+    words = [MOORINGS, "node", "--arbiter", *how, f"--listen={listen}", f"--socket={address}"]
+    with (
+        short,
+        open(f"{directory}/arbiter.log", "a") as log,
+        subprocess.Popen([*words, *flags], stdout=subprocess.PIPE, stderr=log) as process,
+    ):
+        try:
+            assert (line := process.stdout.readline()), Path(log.name).read_text()
+            ready = json.loads(line)
+            host = ready["listen"].rpartition(":")[0]
+            yield SimpleNamespace(
+                id=ready["node"],
+                pid=process.pid,
+                address=address,
+                listen=ready["listen"],
+                host=host,
+            )
+        finally:
+            process.kill()
+
+
+def arbiter_of(launcher):
+    children = psutil.Process(launcher.pid).children(recursive=True)
+    (found,) = (child for child in children if "--arbiter" in child.cmdline())
+    return found
 
 
 def other_python():
@@ -94,20 +137,6 @@ def other_python():
     if not ((folder := ROOT / ".tools" / "other-python") / "requirements.txt").exists():
         leave_out("needs a second Python: run scripts/install-other-python")
     return folder / "bin" / "python"
-
-
-def etcd_command(data, clients, peers, name="default", everyone=None):
-    """Starts one member of etcd, which is alone unless `everyone` lists them all."""
-    flags = {
-        "name": name,
-        "data-dir": data,
-        "listen-client-urls": clients,
-        "advertise-client-urls": clients,
-        "listen-peer-urls": peers,
-        "initial-advertise-peer-urls": peers,
-        "initial-cluster": everyone or f"{name}={peers}",
-    }
-    return [etcd_program(), *(f"--{flag}={value}" for flag, value in flags.items())]
 
 
 def eventually(condition, seconds=RECLAIM_SECONDS, explain=lambda: ""):

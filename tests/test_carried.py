@@ -32,7 +32,7 @@ def why(node, handle):
     return command("why", handle.id, "--json", node=node, check=False).stdout
 
 
-@pytest.mark.both_registries
+@pytest.mark.both_shapes
 @pytest.mark.parametrize("size", [100, MB])
 def test_the_owner_forgets_a_holder_who_has_fetched(start, connect, size):
     nodes = start(3, carry_limit=max(size, 16 << 10)).nodes

@@ -208,7 +208,12 @@ def test_a_single_element_that_numpy_would_misread_in_a_list_is_refused(a, eleme
 
 
 @pytest.mark.parametrize(
-    "element", [2.5, np.float32(0.1), -7, np.uint64(2**64 - 1), np.datetime64(5, "D")], ids=repr
+    "element",
+    [
+        *(2.5, np.float32(0.1), -7, np.uint64(2**64 - 1), np.datetime64(5, "D")),
+        *(np.longdouble(1) / 3, b"\xff", np.zeros((), "?,?")),
+    ],
+    ids=repr,
 )
 def test_a_list_of_handles_to_single_numbers_or_times_is_an_error(a, element):
     handle = a.put(np.array(element))
@@ -403,7 +408,27 @@ def test_a_comparison_of_a_list_of_handles_to_numbers_is_refused(a):
         np.array_equal([a.put(np.float64(2.5))], [2.5])
 
 
-def test_numpy_calls_anything_unequal_that_it_cannot_make_an_array_of(a):
+@pytest.mark.parametrize("compare", [np.array_equal, np.array_equiv])
+@pytest.mark.parametrize(
+    "element", [np.array(2.5), np.array(3), np.array("2027-01-08", "M8[D]"), np.float64(2.5)]
+)
+def test_a_list_of_handles_to_single_elements_is_never_called_unequal(a, compare, element):
+    handle = a.put(element)
+    for other in [element], np.array([element]), [a.put(element)]:
+        for operands in ([handle], other), (other, [handle]):
+            with pytest.raises(TypeError, match="fetch"):
+                compare(*operands)
+    assert compare([handle], [handle]) and handle != a.put(element)
+
+
+def test_a_handle_is_not_compared_with_a_list_of_numpys_arrays_or_truths(a):
+    rows = np.array([[True, False], [False, True]])
+    for handle, other in (a.put(rows), list(rows)), (a.put(rows[0]), list(rows[0])):
+        with pytest.raises(TypeError, match="fetch"):
+            _ = handle == other
+
+
+def test_numpy_calls_anything_unequal_that_it_cannot_make_an_array_of():
     class Lazy:
         def __array__(self, dtype=None, copy=None):
             return np.array(2.5)
@@ -412,7 +437,7 @@ def test_numpy_calls_anything_unequal_that_it_cannot_make_an_array_of(a):
         def __array__(self, dtype=None, copy=None):
             raise OSError("the file is gone")
 
-    for unread in [Lazy()], [Unreadable()], [a.put(np.array(2.5))]:
+    for unread in [Lazy()], [Unreadable()]:
         assert not np.array_equal(unread, [2.5])
 
 

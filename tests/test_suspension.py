@@ -120,10 +120,10 @@ def failures_of(job):
     return job.communicate("\n", timeout=60)[0].strip()
 
 
-@pytest.mark.both_registries
+@pytest.mark.both_shapes
 def test_a_job_that_is_suspended_with_its_nodes_resumes_with_no_failed_call(start):
     nodes = start(3, expel_after=EXPEL_AFTER_SECONDS).nodes
-    small = start(2, expel_after=EXPEL_AFTER_SECONDS, memory=64 * MB, registry=None).nodes
+    small = start(2, expel_after=EXPEL_AFTER_SECONDS, memory=64 * MB, voters=None).nodes
     with (
         script(JOB, *(node.address for node in nodes)) as job,
         script(WAITING_FOR_ROOM, small[0].address) as waiting,
@@ -313,9 +313,8 @@ def test_a_worker_that_is_suspended_first_may_go_on_before_its_node(start, hosts
         assert worker.communicate("\n")[0] == "100000\n"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 800")
-def test_a_worker_is_expelled_though_its_lone_node_was_stopped_for_part_of_its_pause(start):
-    """But this is also a suspension, whose processes stop and go on within a second."""
+def test_a_workers_silence_does_not_count_while_no_host_runs(start):
+    """Bug 800. It is also a suspension, whose processes stop and go on within a second."""
     node = start(1, expel_after=6, copies=1).nodes[0]
     with script(SLEEPER, node.address) as worker:
         assert worker.stdout.readline() == "ready\n"
@@ -324,8 +323,7 @@ def test_a_worker_is_expelled_though_its_lone_node_was_stopped_for_part_of_its_p
             with paused(node.pid):
                 time.sleep(5)
             time.sleep(1)
-        if worker.communicate("\n")[0] != "expelled\n":
-            pytest.fail("a pause of over the limit is survived")
+        assert worker.communicate("\n")[0] == "100000\n"
 
 
 HASTY = """

@@ -1,18 +1,15 @@
 """Nodes and clients of different wire versions refuse each other at once, and say why."""
 
-import hmac
 import socket
 import struct
 import sys
-from pathlib import Path
 
 import pytest
 
 import moorings
-from moorings import _cluster
+from moorings import _cluster, _local_node
 from support import MOORINGS
 
-SEAL_BYTES = 32
 OTHER_VERSION = 127
 
 # Runs a real node on another socket, and alters the version in every greeting on its way there.
@@ -53,33 +50,8 @@ def test_a_local_cluster_names_a_command_of_another_version(node, tmp_path, monk
     command = tmp_path / "moorings"
     command.write_text(node)
     command.chmod(0o700)
-    monkeypatch.setattr(_cluster, "executable", lambda: str(command))
+    for module in (_cluster, _local_node):
+        monkeypatch.setattr(module, "executable", lambda: str(command))
     with pytest.raises(moorings.Refused, match="install the same release") as raised:
         moorings.LocalCluster(1)
     assert str(command) in str(raised.value)
-
-
-def seal(secret, key, value):
-    def sign(sealer, key, value):
-        return hmac.digest(sealer, struct.pack("<Q", len(key)) + key + value, "sha256")
-
-    for scope in (b"moorings registry", b""):
-        secret = sign(secret, b"", scope)
-    return value + sign(secret, key, value)
-
-
-def test_a_node_does_not_join_a_cluster_of_another_version(start):
-    cluster = start(1)
-    cluster.nodes[0].kill()
-    registry = Path(cluster.registry.removeprefix("file://"))
-    view = registry / "view.key" / "value"
-    record = bytes([OTHER_VERSION]) + view.read_bytes()[1:-SEAL_BYTES]
-    view.write_bytes(seal(cluster.secret_file.read_bytes(), b"view", record))
-
-    def records():
-        return {path: path.read_bytes() for path in registry.rglob("value")}
-
-    before = records()
-    with pytest.raises(moorings.Refused, match="speaks wire version 127.*same release"):
-        cluster.add_node()
-    assert records() == before

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import argparse
 import os
 import shutil
 import signal
@@ -9,11 +10,13 @@ import socket
 import subprocess
 import sys
 import sysconfig
+import tempfile
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
+from ._native import path_as_typed
 from .errors import Refused
 
 # How long a cluster's nodes may take to join.
@@ -53,12 +56,30 @@ def flags(settings: dict[str, Any]) -> list[str]:
     return words
 
 
+def make_log_directory(path: str | os.PathLike[str]) -> Path:
+    folder = path_as_typed(path).absolute()
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        tempfile.TemporaryFile(dir=folder).close()
+    except OSError as error:
+        why = "it is a file" if isinstance(error, FileExistsError) else error.strerror
+        raise Refused(f"can't keep logs in {folder} ({why}); give another directory") from None
+    return folder
+
+
+def path_argument(text: str) -> Path:
+    try:
+        return path_as_typed(text)
+    except Refused as error:
+        raise argparse.ArgumentTypeError(error) from None
+
+
 def announce_death(listen: str, through: str | Path) -> bool:
     """Tells the node at the socket `through` that the one which listened at `listen` has ended.
 
     It goes by the address, because a node that was expelled and came back has had several ids.
     Says whether that is settled. If not, ask again: a node drops the matter while it is paused,
-    cut off or expelled, or lacks the registry.
+    cut off or expelled, or the log has no leader.
     """
     words = [executable(), "expel", "--dead", listen, f"--node={through}"]
     try:
@@ -66,6 +87,14 @@ def announce_death(listen: str, through: str | Path) -> bool:
     except OSError:
         return False
     return done.returncode == 0 or "is not another member" in done.stderr or is_in_use(listen)
+
+
+def keep_announcing_death(
+    listen: str, sockets: Callable[[], Iterable[str]], stopping: threading.Event
+) -> None:
+    while not any(stopping.is_set() or announce_death(listen, it) for it in sockets()):
+        if stopping.wait(ANNOUNCE_AGAIN_SECONDS):
+            return
 
 
 def is_in_use(listen: str) -> bool:
@@ -91,8 +120,17 @@ def in_background(work: Callable[..., object], *arguments: object) -> bool:
     return True
 
 
+def refuse_registry(_: str) -> NoReturn:
+    raise argparse.ArgumentTypeError(
+        "there is no registry any more: leave this out, or to add hosts to a running cluster, "
+        "use `moorings up --join` or `moorings node --join`"
+    )
+
+
 def add_options(add: Callable[..., object]) -> None:
     """Gives `add_argument` the options that `moorings up` and `moorings run` have in common."""
+    hidden = argparse.SUPPRESS
+    add("--registry", type=refuse_registry, default=hidden, help=hidden)
     add("--copies", type=int, metavar="N", help="how many hosts keep each value (default: 2)")
     # Off: a put is quicker (1 GB in 248 ms, not about 635), but dies with its host. For one host,
     # or values that can be made again. See journal/warm-memory.md.

@@ -3,7 +3,7 @@
 use std::{
     backtrace::Backtrace,
     io::{self, IsTerminal},
-    net::{SocketAddr, ToSocketAddrs},
+    net::SocketAddr,
     num::NonZeroU64,
     os::fd::AsFd,
     panic,
@@ -16,33 +16,63 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use moorings_daemon::{Config, Daemon, Stopper, memory::Limits};
+use clap::builder::RangedI64ValueParser;
+use moorings_control::{DEFAULT_VOTERS, MOST_VOTERS};
+use moorings_daemon::{Arbiter, Config, Daemon, Start, Stopper, memory::Limits};
 use moorings_protocol::Settings;
-use moorings_registry::{Registry, Tls};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::{
     consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2},
     iterator::Signals,
 };
+use tracing::warn;
 use tracing_subscriber::EnvFilter;
 
-use crate::{outlet::Outlet, secret, watch::http};
+use crate::{
+    outlet::Outlet,
+    secret,
+    spelling::{self, address, path, seconds, store_size},
+    watch::http,
+};
 
 const NO_THREAD: &str = "can't start a thread; raise `ulimit -u`, or the job's limit on processes";
+
+pub const NO_REGISTRY: &str = "there is no registry any more, since the nodes keep the cluster's log \
+    themselves. Start each with `moorings node --join HOST:PORT,...`, and run `moorings init` once. \
+    After the loss of most voters, run `moorings recover`";
+
+pub const VOTERS: u8 = DEFAULT_VOTERS as u8;
+
+pub fn voters() -> RangedI64ValueParser<u8> {
+    clap::value_parser!(u8).range(1..=MOST_VOTERS as i64)
+}
 
 #[derive(clap::Args)]
 pub struct Options {
     /// Where other nodes connect. Port 0 picks a port. Anywhere but loopback needs --secret-file.
     #[arg(long, value_name = "HOST:PORT")]
     listen: String,
-    /// file:///DIR, or etcd://HOST:PORT,HOST:PORT,...
-    #[arg(long, value_name = "URL")]
-    registry: String,
+    /// Where some of the cluster's nodes or arbiters listen. Give every node the same, and run
+    /// `moorings init` once on the first.
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = address)]
+    join: Vec<String>,
+    // Gains a log that outlives any loss of hosts; there is nothing to measure. Off, since it needs
+    // a machine that is no host. Turn it on for one or three such machines, where there are any.
+    /// Only help to keep the cluster's log. An arbiter has no store and no workers.
+    #[arg(long, conflicts_with_all = ["memory", "reserve", "spill_directory"])]
+    arbiter: bool,
+    /// Found a new cluster at once. For launchers, and never for a restart.
+    #[arg(long, hide = true)]
+    found: bool,
+    #[arg(long, hide = true, requires = "found", value_parser = voters())]
+    voters: Option<u8>,
+    #[arg(long, hide = true, aliases = ["etcd-ca", "etcd-cert", "etcd-key"])]
+    registry: Vec<String>,
     /// Where this host's workers connect.
-    #[arg(long, value_name = "PATH", default_value_os_t = moorings_ipc::default_socket())]
+    #[arg(long, value_name = "PATH", default_value_os_t = moorings_ipc::default_socket(), value_parser = path())]
     socket: PathBuf,
     /// Where other nodes reach this one, if that is not where it listens.
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     advertise: Option<String>,
     /// Room for values, such as 16GiB [default: half of this host's memory]
     #[arg(long, value_name = "SIZE", value_parser = store_size)]
@@ -61,14 +91,17 @@ pub struct Options {
     // live data can outgrow --memory. See journal/spilling.md.
     /// When that room is full, move copies that no program is using to this directory, which
     /// should be on a local disk. Nothing stays there once the node has ended.
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", value_parser = path())]
     spill_directory: Option<PathBuf>,
     /// How many nodes on this machine share that default.
     #[arg(long, default_value = "1", hide = true)]
     nodes_here: NonZeroU64,
+    /// The bytes that a batch system has given the job on this host.
+    #[arg(long, hide = true)]
+    job_memory: Option<u64>,
     /// A file with the same secret on every host, which only you can read [default, on loopback:
     /// ~/.config/moorings/secret, which is made if need be]
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = path())]
     secret_file: Option<PathBuf>,
     // Gains secrecy for the elements of arrays. Off, since an exchange of 1 MB to 2 GB took 1.10 to
     // 1.41 times as long, and the rule for a default was under a tenth more. Full load was not
@@ -117,18 +150,6 @@ pub struct Options {
     /// needs the token in the URL that the node prints.
     #[arg(long, value_name = "HOST:PORT", num_args = 0..=1, default_missing_value = "7480")]
     http: Option<String>,
-    // With the next two, gains an etcd that can keep strangers out. Its cost was not measured. Off,
-    // since the certificates must come from whoever runs etcd. Turn it on whenever others can reach
-    // etcd. See journal/registry.md and journal/sealed-registry.md.
-    /// For an etcd that demands TLS: the authority that signed its certificate.
-    #[arg(long, value_name = "PEM", requires_all = ["etcd_cert", "etcd_key"])]
-    etcd_ca: Option<PathBuf>,
-    /// This node's client certificate.
-    #[arg(long, value_name = "PEM", requires = "etcd_ca")]
-    etcd_cert: Option<PathBuf>,
-    /// The certificate's private key.
-    #[arg(long, value_name = "PEM", requires = "etcd_ca")]
-    etcd_key: Option<PathBuf>,
     // Gains a node that ends with its launcher; there is nothing to measure. Off, since a service's
     // input is closed from the start, and it would stop at once. Turn it on in a launcher that
     // holds a pipe to the node. See journal/local-cluster.md.
@@ -143,26 +164,15 @@ pub struct Options {
     flaw: Option<moorings_protocol::Flaw>,
 }
 
-fn seconds(text: &str) -> Result<Duration> {
-    let seconds = text.parse().ok().and_then(|number| Duration::try_from_secs_f64(number).ok());
-    let seconds = seconds.context("give a number of seconds with no unit, such as 2.5")?;
-    ensure!(seconds <= Duration::from_secs(86_400), "give at most a day");
-    Ok(seconds)
-}
-
-fn store_size(text: &str) -> Result<ByteSize> {
-    let size: ByteSize = text.parse().ok().context("give a size, such as 16GiB")?;
-    // To Slurm, a bare number is megabytes.
-    ensure!(
-        size >= ByteSize::mib(1),
-        "that is only {size}; give a unit, as in 16GiB, and at least 1MiB"
-    );
-    Ok(size)
-}
-
 pub fn run(options: Options) -> Result<()> {
+    ensure!(options.registry.is_empty(), "--registry and --etcd-* are gone: {NO_REGISTRY}");
+    ensure!(
+        options.found || !options.join.is_empty(),
+        "give --join with the addresses of some of the cluster's nodes, which may include this one"
+    );
+    let filter = spelling::log_filter()?;
     let log = Outlet::start("log", io::stderr()).context(NO_THREAD)?;
-    log_to(log.clone());
+    log_to(log.clone(), filter);
     abort_on_panic(log.clone());
     let outcome = serve(options);
     log.drain();
@@ -178,18 +188,22 @@ fn serve(options: Options) -> Result<()> {
     let (http, secret_file) = (options.http.clone(), options.secret_file()?);
     let config = options.into_config(&secret_file)?;
     let page = http.map(|at| http::serve(&at, socket.clone(), &config.secret)).transpose()?;
-    let mut daemon = Daemon::start(config)?;
-    daemon.start_janitor(&["janitor"]);
-    stop_when_asked(daemon.stopper(), exit_with_stdin)?;
-    let listen = daemon.listening_on();
-    Ok(daemon.run(move |node| {
-        let node = node.to_string();
+    let announce = move |node: String, listen: SocketAddr| {
         let ready = serde_json::json!({
             "node": node, "listen": listen, "socket": socket, "pid": process::id(), "page": page,
             "secret_file": secret_file.to_string_lossy(), "release": env!("CARGO_PKG_VERSION"),
         });
         stdout.send(format!("{ready}\n").as_bytes());
-    })?)
+    };
+    if config.is_arbiter {
+        let arbiter = Arbiter::start(config)?;
+        stop_when_asked(arbiter.stopper(), exit_with_stdin)?;
+        return Ok(arbiter.run(announce)?);
+    }
+    let mut daemon = Daemon::start(config)?;
+    daemon.start_janitor(&["janitor"]);
+    stop_when_asked(daemon.stopper(), exit_with_stdin)?;
+    Ok(daemon.run(announce)?)
 }
 
 /// The signals that warn a job or stop its node leave this process to end by itself.
@@ -198,8 +212,7 @@ pub fn run_janitor() -> Result<()> {
     Ok(moorings_daemon::run_janitor(io::stdin().as_fd().try_clone_to_owned()?.into())?)
 }
 
-fn log_to(log: Arc<Outlet>) {
-    let filter = EnvFilter::try_from_env("MOORINGS_LOG").unwrap_or_else(|_| "info".into());
+fn log_to(log: Arc<Outlet>, filter: EnvFilter) {
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_target(false)
@@ -215,8 +228,10 @@ fn abort_on_panic(log: Arc<Outlet>) {
         let (thread, backtrace) = (thread::current(), Backtrace::capture());
         let name = thread.name().unwrap_or("unnamed");
         log.send(format!("thread '{name}' {panic}\n{backtrace}\n").as_bytes());
-        log.drain();
-        process::abort();
+        if !moorings_daemon::survives_panic() {
+            log.drain();
+            process::abort();
+        }
     }));
 }
 
@@ -238,10 +253,21 @@ fn stop_when_asked(stopper: Stopper, exit_with_stdin: bool) -> Result<()> {
 }
 
 impl Options {
-    fn listen(&self) -> Result<SocketAddr> {
-        (self.listen.to_socket_addrs().ok().and_then(|mut found| found.next())).with_context(|| {
-            format!("--listen {}: give HOST:PORT, such as 127.0.0.1:7400", self.listen)
-        })
+    fn memory_bytes(&self) -> Result<u64> {
+        let (limits, job) = (Limits::of_this_process(), self.job_memory.unwrap_or(u64::MAX));
+        let Some(size) = self.memory else { return Ok(limits.default_bytes(job, self.nodes_here)) };
+        let limit = ByteSize(limits.of_control_groups());
+        ensure!(
+            size <= limit,
+            "--memory {size} is above the limit of {limit} on this container or job (its cgroup), \
+             so the kernel would kill a process before the store was full; give less, or leave it \
+             out for half of the limit"
+        );
+        if size.0 > job {
+            // With no cgroup, the site may well not enforce it.
+            warn!("--memory {size} is above the {} that this job has on this host", ByteSize(job));
+        }
+        Ok(size.0)
     }
 
     fn secret_file(&self) -> Result<PathBuf> {
@@ -250,7 +276,7 @@ impl Options {
         }
         // Each host would make up a secret of its own.
         ensure!(
-            self.listen()?.ip().to_canonical().is_loopback(),
+            spelling::listen(&self.listen)?.ip().to_canonical().is_loopback(),
             "refusing to listen on {} without a secret: give every node the same --secret-file, \
              or listen on 127.0.0.1",
             self.listen
@@ -265,23 +291,19 @@ impl Options {
             self.ticket_ttl != Some(Duration::ZERO),
             "--ticket-ttl must be over 0 s; leave it out for no deadline"
         );
-        let listen = self.listen()?;
-        let has_port =
-            |address: &str| address.rsplit_once(':').is_some_and(|a| a.1.parse::<u16>().is_ok());
-        ensure!(self.advertise.as_deref().is_none_or(has_port), "--advertise needs HOST:PORT");
-        let tls = (self.etcd_ca.zip(self.etcd_cert).zip(self.etcd_key))
-            .map(|((ca, cert), key)| Tls { ca, cert, key });
+        let (listen, memory_bytes) = (spelling::listen(&self.listen)?, self.memory_bytes()?);
         Ok(Config {
             listen,
             advertise: self.advertise,
             secret: secret::read(secret_file)?,
-            registry: Registry::open(&self.registry, tls)?,
-            registry_url: self.registry,
+            join: self.join,
+            is_arbiter: self.arbiter,
+            start: match self.found {
+                true => Start::Found { voters: self.voters.unwrap_or(VOTERS).into() },
+                false => Start::Join,
+            },
             socket: self.socket,
-            memory_bytes: self.memory.map_or_else(
-                || Limits::of_this_process().default_bytes(self.nodes_here),
-                |size| size.0,
-            ),
+            memory_bytes,
             reserve_bytes: self.reserve.map_or(0, |size| size.0),
             spill_directory: self.spill_directory,
             carry_limit: self.carry_limit.0,

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use moorings_ipc::{Hello, Operation, Purpose, VERSION, default_socket, frame};
+use moorings_ipc::{Hello, Operation, Purpose, VERSION, Welcome, default_socket, frame};
 use moorings_shm::{Connection, socket};
 use serde::de::DeserializeOwned;
 
@@ -20,17 +20,32 @@ use crate::{
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
-/// `$MOORINGS_NODE`, or else the usual socket.
+/// How long past its timeout a take-over that has been sent is awaited.
+const TAKE_OVER_GRACE: Duration = Duration::from_secs(2);
+
+/// `$MOORINGS_NODE`. `moorings run` also gives it the names that srun and Open MPI always pass on.
+pub fn address_in_environment() -> Option<PathBuf> {
+    let names = ["MOORINGS_NODE", "SLURM_MOORINGS_NODE", "OMPI_MOORINGS_NODE"];
+    names.into_iter().filter_map(env::var_os).find(|path| !path.is_empty()).map(Into::into)
+}
+
+/// That, or else the usual socket.
 pub fn default_address() -> PathBuf {
-    env::var_os("MOORINGS_NODE")
-        .filter(|path| !path.is_empty())
-        .map_or_else(default_socket, Into::into)
+    address_in_environment().unwrap_or_else(default_socket)
+}
+
+/// See [`moorings_ipc::path_as_typed`].
+pub fn path_as_typed(path: &Path) -> Result<PathBuf> {
+    moorings_ipc::path_as_typed(path).map_err(refused)
+}
+
+pub(crate) fn socket_at(address: Option<&Path>) -> Result<PathBuf> {
+    path_as_typed(&address.map_or_else(default_address, Into::into))
 }
 
 /// Asks a node one question, without becoming a worker. The answer is JSON.
 pub fn operate(address: Option<&Path>, operation: Operation, wait: Wait) -> Result<String> {
-    let address = address.map_or_else(default_address, Into::into);
-    Ok(greet(&address, Purpose::Operate(operation), wait)?.answer)
+    Ok(greet(&socket_at(address)?, Purpose::Operate(operation), wait)?.answer)
 }
 
 pub(crate) struct Greeted<T> {
@@ -39,11 +54,29 @@ pub(crate) struct Greeted<T> {
     pub descriptors: Vec<OwnedFd>,
 }
 
-pub(crate) fn greet<T: DeserializeOwned>(
+/// A take-over can't be called back once it has been sent, so it is sent only if the log has a leader.
+pub(crate) fn greet_as_worker(
     address: &Path,
-    purpose: Purpose,
+    name: Option<String>,
+    replace: bool,
     wait: Wait,
-) -> Result<Greeted<T>> {
+) -> Result<Greeted<Welcome>> {
+    let purpose = Purpose::Work { name, replace };
+    if !replace {
+        return greet(address, purpose, wait);
+    }
+    greet::<()>(address, Purpose::AwaitLeader, wait)?;
+    greet(address, purpose, wait.extended_by(TAKE_OVER_GRACE)).map_err(|error| match error.kind {
+        ErrorKind::Timeout => Error::new(
+            error.kind,
+            "timed out, and the outcome of the take-over is unknown: the name's holder may yet lose \
+             it; connect again",
+        ),
+        _ => error,
+    })
+}
+
+fn greet<T: DeserializeOwned>(address: &Path, purpose: Purpose, wait: Wait) -> Result<Greeted<T>> {
     let connection = retry(address, wait, || Connection::open(address))?;
     // Anyone can make a socket under /tmp, and what a node delivers gets unpickled.
     let node = socket::peer(&*connection).map_err(|error| unreachable_node(address, &error))?;

@@ -47,14 +47,17 @@ mod worker;
 pub use address::To;
 pub use bell::Bell;
 pub use buffer::Buffer;
-pub use connect::{default_address, operate};
+pub use connect::{address_in_environment, default_address, operate, path_as_typed};
 pub use description::{Description, Order};
 pub use envelope::Tag;
 pub use error::{Error, ErrorKind, Result};
 pub use fetch::Fetched;
 pub use handle::Handle;
 pub use moorings_ipc::Operation;
-pub use moorings_shm::{awake_time, fork::postpone as postpone_forks};
+pub use moorings_shm::{
+    awake_time,
+    fork::{is_main_thread, postpone as postpone_forks},
+};
 pub use moorings_types::{Axis, ClusterId, Slab, WorkerId};
 pub use put::{Draft, Value};
 pub use recv::{Body, Message};

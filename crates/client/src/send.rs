@@ -16,7 +16,7 @@ use crate::{
     carried::Carried,
     envelope::Envelope,
     nest::Packed,
-    packing::{Layout, pack_nests, write_carried, write_handles},
+    packing::{Layout, carried_bytes, pack_nests, write_carried, write_handles},
     put_again::carry_too_much,
     session::{Outbox, Session, Step},
 };
@@ -183,12 +183,10 @@ impl Worker {
         handles.iter().try_for_each(|handle| handle.check(self))?;
         session.check()?;
         let to = to.into();
-        if self.may_be_stale(to) {
-            return Ok(false);
-        }
+        let have_names_lapsed = matches!(to, To::Text(_)) && self.have_names_lapsed();
         let ready = {
             let peers = &session.notices().peers;
-            peers.find(to).filter(|to| !peers.throttled.contains(to))
+            peers.find_fresh(to, have_names_lapsed).filter(|to| !peers.throttled.contains(to))
         };
         let is_simple = handles.len() <= MAX_HANDLES_AT_ONCE
             && !handles.iter().any(|handle| handle.is_container());
@@ -309,8 +307,7 @@ fn encode_inline(
     out: &mut Vec<u8>,
 ) -> Result<bool> {
     if layout != Layout::default() {
-        let carried_bytes: u64 = handles.iter().map(|handle| handle.carried_bytes()).sum();
-        if carried_bytes as usize + nests.graph.len() > MAX_INLINE_BODY {
+        if carried_bytes(handles) as usize + nests.graph.len() > MAX_INLINE_BODY {
             return Ok(false);
         }
         write_carried(handles, carried, out)?;

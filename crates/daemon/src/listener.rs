@@ -13,7 +13,7 @@ use std::{
         },
     },
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, mpsc},
     thread,
     time::Duration,
 };
@@ -26,22 +26,22 @@ use tracing::warn;
 
 use crate::{
     Config,
-    claim::{Claim, Request},
     commander::Commander,
+    control::Log,
     failures::{not_a_member, refused},
     inbox::{Inbox, Input},
+    names::{Claim, LOG_WAIT},
     operations,
-    registry::Records,
     workers::{Newcomer, mailbox_body_bytes},
 };
 
 const MAX_HELLO_BYTES: usize = 4096;
-pub const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 
 /// At each heartbeat a worker also lets go of what late answers have brought it.
 const LONGEST_HEARTBEAT: Duration = Duration::from_millis(500);
 
-/// How long a worker waits for its node to join, or for the registry to answer.
+/// How long a worker waits for its node to join, or for the log to answer.
 pub const ADMIT_WITHIN: Duration = Duration::from_secs(10);
 
 pub struct Listener {
@@ -50,20 +50,19 @@ pub struct Listener {
 
 struct Porter {
     inbox: Inbox,
-    records: Records,
+    log: Log,
     settings: Settings,
     carry_limit: u64,
     mailbox_bytes: u64,
-    /// The arena and the doorbell, which every worker gets after its own.
-    descriptors: [OwnedFd; 3],
+    /// The arena and the doorbell, which every worker gets after its own. An arbiter has none.
+    descriptors: Vec<OwnedFd>,
 }
 
 impl Listener {
     pub fn open(
         config: &Config,
-        records: Records,
-        store: &Store,
-        doorbell: &Doorbell,
+        for_workers: Option<(&Store, &Doorbell)>,
+        log: Log,
         inbox: Inbox,
     ) -> io::Result<Self> {
         let listener = listen(&config.socket).map_err(|error| {
@@ -73,18 +72,17 @@ impl Listener {
                 format!("can't listen at {path}: {error}; try another --socket"),
             )
         })?;
-        let [bell, sleep] = doorbell.descriptors();
+        let descriptors = for_workers.into_iter().flat_map(|(store, doorbell)| {
+            let [bell, sleep] = doorbell.descriptors();
+            [store.as_fd(), bell, sleep].map(|descriptor| descriptor.try_clone_to_owned())
+        });
         let porter = Arc::new(Porter {
             inbox,
-            records,
+            log,
             settings: config.settings.clone(),
             carry_limit: config.carry_limit,
             mailbox_bytes: mailbox_body_bytes(config.memory_bytes),
-            descriptors: [
-                store.as_fd().try_clone_to_owned()?,
-                bell.try_clone_to_owned()?,
-                sleep.try_clone_to_owned()?,
-            ],
+            descriptors: descriptors.collect::<io::Result<_>>()?,
         });
         thread::Builder::new().name("listener".into()).spawn(move || {
             for stream in listener.incoming() {
@@ -156,15 +154,30 @@ impl Porter {
         match postcard::from_bytes::<Hello>(&body).map_err(io::Error::other)?.purpose {
             Purpose::Operate(operation) => {
                 let commander = Commander(Arc::new(stream));
-                let Self { inbox, records, .. } = self;
-                let answer = operations::perform(inbox, records, operation, &commander);
+                let Self { inbox, log, .. } = self;
+                let answer = operations::perform(inbox, log, operation, &commander);
+                let answer = answer.map_err(|failure| log.standing().explain(failure));
                 (&*commander.0).write_all(&framed(&answer))
             }
+            Purpose::Work { .. } if self.descriptors.is_empty() => refuse(
+                stream,
+                refused("this is an arbiter, which has no workers; connect to a node"),
+            ),
+            Purpose::AwaitLeader => stream.write_all(&framed(&self.await_leader())),
             Purpose::Work { name, replace } => match self.admit(&stream, name, replace) {
                 Ok((attached, claim)) => self.welcome(&stream, attached, claim),
-                Err(failure) => refuse(stream, failure),
+                Err(failure) => refuse(stream, self.log.standing().explain(failure)),
             },
         }
+    }
+
+    fn await_leader(&self) -> Result<(), Failure> {
+        let (reply, answered) = mpsc::channel();
+        self.inbox.send(Input::Read(reply));
+        answered.recv_timeout(LOG_WAIT).map_err(|_| {
+            let message = "could not take the name over in time, and changed nothing; try again";
+            self.log.standing().explain(Failure::new(FailureKind::Unavailable, message))
+        })
     }
 
     fn admit(
@@ -177,7 +190,7 @@ impl Porter {
             let message = format!("the node can't take another worker ({error}); raise its limits");
             Failure::new(FailureKind::Unavailable, message)
         };
-        let (began, mut claiming_since) = (awake_time(), None);
+        let began = awake_time();
         loop {
             let socket = stream.try_clone().map_err(no_resources)?;
             let answer =
@@ -189,14 +202,11 @@ impl Porter {
                 thread::sleep(RETRY_INTERVAL);
                 continue;
             };
-            let Some(name) = &name else { return Ok((attached, 0)) };
-            let Self { inbox, records, .. } = self;
-            let began = *claiming_since.get_or_insert(awake_time());
-            let request = Request { inbox, records, client: stream, name, replace, began };
-            match Claim::new(&request, attached.worker).make()? {
-                Some(number) => return Ok((attached, number)),
-                None => inbox.send(Input::Detach(attached.worker)),
-            }
+            let Some(name) = name else { return Ok((attached, 0)) };
+            let worker = attached.worker;
+            let number =
+                self.inbox.ask(|reply| Input::Claim(Claim { worker, name, replace, reply }));
+            return Ok((attached, number.ok_or_else(not_a_member)??));
         }
     }
 

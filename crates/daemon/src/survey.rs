@@ -3,9 +3,8 @@
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
 use moorings_protocol::{
-    Description, Digest, GroupSet, Health, Holder, Horizon, Host, Missing, Node, NodeId, TicketId,
-    Time, Traffic, ValueId, View, WorkerId,
-    published::{News, Place, Removal},
+    Description, Health, Holder, Host, Missing, Node, NodeId, TicketId, Time, Traffic, ValueId,
+    View, WorkerId,
 };
 use moorings_transport::Transport;
 use rustc_hash::FxHashMap;
@@ -13,14 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     copies::Copies,
-    hearings::Hearings,
-    names::Names,
-    publications::Page,
     report::{
         Counts, HolderKind, Holding, HostStatus, Inventory, Member, PAGE, SilentWorker, Ticket,
         Value, holder_id, page_of,
     },
-    restore::Recollection,
     spare_room::SpareRoom,
     spills::Spills,
     workers::Workers,
@@ -28,8 +23,6 @@ use crate::{
 
 /// How many of each value's holders an inventory names.
 const HOLDERS_SHOWN: usize = 5;
-
-pub const REMEMBERED_PER_PAGE: usize = 4096;
 
 /// Each is answered with JSON of the type that it names.
 #[derive(Clone, Serialize, Deserialize)]
@@ -44,32 +37,10 @@ pub enum Question {
     Holdings(ValueId),
     /// `Cancellation`
     Cancel(TicketId),
-    /// `bool`
-    IsAlive(WorkerId),
     /// `Vec<Run>`: when the node has lately run without a stop.
     Runs,
     /// `(Vec<NodeId>, Vec<Member>)`: the members of its view, and its own workers.
     Workers,
-    /// `Recollection`
-    Recollect,
-    /// `Page`: the published tickets in the node's store, from this one on.
-    Published(Option<TicketId>),
-    /// `Vec<Removal>`: a page of what the node remembers to have been unpublished, after this.
-    Removals(Option<Removal>),
-    /// `Vec<Remembered>`: a page of the editions that it remembers in these groups or with
-    /// these tickets, after this.
-    Editions(GroupSet, BTreeSet<TicketId>, Option<Place>),
-    /// `u64`: the highest revision of this one's view that a restore may have written, which is now at
-    /// least this one.
-    Restoring(u64),
-    /// `Horizon`: of all that it remembers of published names, and of its links.
-    Horizon,
-    /// `()`: the node has noted what a restore has written.
-    Restored(Vec<News>),
-    /// A slow reader asks that this name's replaced editions stay for so long. It needs no answer.
-    Linger(String, Duration),
-    /// `annals::Page`: some of the node's entries, or none if it has no others.
-    Annals { except: BTreeSet<Digest> },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -114,7 +85,7 @@ pub struct Cancellation {
 pub fn answer(
     question: &Question,
     host: &mut Host,
-    (workers, hearings, names): (&Workers, &mut Hearings, &Names),
+    workers: &Workers,
     copies: &Copies,
     transport: &Transport,
     now: Time,
@@ -138,37 +109,12 @@ pub fn answer(
             let is_confirmed = node.has_confirmed_end(ticket);
             serde_json::to_vec(&Cancellation { was_here, is_confirmed, view: node.view().number })
         }
-        Question::IsAlive(worker) => serde_json::to_vec(&node.has_worker(worker)),
         Question::Runs => serde_json::to_vec(&workers.stops.runs()),
         Question::Workers => {
             serde_json::to_vec(&(Vec::from_iter(node.view().members.keys()), survey.members()))
         }
-        Question::Linger(..) => return None,
-        Question::Published(from) => serde_json::to_vec(&Page::of(node, from)),
-        Question::Removals(after) => first_page(hearings.past_names.removals(after)),
-        Question::Editions(ref groups, ref tickets, ref after) => {
-            first_page(hearings.past_names.editions(groups, tickets, after.clone()))
-        }
-        Question::Horizon => {
-            serde_json::to_vec(&Horizon::of_all([host.horizon(), hearings.past_names.horizon()]))
-        }
-        Question::Restoring(revision) => {
-            serde_json::to_vec(&hearings.past_names.note_restored(revision))
-        }
-        Question::Restored(ref news) => {
-            hearings.past_names.note(news.iter().map(|it| it.clone().as_heard_in(node.view())));
-            serde_json::to_vec(&())
-        }
-        Question::Annals { ref except } => serde_json::to_vec(&names.records().annals.page(except)),
-        Question::Recollect => {
-            serde_json::to_vec(&Recollection::new(host, workers, names, &hearings.past_claims))
-        }
     }
     .ok()
-}
-
-fn first_page(all: impl Iterator<Item: Serialize>) -> serde_json::Result<Vec<u8>> {
-    serde_json::to_vec(&Vec::from_iter(all.take(REMEMBERED_PER_PAGE)))
 }
 
 /// This node's part of one ticket. There can be millions, so only those that are shown become text.
@@ -275,6 +221,10 @@ impl Survey<'_> {
             silent_workers: silent.collect(),
             expelled_workers: self.workers.tally.lately_expelled.iter().cloned().collect(),
             finds_slow: self.transport.slow_peers().iter().map(NodeId::to_string).collect(),
+            walled_off: (self.node.view().members.keys().copied())
+                .filter(|peer| self.transport.is_walled_off(*peer))
+                .map(name)
+                .collect(),
             spare_room: Some(SpareRoom::of(self.part, self.copies)),
             ..HostStatus::default()
         }

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tracing::warn;
 
 use crate::{
+    control::with_trouble,
     heirs::Heirs,
     poller::{Poller, Source},
     session::{PinUse, Session, Staged},
@@ -64,6 +65,8 @@ pub struct Workers {
     next_look: Time,
     lease: Time,
     name_lease: Duration,
+    /// Why the log stands still, while it does.
+    log_trouble: Option<String>,
     /// Sessions that have something new to write.
     written_to: Vec<WorkerId>,
 }
@@ -89,6 +92,7 @@ impl Workers {
             next_look: Time::ZERO,
             lease: Time::ZERO,
             name_lease: Duration::ZERO,
+            log_trouble: None,
             written_to: Vec::new(),
             heirs: Heirs::new()?,
             stops: Stops::new(settings),
@@ -111,6 +115,9 @@ impl Workers {
         (self.poller.watch(session.socket(), Source::Worker(worker)))
             .inspect_err(|_| node.remove_worker(worker))?;
         self.sessions.insert(worker, session);
+        if self.log_trouble.is_some() {
+            self.notify(worker, &Notice::LogTrouble(self.log_trouble.clone()));
+        }
         let (cluster, descriptors) = (node.view().cluster, [file, marks_file]);
         Ok(Some(Newcomer { cluster, worker, marks, descriptors }))
     }
@@ -127,12 +134,6 @@ impl Workers {
         }
     }
 
-    /// The same for a socket that stays open, and so would stay in the poller.
-    pub fn let_go_of_socket(&mut self, worker: WorkerId) {
-        self.sessions.get(&worker).inspect(|session| self.poller.unwatch(session.socket()));
-        self.detach(worker);
-    }
-
     pub fn is_member(&self, worker: WorkerId) -> bool {
         self.sessions.get(&worker).is_some_and(Session::is_member)
     }
@@ -141,19 +142,9 @@ impl Workers {
         self.sessions.get(&worker)?.name.clone()
     }
 
-    /// Not one that is still being claimed, which is the listener's to give back.
-    pub fn claimed_name_of(&self, worker: WorkerId) -> Option<String> {
-        self.sessions.get(&worker).filter(|session| !session.is_claiming)?.name.clone()
-    }
-
-    /// Not those that are still being claimed, which may be another's.
-    pub fn names(&self) -> Vec<(String, WorkerId)> {
-        self.members().filter_map(|(worker, name, _)| Some((name?.into(), worker))).collect()
-    }
-
-    /// The members that have been replaced, or never had a name. None of them will ever have one.
-    pub fn nameless(&self) -> Vec<WorkerId> {
-        self.members().filter(|(_, name, _)| name.is_none()).map(|(worker, ..)| worker).collect()
+    /// Not those whose names are still being claimed, which may be another's.
+    pub fn named(&self) -> Vec<WorkerId> {
+        self.members().filter(|(_, name, _)| name.is_some()).map(|(worker, ..)| worker).collect()
     }
 
     /// Each member, with its name and its process.
@@ -166,13 +157,11 @@ impl Workers {
         self.sessions.entry(worker).and_modify(|session| session.is_claiming = false);
     }
 
-    /// Another has claimed the name that this worker had. Returns whether it still had it.
-    pub fn unname(&mut self, worker: WorkerId) -> bool {
-        let had_it = self.member(worker).and_then(|session| session.name.take()).is_some();
-        if had_it {
+    /// Another has claimed the name that this worker had.
+    pub fn unname(&mut self, worker: WorkerId) {
+        if self.member(worker).and_then(|session| session.name.take()).is_some() {
             self.notify(worker, &Notice::Replaced);
         }
-        had_it
     }
 
     /// Returns whether it was a member.
@@ -215,6 +204,18 @@ impl Workers {
         self.lease = until;
         let members = self.sessions.values().filter(|session| session.is_member());
         members.for_each(|session| session.shared.set_lease(until));
+    }
+
+    /// For the calls that fail meanwhile, here or in a worker that has no lease.
+    pub fn set_log_trouble(&mut self, trouble: Option<String>) {
+        if self.log_trouble != trouble {
+            let notice = Notice::LogTrouble(trouble.clone());
+            for (worker, session) in self.sessions.iter_mut().filter(|(_, it)| it.is_member()) {
+                session.notify(&notice);
+                self.written_to.push(*worker);
+            }
+            self.log_trouble = trouble;
+        }
     }
 
     /// One with notices that are not yet in its ring must do without, until the next renewal.
@@ -310,7 +311,11 @@ impl Workers {
 
     pub fn notify(&mut self, worker: WorkerId, notice: &Notice) {
         if let Some(session) = self.sessions.get_mut(&worker) {
-            session.notify(notice);
+            match (notice, self.log_trouble.as_deref()) {
+                (Notice::Done(call, Err(failure)), trouble @ Some(_)) => session
+                    .notify(&Notice::Done(*call, Err(with_trouble(failure.clone(), trouble)))),
+                _ => session.notify(notice),
+            }
             self.written_to.push(worker);
         }
     }

@@ -10,16 +10,18 @@
 //! side learns of the other's death, and it releases the worker's pins, once no process has its mark.
 
 pub mod frame;
+mod paths;
 
-use std::{ops::Range, path::PathBuf, time::Duration};
+use std::{ops::Range, time::Duration};
 
 use moorings_types::{
     CallId, ClusterId, Handle, Handles, NodeId, Slab, Ticket, TicketId, WorkerId,
 };
+pub use paths::{default_socket, path_as_typed};
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 22;
+pub const VERSION: u32 = 24;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
@@ -30,7 +32,7 @@ pub const MAX_CARRIED_BYTES: u64 = 1 << 20;
 /// The node closes the connection of a worker that announces a longer frame.
 pub const MAX_FRAME: usize = 64 << 20;
 
-/// The longest name, of a worker or published, which is as long as the registry allows.
+/// The longest name, of a worker or published.
 pub const MAX_NAME_BYTES: usize = 240;
 
 /// Refuses a name that can't be published.
@@ -45,13 +47,6 @@ pub fn check_published_name(name: &str) -> Result<(), Failure> {
     Err(Failure::new(FailureKind::Refused, message))
 }
 
-/// Where a node listens, and a worker looks, when neither is told otherwise.
-///
-/// It depends on no environment variable, because batch jobs and login shells seldom agree on any.
-pub fn default_socket() -> PathBuf {
-    format!("/tmp/moorings-{}/node.sock", rustix::process::geteuid().as_raw()).into()
-}
-
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Hello {
     pub version: u32,
@@ -63,6 +58,8 @@ pub enum Purpose {
     /// Become a worker. The answer is a `Result<Welcome, Failure>`. With `replace`, the name is taken
     /// even from a worker that may be alive.
     Work { name: Option<String>, replace: bool },
+    /// Find out that the log has a leader, before a take-over. The answer is a `Result<(), Failure>`.
+    AwaitLeader,
     /// Ask one question. The answer is a `Result<String, Failure>` of JSON, and the socket closes.
     Operate(Operation),
 }
@@ -95,9 +92,15 @@ pub enum Operation {
         node: String,
         is_dead: bool,
     },
-    Restore {
+    Init {
+        voters: usize,
+    },
+    Recover {
+        /// By their ids or addresses.
         without: Vec<String>,
     },
+    /// Accepts what a recovery may have lost.
+    Accept,
     Unpublish {
         name: String,
     },
@@ -200,7 +203,7 @@ impl Request<'_> {
 pub enum Call {
     /// Gives `Worker`, and later [`Notice::Gone`] when that worker goes. Waits for an unknown name.
     Resolve(Address),
-    /// The same, but it fails as soon as the registry has said that nobody has a name, and with
+    /// The same, but it fails as soon as the log has said that nobody has a name, and with
     /// `PeerGone` only when that is certain.
     Holder(Address),
     /// Gives `Pinned` with room to write in, with any old contents. Waits while the store is full.
@@ -246,12 +249,13 @@ pub enum Call {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PublishedCall {
     /// Makes the name mean these handles, of which the first is the body, or with none, nothing.
-    /// Gives `WasPublished`. `required` is as in `Load`, and `own_name` is the one that the worker
-    /// connected with. The worker must hold the handles until it has the answer, or abandons the call.
-    Change { name: String, handles: Vec<Handle>, required: usize, own_name: Option<String> },
+    /// Gives `WasPublished`. `required` is as in `Load`, and `is_named` if the worker connected with a
+    /// name. The worker must hold the handles until it has the answer, or abandons the call.
+    Change { name: String, handles: Vec<Handle>, required: usize, is_named: bool },
     /// Gives `Published`. `outrun_for` is how long replacements have kept this lookup from finishing.
-    /// `is_watching` if it has had an answer, and asks only whether that has changed.
-    LookUp { name: String, outrun_for: Duration, is_watching: bool },
+    LookUp { name: String, outrun_for: Duration },
+    /// Gives `Nothing` once the name is worth looking up.
+    Await { name: String },
     /// Gives `Names`.
     List { prefix: String },
 }
@@ -294,6 +298,8 @@ pub enum Notice {
     NameInDoubt(WorkerId),
     /// Another worker has taken this one's name.
     Replaced,
+    /// Why the cluster's log stands still, as far as the node can tell, or that it runs again.
+    LogTrouble(Option<String>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -309,7 +315,7 @@ pub enum Outcome {
     Names(Vec<String>),
 }
 
-/// The worker that had a name when the registry was read.
+/// The worker that had a name when the table was read.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Holder {
     pub worker: WorkerId,

@@ -3,15 +3,11 @@
 //! Each handle in a `Parcel` is a handoff. Both ends number a link's
 //! handoffs by counting, so the numbers are not sent. Workers are named by their index on their node.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Body, CallId, Change, GroupId, Handle, Handles, Holder, NodeId, TicketId, ValueId, View,
-    WorkerId,
-    published::{Edition, Label},
-};
+use crate::{Body, CallId, GroupId, Handle, Handles, Holder, NodeId, TicketId, ValueId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
@@ -49,12 +45,9 @@ pub enum Message {
     Inquire {
         worker: u32,
     },
-    /// A worker on the sending node has claimed this name, which `from` had until then.
-    Claimed {
-        name: Box<str>,
-        worker: u32,
-        from: Option<WorkerId>,
-    },
+    /// Answered by `Applied`, once the receiver has applied this entry of the log.
+    AwaitEntry(u64),
+    Applied(u64),
 
     ListUpdate(ListUpdate),
 
@@ -144,21 +137,10 @@ pub enum Message {
 
     /// To every member: whether the sender is shut off, so that its copies don't count.
     ShutOff(bool),
-    /// It says nothing. But like all of these it waits for its view, so the receiver sets out to get that.
-    CatchUp,
 
     // Hosts handle the rest, whatever their views, and their nodes never see them.
-    /// From a host that is behind and can't reach the registry.
-    AskView,
-    View(Arc<View>),
-    /// All the peers that the sender has stopped hearing from.
-    Doubts(BTreeSet<NodeId>),
-    /// For the host: changes to aimed groups, to be proposed with those of other members.
-    ChangeRequest(Vec<Change>),
-    /// For the host: the latest view leaves nothing of its request.
-    Settled,
-    /// The sender has stopped believing the registry, so the receiver should consult it.
-    Stalled,
+    /// It only gives the receiver something to acknowledge.
+    Probe,
     /// For the driver, which alone knows what it means.
     Aside(Vec<u8>),
 }
@@ -242,7 +224,7 @@ pub enum Term {
     /// Until it is cancelled, or for the time that it has left.
     Open(Option<Duration>),
     /// Until its name means something else.
-    Published(Arc<Label>),
+    Published(Arc<str>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -363,15 +345,13 @@ pub enum TicketOp {
     Nothing,
     /// Ends a ticket for all its values in the group. The handle that comes with this only names the group.
     EndInGroup(TicketId),
-    /// Notes that a published ticket has become current, unless it has ended.
-    Confirm(Arc<Edition>),
 }
 
 impl TicketOp {
     /// The ticket that it makes or ends.
     pub(crate) fn ticket(&self) -> Option<TicketId> {
         match self {
-            Self::Check | Self::Nothing | Self::Confirm(_) => None,
+            Self::Check | Self::Nothing => None,
             Self::Save(id, _) | Self::End(id) | Self::EndInGroup(id) => Some(*id),
         }
     }

@@ -10,17 +10,13 @@
 //! again in each new one. Every [`TicketOp`] can be repeated without harm. A call's `unanswered` is
 //! the number of its questions.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Flaw, Group, GroupId, Handle, Handles, Holder, Message, NODE_ITSELF, Outcome, Reason, Term,
     Ticket, TicketId, TicketOp, ValueId,
     context::{CallKey, Context, Signal, calls_of},
     holder::HoldKind,
-    published::Edition,
 };
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -47,7 +43,6 @@ pub(crate) enum Goal {
     /// The same for an open one, which is ended if it can never be loaded.
     CheckOpen,
     CancelOpen,
-    Confirm(Arc<Edition>),
     /// Nobody could try again, so this waits for a group that is down, and meanwhile asks the others.
     EndPublished,
 }
@@ -96,7 +91,6 @@ impl Call {
     fn op(&self) -> TicketOp {
         match &self.goal {
             Goal::Make(term) => TicketOp::Save(self.ticket, term.clone()),
-            Goal::Confirm(edition) => TicketOp::Confirm(edition.clone()),
             Goal::EndPublished => TicketOp::EndInGroup(self.ticket),
             Goal::Check | Goal::CheckOpen => TicketOp::Check,
             Goal::CancelOpen => TicketOp::End(self.ticket),
@@ -310,7 +304,7 @@ impl TicketCalls {
             cx.signal(Signal::CallLost(value));
         }
         let result = match call.goal {
-            Goal::CancelOpen | Goal::Confirm(_) | Goal::EndPublished => Ok(Outcome::Nothing),
+            Goal::CancelOpen | Goal::EndPublished => Ok(Outcome::Nothing),
             // Ahead of `Expired`, since an earlier load that found it lost has let the others go.
             _ if lost.is_some() => Err(Reason::ValueLost),
             Goal::Make(_) if !call.are_all_there => Err(Reason::ValueLost),

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use moorings_protocol::{
-    CallId, Change, Content, GroupId, Handle, Holder, ListUpdate, Message, NodeId, Parcel, Step,
-    Term, TicketId, TicketOp, TicketPage, ValueId, WorkerId,
-    published::Label,
+    CallId, Content, GroupId, Handle, Holder, ListUpdate, Message, NodeId, Parcel, Term, TicketId,
+    TicketOp, TicketPage, ValueId, WorkerId,
     wire::{self, Frame, MAX_BODY_LEN, Malformed},
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
@@ -68,7 +67,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         covered: list.to_vec(),
         hurried: true,
     };
-    let published = Term::Published(Label { name: n.to_string(), confirmed: None }.into());
+    let published = Term::Published(n.to_string().into());
     let term = |n: u64| if n.is_multiple_of(2) { Term::Open(ttl) } else { published.clone() };
     let entries = list.iter().map(|n| (value(*n), ticket, term(*n))).collect();
     let tickets = TicketPage { entries, has_more: n & 1 > 0 };
@@ -85,7 +84,8 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Deferred { sender: small, receiver: 1, deferred: true },
         Message::Gone { worker: small },
         Message::Inquire { worker: small },
-        Message::Claimed { name: n.to_string().into(), worker: small, from: Some(ticket.maker) },
+        Message::AwaitEntry(n),
+        Message::Applied(n),
         Message::ListUpdate(update),
         Message::NextTickets((value(n), ticket)),
         Message::Tickets { after: (value(n), ticket), page: tickets.clone() },
@@ -124,16 +124,11 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         },
         Message::Mirror { group, op: TicketOp::Nothing, values: Vec::new() },
         Message::Mirrored(group),
-        Message::AskView,
         Message::Expect(Handle { value: value(n), size: n, is_body: false }),
         Message::Unexpect(value(n)),
-        Message::ChangeRequest(vec![Change::Step { group, epoch: n, step: Step::Retire }]),
-        Message::Settled,
         Message::ShutOff(true),
-        Message::CatchUp,
-        Message::Stalled,
         Message::Aside(n.to_le_bytes().into()),
-        Message::Doubts(list.iter().map(|n| NodeId(*n as u32)).collect()),
+        Message::Probe,
     ];
     messages.get(kind % (messages.len() + 1)).cloned()
 }

@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use crate::{
-    Event, Shared, dial_back, forward,
+    Event, Shared, control, dial_back, forward,
     handshake::{self, Failure, Purpose},
     path, question, serve,
 };
@@ -82,8 +82,8 @@ async fn admit(
                 membership.pool(greeting.from).path.doubt();
             }
             if let Ok(stream) = session.into_link() {
-                let (me, peer, token) = (membership.me, greeting.from, Some(greeting.token));
-                (shared.on_event)(Event::Link { me, peer, dialed: false, token, stream });
+                let (me, peer) = (membership.me, greeting.from);
+                (shared.on_event)(Event::Link { me, peer, dialed: false, stream });
             }
         }
         Purpose::Bulk(lane) => {
@@ -111,20 +111,19 @@ async fn admit(
         Purpose::Question => {
             tokio::spawn(question::answer(shared, session.into_channel()));
         }
-        Purpose::Consult => {
-            tokio::spawn(question::testify(shared, session.into_channel()));
+        Purpose::Control => {
+            shared.control_runtime.spawn(control::answer(shared.clone(), session.into_channel()));
         }
-        Purpose::Hail => (shared.on_event)(Event::Hailed { by: greeting.from }),
-        Purpose::Probe => {}
+        Purpose::Probe | Purpose::Seek(_) => {}
         Purpose::DialBack => {
             tokio::spawn(dial_back::answer(shared, membership, session.into_channel(), greeting));
         }
-        Purpose::ProbeOf(member) => {
+        Purpose::ProbeOf(member, store) => {
             tokio::spawn(path::probe_for_caller(
                 shared,
                 membership,
                 session.into_channel(),
-                member,
+                (member, store),
             ));
         }
         Purpose::Forward { to, is_link } => {

@@ -8,7 +8,7 @@ use std::{
     collections::HashMap,
     io::{self, Read, Write},
     mem::{Discriminant, discriminant},
-    sync::{Arc, Mutex, atomic::Ordering::SeqCst},
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
@@ -30,8 +30,8 @@ use crate::{
     wire::{self, MESSAGE_BYTES},
 };
 
-/// Covers all that nodes say to each other, on links and through the registry too.
-pub const VERSION: u16 = 35;
+/// Covers all that nodes say to each other, on links and in the log too.
+pub const VERSION: u16 = 37;
 pub const TIME_LIMIT: Duration = Duration::from_secs(3);
 const COMPLAINT_GAP: Duration = Duration::from_secs(10);
 /// Ours are a few hundred bytes at most, so a longer one is not worth waiting for.
@@ -50,29 +50,27 @@ pub enum Purpose {
     Question,
     /// Only to see whether the handshake succeeds, and full packets then pass both ways.
     Probe,
-    /// The acceptor probes that member, and says whether it answered.
-    ProbeOf(NodeId),
+    /// A probe that only the process with this store answers, whether or not it is a member.
+    Seek(u64),
+    /// The acceptor seeks that store at that member's address, and says whether it answered.
+    ProbeOf(NodeId, u64),
     /// All that follows the handshake is for that member.
     Forward {
         to: NodeId,
         is_link: bool,
     },
-    /// Asks what the node has seen of the registry, whoever it is and whether or not it is a member.
-    Consult,
+    /// For the log, whoever the two are and whether or not they are members.
+    Control,
     /// The acceptor probes the dialer, and says how that went.
     DialBack,
     /// Like `Bulk`, but it is the acceptor that pulls.
     Reversed(Lane),
-    /// Only to show the node, whoever it is, that the dialer is running and is a member.
-    Hail,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Greeting {
     cluster: ClusterId,
     pub from: NodeId,
-    /// See [`crate::Transport::set_token`].
-    pub token: u64,
     to: NodeId,
     pub purpose: Purpose,
     pub is_forwarded: bool,
@@ -82,8 +80,12 @@ pub struct Greeting {
 impl Greeting {
     pub fn new(shared: &Shared, membership: &Membership, to: NodeId, purpose: Purpose) -> Self {
         let (cluster, from) = (membership.cluster, membership.me);
-        let (token, encrypts_values) = (shared.token.load(SeqCst), shared.encrypts_values);
-        Self { cluster, from, token, to, purpose, is_forwarded: false, encrypts_values }
+        let encrypts_values = shared.encrypts_values;
+        Self { cluster, from, to, purpose, is_forwarded: false, encrypts_values }
+    }
+
+    pub fn for_control(shared: &Shared) -> Self {
+        Self::new(shared, &Membership::new(ClusterId(0), NodeId(0)), NodeId(0), Purpose::Control)
     }
 }
 
@@ -112,7 +114,7 @@ pub enum Failure {
     WrongVersion,
     #[error("its secret differs from this node's: give every node the same --secret-file")]
     WrongSecret,
-    #[error("it belongs to another cluster: check that both nodes have the same --registry")]
+    #[error("it belongs to another cluster: check that both nodes have the same --join")]
     WrongCluster,
     #[error("the node that was dialed is not, or not yet, the member at that address")]
     WrongNode,
@@ -195,6 +197,7 @@ pub async fn dial(
         let taken = path.take();
         let dialing = dial_through(taken.through(), shared, membership, peer, purpose);
         if let Some(outcome) = taken.guard(dialing).await {
+            path.note_dial(outcome.as_ref().err());
             let outcome = outcome.inspect_err(|why| {
                 path.doubt();
                 shared.complaints.make(&peer.address, why);
@@ -258,7 +261,8 @@ pub async fn accept(
         session.flush().await?;
         let greeting: Greeting = session.receive().await?;
         let membership = match greeting.purpose {
-            Purpose::Consult | Purpose::Hail => {
+            Purpose::Seek(store) if store != shared.store => None,
+            Purpose::Control | Purpose::Seek(_) => {
                 Some(Arc::new(Membership::new(greeting.cluster, greeting.to)))
             }
             _ => shared.membership(),
@@ -271,7 +275,7 @@ pub async fn accept(
         };
         session.send(&verdict).await?;
         verdict.into_result()?;
-        if let Purpose::Probe = greeting.purpose {
+        if let Purpose::Probe | Purpose::Seek(_) = greeting.purpose {
             let mut padding = vec![0; PADDING_BYTES];
             session.socket.read_exact(&mut padding).await?;
             session.socket.write_all(&padding).await?;
@@ -305,7 +309,7 @@ impl Session {
     }
 
     pub async fn pad_if_probe(&mut self, purpose: Purpose) -> io::Result<()> {
-        if let Purpose::Probe = purpose {
+        if let Purpose::Probe | Purpose::Seek(_) = purpose {
             let mut padding = vec![0; PADDING_BYTES];
             self.socket.write_all(&padding).await?;
             self.socket.read_exact(&mut padding).await?;

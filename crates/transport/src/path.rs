@@ -12,7 +12,10 @@ use std::{
     hash::{BuildHasher, RandomState},
     io,
     pin::pin,
-    sync::Arc,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -54,6 +57,9 @@ pub type Through = Option<NodeId>;
 pub struct Path {
     through: watch::Sender<Through>,
     doubts: Notify,
+    /// The peer is silent to the log too, so it is probably dead or paused, and on every path alike.
+    has_lapsed: AtomicBool,
+    dial_failure: Mutex<Option<String>>,
 }
 
 /// The path as it was when a connection was taken into use.
@@ -70,6 +76,18 @@ impl Path {
     /// It is ignored during a search and just after one, so say it again while the wait lasts.
     pub fn doubt(&self) {
         self.doubts.notify_waiters();
+    }
+
+    pub fn set_lapsed(&self, has_lapsed: bool) {
+        self.has_lapsed.store(has_lapsed, Relaxed);
+    }
+
+    pub fn note_dial(&self, failure: Option<&Failure>) {
+        *lock(&self.dial_failure) = failure.map(Failure::to_string);
+    }
+
+    pub fn dial_failure(&self) -> Option<String> {
+        lock(&self.dial_failure).clone()
     }
 
     pub fn take(self: &Arc<Self>) -> Taken {
@@ -94,14 +112,18 @@ impl Taken {
         self.is_left()
     }
 
+    /// Waits until another path is taken.
+    pub async fn left(&self) {
+        _ = self.path.through.subscribe().wait_for(|through| *through != self.through).await;
+    }
+
     /// Doubts the path while `work` takes long, and gives `None` if the path is then left.
     pub async fn guard<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         let doubting = async {
-            let mut changes = self.path.through.subscribe();
             loop {
                 tokio::select! {
                     () = sleep(DOUBT_AFTER) => self.path.doubt(),
-                    _ = changes.wait_for(|through| *through != self.through) => break,
+                    () = self.left() => break,
                 }
             }
         };
@@ -113,12 +135,7 @@ impl Taken {
     }
 }
 
-pub async fn answers(
-    through: Through,
-    shared: &Shared,
-    membership: &Membership,
-    peer: &Peer,
-) -> bool {
+async fn answers(through: Through, shared: &Shared, membership: &Membership, peer: &Peer) -> bool {
     match handshake::dial_through(through, shared, membership, peer, Purpose::Probe).await {
         // Whatever answers at that address is as wrong on any other path.
         Err(Failure::WrongNode) => through.is_none(),
@@ -126,22 +143,26 @@ pub async fn answers(
     }
 }
 
+async fn store_answers(shared: &Shared, membership: &Membership, peer: &Peer, store: u64) -> bool {
+    handshake::dial_through(None, shared, membership, peer, Purpose::Seek(store)).await.is_ok()
+}
+
 /// For a node that is no member, so that nobody forwards for it. Says whether it could reach `peer`
 /// if it were one: directly, or through one of the `thirds` that it reaches.
 pub async fn could_reach(
     shared: &Shared,
     nobody: &Membership,
-    peer: &Peer,
+    (peer, store): (&Peer, u64),
     mut thirds: Vec<Peer>,
 ) -> bool {
     let order = RandomState::new();
     thirds.sort_by_cached_key(|third| order.hash_one(third.node));
     let ways = [None].into_iter().chain(thirds.iter().take(THIRDS_IN_A_SEEK).map(Some));
     let tries = ways.map(|third| async move {
-        let Some(third) = third else { return answers(None, shared, nobody, peer).await };
+        let Some(third) = third else { return store_answers(shared, nobody, peer, store).await };
         sleep(HEAD_START).await;
         let asking = async {
-            let purpose = Purpose::ProbeOf(peer.node);
+            let purpose = Purpose::ProbeOf(peer.node, store);
             let session = handshake::dial_through(None, shared, nobody, third, purpose).await;
             session.map_err(io::Error::other)?.into_channel().receive().await
         };
@@ -155,10 +176,10 @@ pub async fn probe_for_caller(
     shared: Arc<Shared>,
     membership: Arc<Membership>,
     mut caller: Channel,
-    member: NodeId,
+    (member, store): (NodeId, u64),
 ) {
     let has_answered = match membership.introduced(member) {
-        Some(peer) => answers(None, &shared, &membership, &peer).await,
+        Some(peer) => store_answers(&shared, &membership, &peer, store).await,
         None => false,
     };
     _ = caller.send(&has_answered).await;
@@ -293,7 +314,8 @@ impl Pathfinder {
 
     /// If not, the search ends. It would be out of date by its turn, and the next doubt begins another.
     fn may_probe(&self) -> bool {
-        lock(&self.membership.congestion).admits_probe(Instant::now().into_std())
+        !self.path.has_lapsed.load(Relaxed)
+            && lock(&self.membership.congestion).admits_probe(Instant::now().into_std())
     }
 
     async fn probe(&self, through: Through) -> bool {

@@ -1,9 +1,8 @@
 """A cluster across a job's hosts, as the launcher sees it.
 
 srun or mpirun starts a supervisor on each host, which calls back here and then starts its node.
-That connection also carries the node's calls to the registry, and the node stops when the launcher
-says so, or the undertaker for it. So no shared filesystem is needed, and nothing outlives the
-launcher for long.
+The nodes join an arbiter that runs here. Each stops when the launcher says so, or the undertaker
+for it. So no shared filesystem is needed, and nothing outlives the launcher for long.
 """
 
 import contextlib
@@ -15,21 +14,27 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Self
 
-from .._node_command import START_SECONDS, flags, in_background
+from .._local_node import WATCH_SECONDS, LocalNode, Supervisor, found_on_arbiter, last_words
+from .._native import path_as_typed
+from .._node_command import (
+    START_SECONDS,
+    flags,
+    in_background,
+    keep_announcing_death,
+    make_log_directory,
+)
 from ..errors import Refused, Unavailable
-from .channel import STOP, STOP_SECONDS, Channel, address_of, say
+from .channel import PING, STOP, STOP_SECONDS, Channel, address_of, say
 from .launchers import SECRET_VARIABLE, Launcher
-from .registry import Registry
 
 # Callers that have yet to ask for the job by its name in TLS. Beyond this the oldest is cut off.
 MOST_STRANGERS = 128
-# Open MPI takes a variable to other hosts only if told to. Of the ways to tell it from outside,
-# only a file goes together with the user's own `-x`.
-OPEN_MPI_FILE = Path(__file__).with_name("open-mpi.conf")
 
 
 class Job:
@@ -40,16 +45,17 @@ class Job:
     ) -> None:
         self._launcher, self._interface, self._settings = launcher, interface, settings
         # The same on every host, so that one MOORINGS_NODE is right everywhere.
-        self._directory = Path(parent).absolute() / f"moorings-{secrets.token_hex(6)}"
+        self._directory = path_as_typed(parent).absolute() / f"moorings-{secrets.token_hex(6)}"
+        self.node = str(self._directory / "node.sock")
         self._secret = secrets.token_hex(32)
-        self._registry = Registry()
-        self._listener, self._is_over = socket.socket(), False
+        self._arbiter: LocalNode | None = None
+        self._listener, self._is_over = socket.socket(), threading.Event()
         self._channels: set[Channel] = set()
         self._news: queue.Queue[tuple[Channel, dict[str, Any]]] = queue.Queue()
         self._supervisors: subprocess.Popen[bytes] | None = None
         self._undertaker: subprocess.Popen[bytes] | None = None
-        # Where the nodes that have ended listened. Each answer from the registry carries them.
-        self._dead: list[str] = []
+        # Where the nodes that have ended listened.
+        self._dead: set[str] = set()
 
     def __enter__(self) -> Self:
         try:
@@ -60,40 +66,27 @@ class Job:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._is_over = True
-        for channel in list(self._channels):
-            with contextlib.suppress(OSError):
-                channel.send(STOP)
+        self._stop_nodes()
         if self._supervisors:
             for harder in (self._supervisors.terminate, self._supervisors.kill):
                 try:
                     self._supervisors.wait(STOP_SECONDS)
                 except subprocess.TimeoutExpired:
                     harder()
+        if self._arbiter:
+            self._arbiter._supervisor.stop()
         if self._undertaker:
             self._undertaker.kill()
             self._undertaker.communicate()
         with self._listener, contextlib.suppress(OSError):
             self._listener.shutdown(socket.SHUT_RDWR)
 
-    def environment(self) -> dict[str, str]:
-        variables = {"MOORINGS_NODE": str(self._directory / "node.sock")}
-        setting = "OMPI_MCA_mca_base_envar_file_prefix"
-        files = filter(None, [os.environ.get(setting), str(OPEN_MPI_FILE)])
-        variables[setting] = ",".join(files)
-        # After `sbatch --export=NONE`, srun passes on only what is listed here.
-        if (exported := os.environ.get("SLURM_EXPORT_ENV", "ALL")) != "ALL":
-            kept = [] if exported == "NONE" else [exported]
-            variables["SLURM_EXPORT_ENV"] = ",".join([*kept, "MOORINGS_NODE"])
-        return variables
-
     def _start(self) -> None:
         deadline = time.monotonic() + START_SECONDS
         here = address_of(self._interface) if self._interface else ""
         self._listener.bind((here, 0))
         self._listener.listen(4096)
-        if not in_background(self._accept):
-            raise Unavailable("could not start a thread; raise this user's limit on processes")
+        start_thread(self._accept)
         self._start_supervisors(here or socket.gethostname(), self._listener.getsockname()[1])
         self._start_undertaker()
         hellos = self._hear_from_all("called back", deadline)
@@ -103,24 +96,54 @@ class Job:
         # The first serves the page, so it is this host if that is among them.
         in_order = sorted(hellos, key=lambda it: hellos[it]["host"] != socket.gethostname())
         settings = dict(self._settings)
-        logs = settings.pop("log_directory")
+        logs = (given := settings.pop("log_directory")) and str(make_log_directory(given))
+        settings["join"] = self._start_arbiter(own_address, logs).listen
         for channel in in_order:
             address = hellos[channel]["address"]
             listen = f"{own_address if is_loopback(address) else address}:0"
-            words = flags(settings | {"listen": listen})
-            channel.send({"flags": words, "logs": logs and os.path.abspath(logs)})
+            memory = self._launcher.memory.get(hellos[channel]["slurm_name"])
+            words = flags(settings | {"listen": listen, "job_memory": memory})
+            channel.send({"flags": words, "logs": logs})
             settings["http"] = None
         self.page = self._hear_from_all("joined", deadline)[in_order[0]]["page"]
-        if not (self._directory / "node.sock").exists():
+        if not os.path.exists(self.node):
             say("this host has no node: start the workers on the job's hosts, with srun or mpirun")
+
+    def _start_arbiter(self, address: str, logs: str | None) -> LocalNode:
+        parent = Supervisor()
+        settings = self._settings | {"secret_file": parent.keep_secret(self._secret)}
+        folder = Path(logs or parent.directory)
+        self._arbiter = found_on_arbiter(parent, address, folder, settings)
+        start_thread(self._watch, self._arbiter)
+        return self._arbiter
+
+    def _watch(self, arbiter: LocalNode) -> None:
+        while not self._is_over.wait(WATCH_SECONDS):
+            if not arbiter.running and not self._is_over.is_set():
+                say(last_words(arbiter))
+                self._stop_nodes()
+
+    def _stop_nodes(self) -> None:
+        self._is_over.set()
+        for channel in list(self._channels):
+            with contextlib.suppress(OSError):
+                channel.send(STOP)
+
+    def _announce(self, dead: str) -> None:
+        """Raises an OSError if it can't just now, so that whoever brought the news calls again."""
+        if self._arbiter and dead not in self._dead:
+            sockets = [self._arbiter.address]
+            if not in_background(keep_announcing_death, dead, sockets.copy, self._is_over):
+                raise BlockingIOError("could not start a thread")
+            self._dead.add(dead)
 
     def _start_supervisors(self, host: str, port: int) -> None:
         # -P keeps the user's own modules, in the current directory, from shadowing ours.
         supervisor = [sys.executable, "-P", "-m", "moorings.run.supervisor"]
         arguments = [host, str(port), str(self._directory), *filter(None, [self._interface])]
         self._supervisors = subprocess.Popen(
-            [*self._launcher.words, *supervisor, *arguments],
-            env=os.environ | {SECRET_VARIABLE: self._secret},
+            self._launcher.words([*supervisor, *arguments]),
+            env=self._launcher.environment | {SECRET_VARIABLE: self._secret},
             # The input, the output and Ctrl-C are all the command's.
             stdin=subprocess.DEVNULL,
             stdout=sys.stderr,
@@ -154,7 +177,7 @@ class Job:
                 channel, news = self._news.get(timeout=0.1)
             except queue.Empty:
                 if (code := self._supervisors.poll()) is not None:
-                    program = self._launcher.words[0]
+                    program = self._launcher.program[0]
                     raise Refused(f"{program} ended with code {code}, and {progress}") from None
                 if time.monotonic() > deadline:
                     raise Unavailable(f"after {START_SECONDS} s, only {progress}") from None
@@ -185,20 +208,26 @@ class Job:
         with channel.stream, contextlib.suppress(OSError):
             channel.shake_hands()
             self._channels.add(channel)
-            if self._is_over:
+            if self._is_over.is_set():
                 channel.send(STOP)
             while True:
                 match channel.receive():
+                    case {"ping": True}:
+                        channel.send(PING)
                     case {"dead": listen}:
-                        self._dead.append(listen)
+                        self._announce(listen)
+                        channel.send(PING)
                     case {"ended": listen}:  # From a mourner, which has then done its work.
-                        self._dead.append(listen)
+                        self._announce(listen)
                         channel.send(STOP)
                     case dict(news):
                         self._news.put((channel, news))
-                    case request:
-                        channel.send([self._registry.answer(request), self._dead])
         self._channels.discard(channel)
+
+
+def start_thread(work: Callable[..., object], *arguments: object) -> None:
+    if not in_background(work, *arguments):
+        raise Unavailable("could not start a thread; raise this user's limit on processes")
 
 
 def is_loopback(address: str) -> bool:

@@ -76,6 +76,7 @@ macro_rules! leases {
 macro_rules! published {
     ([$($wish:ident),*], $($field:ident: $value:expr),*) => {
         Check(stringify!([$($wish),*], $($field: $value),*), |planted| {
+            #[allow(clippy::needless_update)]
             let faults = NameFaults { $($field: $value,)* ..Default::default() };
             search(Published::new(&[$(Wish::$wish),*], faults, planted.0))
         })
@@ -458,22 +459,21 @@ part!(links_that_resume {
 
 part!(membership_and_silence {
     small: [
-        leases!(joined(2), ticks: 15, pauses: 1, pauses_before: 2),
-        leases!(joined(2), ticks: 14, outages: 1) => {
+        leases!(joined(2), ticks: 16, begin_before: 2, pauses: 1, cuts: 1) => {
+            a_lease_must_end_before_its_holder_is_expelled: ExpelUnderLease;
+        },
+        leases!(joined(2), ticks: 16, begin_before: 16, cuts: 1, outages: 1) => {
             an_outage_must_not_count: CountOwnPause;
         },
-        leases!(joined(3), ticks: 14, pauses: 2, pauses_before: 2, in_turn: true),
-        leases!(joined(2), ticks: 3, rollback: true),
-        leases!(founding(2), ticks: 1, late_swaps: 1),
+        leases!(joined(3), ticks: 15, begin_before: 2, pauses: 2),
+        leases!(founding(2), ticks: 15, begin_before: 2, pauses: 1, late_requests: 1),
     ],
     large: [
-        leases!(joined(2), ticks: 14, pauses: 1, pauses_before: 2, rollback: true, in_turn: true),
-        leases!(joined(2), ticks: 14, pauses: 1, pauses_before: 2, late_swaps: 1),
-        leases!(founding(3), ticks: 1),
-        leases!(joined(3), ticks: 14, pauses: 1, pauses_before: 2, outages: 1, in_turn: true),
-        leases!(founding(2), ticks: 12, pauses: 1, pauses_before: 1, late_swaps: 1),
+        leases!(joined(2), ticks: 16, begin_before: 2, pauses: 1, elections: 1, late_requests: 1),
+        leases!(joined(3), ticks: 15, begin_before: 2, pauses: 1, outages: 1),
+        leases!(founding(3), ticks: 14, begin_before: 2, cuts: 1, elections: 1),
     ],
-    largest: [leases!(joined(3), ticks: 14, pauses: 1, pauses_before: 2)],
+    largest: [leases!(joined(3), ticks: 15, begin_before: 2, pauses: 1, cuts: 1, outages: 1)],
 });
 
 /// Everything at once, with two hosts expelled and one dead unless the bounds go on to say otherwise.
@@ -568,19 +568,20 @@ part!(keepers_lost_in_turn {
 part!(published_names {
     small: [
         published!([Publish, Publish, Unpublish], expulsions: 1, abandons: 1),
-        published!([Publish, PublishByName, Publish], lookups: 1) => {
-            a_name_that_is_checked_once_is_no_fence: CheckNameOnce;
+        published!([Publish, PublishByName, Publish], early_sweeps: 1) => {
+            a_commit_that_does_not_check_its_worker_is_no_fence: NoFence;
         },
-        published!([Publish, UnpublishByName], lookups: 1, lost_swaps: 2, abandons: 1),
-        published!([Publish, Publish], restores: 1, expulsions: 1, lost_swaps: 1) => {
-            an_unconfirmed_edition_is_lost_in_a_restore: NoConfirmation;
+        published!([Publish, UnpublishByName], expulsions: 1, abandons: 1, early_sweeps: 1),
+        published!([Publish, Publish], expulsions: 1, abandons: 1, early_sweeps: 2) => {
+            an_unconfirmed_edition_is_lost_in_a_recovery: NoConfirmation;
+            a_keeper_that_acts_ahead_of_its_log_misleads_a_recovery: ActBeforeApplied;
         },
     ],
     large: [
-        published!([Publish, Publish, Unpublish], lost_swaps: 1),
-        published!([Publish, PublishByName, Publish], lookups: 1, expulsions: 1),
+        published!([Publish, Publish, Unpublish], early_sweeps: 1),
+        published!([Publish, PublishByName, Publish], expulsions: 1),
     ],
     largest: [
-        published!([Publish, Publish, Publish], restores: 1),
+        published!([Publish, Publish, Publish], expulsions: 1, abandons: 1),
     ],
 });

@@ -3,9 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use moorings_protocol::{
-    CallId, Event, Handle, Message, NodeId, Outcome, Settings, Ticket, TicketId, TicketKind, Time,
-    WorkerId,
-    wire::{self, Frame},
+    CallId, Event, Handle, NodeId, Outcome, Settings, Ticket, TicketId, TicketKind, Time, WorkerId,
 };
 use moorings_sim::cluster::{Cluster, Notice, Tag};
 
@@ -77,42 +75,39 @@ impl Crowd {
     }
 
     fn aimed_groups(&self) -> usize {
-        self.cluster.registry.view.groups.values().filter(|group| group.aim.is_some()).count()
+        self.cluster.log.view.groups.values().filter(|group| group.aim.is_some()).count()
     }
 
     fn view_bytes(&self) -> usize {
-        let (message, mut bytes) = (Message::View(self.cluster.registry.view.clone()), Vec::new());
-        wire::encode(&Frame { received: 0, sent: 0, view: 0, message: Some(message) }, &mut bytes);
-        bytes.len()
+        postcard::to_stdvec(&self.cluster.log.view).unwrap().len()
     }
 
-    /// How many views there have been, and how many have been proposed.
-    fn views(&self) -> [u64; 2] {
-        [self.cluster.registry.view.number, self.cluster.registry.views_proposed]
+    fn views(&self) -> u64 {
+        self.cluster.log.view.number
     }
 
-    /// Returns how many views have been proposed since the mark.
-    fn report(&self, what: &str, (began, before): (Time, [u64; 2])) -> u64 {
-        let [views, proposed] = [0, 1].map(|index| self.views()[index] - before[index]);
+    /// Returns how many views there have been since the mark.
+    fn report(&self, what: &str, (began, before): (Time, u64)) -> u64 {
+        let views = self.views() - before;
         println!(
-            "{} hosts, {what}: {views} views of {proposed} proposed, the last after {:.2?}; \
+            "{} hosts, {what}: {views} views, the last after {:.2?}; \
              {} aimed groups, {} bytes",
             self.workers.len(),
             self.last_view_at.saturating_sub(began),
             self.aimed_groups(),
             self.view_bytes(),
         );
-        proposed
+        views
     }
 
-    fn mark(&self) -> (Time, [u64; 2]) {
+    fn mark(&self) -> (Time, u64) {
         (self.cluster.now, self.views())
     }
 
     /// How many groups name each member.
     fn loads(&self) -> BTreeMap<NodeId, usize> {
         let mut loads = BTreeMap::new();
-        for node in self.cluster.registry.view.groups.values().flat_map(|group| group.named()) {
+        for node in self.cluster.log.view.groups.values().flat_map(|group| group.named()) {
             *loads.entry(node).or_default() += 1;
         }
         loads
@@ -122,7 +117,7 @@ impl Crowd {
     /// the slowest waited, and the most groups that any one host took on.
     fn lose_a_host(&mut self) -> (Duration, usize) {
         let (dead, mark, loads) = (self.workers[0].node, self.mark(), self.loads());
-        let view = self.cluster.registry.view.clone();
+        let view = self.cluster.log.view.clone();
         self.cluster.crash(0);
         for (host, handle) in self.handles.clone() {
             if host != 0 && view.group_of(handle.value).unwrap().names(dead) {
@@ -155,10 +150,10 @@ fn sixty_hosts_that_all_aim_at_each_other_open_their_groups_and_share_a_repair()
     // The first values came before their groups.
     crowd.aim_at_the_next(59);
 
-    let [_, before] = crowd.views();
+    let before = crowd.views();
     let (waited, most_taken_on) = crowd.lose_a_host();
     assert!(waited < Duration::from_secs(5) && most_taken_on <= 8);
-    assert!(crowd.views()[1] - before <= 2 * 60);
+    assert!(crowd.views() - before <= 2 * 60);
 }
 
 #[test]

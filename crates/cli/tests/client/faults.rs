@@ -85,7 +85,7 @@ fn the_death_of_a_node_ends_every_wait_and_spares_fetched_bytes() {
 }
 
 #[test]
-fn as_many_new_nodes_expel_the_dead_ones_of_an_old_registry() {
+fn as_many_new_nodes_expel_those_that_were_all_killed() {
     let flags = [("--expel-after", "2")];
     let mut cluster = Cluster::start(3, &flags);
     (0..3).for_each(|host| cluster.signal(host, Signal::KILL));
@@ -102,6 +102,20 @@ fn as_many_new_nodes_expel_the_dead_ones_of_an_old_registry() {
         assert!(began.elapsed() < Duration::from_secs(15), "the dead nodes are still members");
         thread::sleep(Duration::from_millis(50));
     }
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn a_panic_in_applying_an_entry_stops_the_applying_and_not_the_nodes() {
+    let cluster = Cluster::start(3, &[("--flaw", "PanicOnNames")]);
+    let connect = |host, name, wait| Worker::connect(Some(&cluster.address(host)), name, wait);
+    let workers = [0, 1, 2].map(|host| connect(host, None, patient()).unwrap());
+    let handle = hand(put(&workers[0], &pattern(1, MB)), &workers[2]);
+    assert!(connect(1, Some("fatal"), within_ms(1000)).is_err());
+    for worker in &workers {
+        assert!(worker.stats(patient()).unwrap().contains("could not be applied"));
+    }
+    assert_holds(&handle, &pattern(1, MB));
 }
 
 /// Runs one of the ignored tests below as a worker in a process of its own.

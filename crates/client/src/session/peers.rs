@@ -7,6 +7,7 @@ use std::{collections::BTreeSet, time::Instant};
 use moorings_ipc::Holder;
 use moorings_types::WorkerId;
 use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 
 use crate::{To, address::parse_id};
 
@@ -18,7 +19,7 @@ pub(crate) struct Peers {
     /// Resolved, so the node will say when they go.
     pub live: FxHashSet<WorkerId>,
     /// The names and written ids of live peers.
-    by_text: FxHashMap<Box<str>, WorkerId>,
+    by_text: FxHashMap<Text, Known>,
     /// How often a name has come into doubt. An answer about a name is good while this stays the same.
     doubts: u64,
     last_holders: FxHashMap<Box<str>, LastHolder>,
@@ -29,11 +30,20 @@ pub(crate) struct Peers {
     pub bounced: BTreeSet<WorkerId>,
 }
 
+/// An id fits in the table itself, so finding it misses the cache once and not twice.
+type Text = SmallVec<[u8; 40]>;
+
+struct Known {
+    id: WorkerId,
+    /// Noted once, since telling a name from an id is too slow for every send.
+    is_name: bool,
+}
+
 /// The latest worker that is known to have had a name. Its messages may outlive it.
 #[derive(Clone, Copy)]
 pub(crate) struct LastHolder {
     pub id: WorkerId,
-    /// The registry has since said that nobody has the name.
+    /// The node has since said that nobody has the name.
     pub is_vacant: bool,
     rank: Rank,
     /// A `recv` has been told that it is gone. It is kept so that no earlier holder takes its place.
@@ -45,7 +55,7 @@ pub(crate) struct LastHolder {
 pub(crate) enum Rank {
     /// Its own message gave its claim's number.
     Claimed(u64),
-    /// The registry named it when this was the latest number.
+    /// The table named it when this was the latest number.
     AsOf(u64),
 }
 
@@ -61,9 +71,18 @@ impl Rank {
 impl Peers {
     #[inline]
     pub fn find(&self, to: To) -> Option<WorkerId> {
+        self.find_fresh(to, false)
+    }
+
+    /// Finds nobody by a name that may be stale.
+    #[inline]
+    pub fn find_fresh(&self, to: To, have_names_lapsed: bool) -> Option<WorkerId> {
         match to {
             To::Id(id) => self.live.contains(&id).then_some(id),
-            To::Text(text) => self.by_text.get(text).copied(),
+            To::Text(text) => {
+                let known = self.by_text.get(text.as_bytes())?;
+                (!(known.is_name && have_names_lapsed)).then_some(known.id)
+            }
         }
     }
 
@@ -73,10 +92,11 @@ impl Peers {
 
     /// Notes the answer to a question that was asked when there had been so many doubts.
     pub fn learn(&mut self, text: &str, Holder { worker: id, as_of }: Holder, doubts: u64) {
+        let is_name = parse_id(text).is_none();
         if doubts == self.doubts && self.live.contains(&id) {
-            self.by_text.insert(text.into(), id);
+            self.by_text.insert(text.as_bytes().into(), Known { id, is_name });
         }
-        if parse_id(text).is_none() {
+        if is_name {
             self.note_holder(text, id, Rank::AsOf(as_of));
         }
     }
@@ -109,13 +129,13 @@ impl Peers {
 
     pub fn doubt_name_of(&mut self, peer: WorkerId) {
         self.doubts += 1;
-        self.by_text.retain(|_, id| *id != peer);
+        self.by_text.retain(|_, known| known.id != peer);
     }
 
     pub fn forget(&mut self, peer: WorkerId) {
         self.throttled.remove(&peer);
         if self.live.remove(&peer) {
-            self.by_text.retain(|_, id| *id != peer);
+            self.by_text.retain(|_, known| known.id != peer);
         }
     }
 }

@@ -106,7 +106,7 @@ impl Dispatcher {
                 node.defer(worker, sender, is_deferred)
             }
             (Request::Follow(sender), Some(node)) => {
-                node.follow(worker, sender, self.names.is_gone(sender, node))
+                node.follow(worker, sender, self.names.watches.is_gone(sender, node))
             }
             (Request::Call(id, call), _) => self.call_handler().on_call((worker, id), call)?,
             (Request::CancelShare(ticket), Some(node)) => node.cancel_share(worker, ticket),

@@ -6,7 +6,6 @@ use std::io;
 
 use moorings_ipc::Request;
 use moorings_protocol::{LinkError, Misuse, Node, NodeId, ValueId, WorkerId, wire::Frame};
-use moorings_shm::boottime;
 
 use super::Dispatcher;
 use crate::{calls::CallKey, inbox::Input, links::Reading};
@@ -17,6 +16,8 @@ pub(super) enum Step<'a> {
     Frame(NodeId, Frame),
     EndReading { reading: Reading, outcome: io::Result<()>, is_writable: bool },
     WriteLinks,
+    TellLog,
+    Leave,
     Input(Input),
     Request { worker: WorkerId, request: Request<'a> },
     MailboxFull(WorkerId, bool),
@@ -28,9 +29,7 @@ pub(super) enum Step<'a> {
     SeekRoom { value: ValueId, unsaved_bytes: u64 },
     ReviewPulls,
     StartRepairs,
-    TendPublications,
-    ConcludeHearings,
-    TendNameLease,
+    TendNames,
     Steer,
     DialBack,
     Evict(ValueId),
@@ -69,6 +68,8 @@ impl Dispatcher {
                 self.links.end_reading(reading, outcome, is_writable, host, now);
             }
             Step::WriteLinks => self.links.write(host, now),
+            Step::TellLog => self.tell_log(),
+            Step::Leave => self.leave(),
             Step::Input(input) => self.on_input(input),
             Step::Request { worker, request } => self.on_request(worker, request)?,
             Step::MailboxFull(worker, is_full) => {
@@ -86,9 +87,10 @@ impl Dispatcher {
                 self.copies.mend_files(host);
             }
             Step::StartRepairs => self.copies.start_repairs(now, host),
-            Step::TendPublications => self.publish(|names, means| names.do_chores(means)),
-            Step::ConcludeHearings => self.conclude_hearings(),
-            Step::TendNameLease => self.names.lease.tend(host, boottime()),
+            Step::TendNames => {
+                self.names.tend(host, now);
+                self.pass_on_news_of_names();
+            }
             Step::Steer => self.steering.advise(host),
             Step::DialBack => self.dial_backs.tend(host, now),
             Step::Evict(value) => host.node_mut().into_iter().for_each(|node| node.evict(value)),

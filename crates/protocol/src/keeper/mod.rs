@@ -27,7 +27,6 @@ mod owner;
 mod repair;
 mod saves;
 
-use std::ops::Bound;
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -44,10 +43,8 @@ use self::{
 };
 use crate::{
     Change, EntryKey, Event, Flaw, Group, GroupId, Handle, Health, Holder, ListUpdate, Message,
-    NodeId, Purpose, Table, Term, TicketId, TicketOp, TicketPage, Time, ValueId, View,
+    NodeId, Purpose, Table, Term, TicketId, TicketOp, TicketPage, Time, ValueId,
     context::{Context, Signal},
-    published::{Label, Sighting},
-    retreat::Contents,
     ticket_calls::Withdrawal,
     withdrawals::Share,
 };
@@ -125,27 +122,6 @@ impl Store {
 
     pub(crate) fn tickets(&self) -> Vec<(ValueId, TicketId)> {
         self.keeper.open_tickets(Time::ZERO).map(|(value, id, _)| (value, id)).collect()
-    }
-
-    /// A ticket that is to be withdrawn does not count as published.
-    pub(crate) fn contents(&self) -> Contents {
-        let mut contents = self.keeper.contents();
-        let withdrawn = BTreeSet::from_iter(self.withdrawals.iter().map(|(ticket, _)| *ticket));
-        contents.published.retain(|(_, ticket)| !withdrawn.contains(ticket));
-        contents
-    }
-
-    /// Forgets the groups and nodes that came after this view, and has a record again of each value that it
-    /// `kept` then. Gives the values to discard.
-    pub(crate) fn retreat_to(&mut self, view: &View, kept: &Contents) -> Vec<ValueId> {
-        let values = self.values().map(|handle| handle.value);
-        let unwanted = values.filter(|value| !view.knows_group(value.group())).collect();
-        self.keeper.replicas.retain(|group, _| view.knows_group(*group));
-        for (&value, &size) in &kept.values {
-            let replica = self.keeper.replicas.entry(value.group()).or_default();
-            replica.values.entry(value).or_insert(Stored { size, bytes: Bytes::Unreadable });
-        }
-        unwanted
     }
 }
 
@@ -450,7 +426,7 @@ impl Keeper {
         let named = || handles.iter().map(|handle| handle.value).collect();
         let (op, values) = match op {
             TicketOp::Save(..) if are_there => (op, named()),
-            TicketOp::End(_) | TicketOp::Confirm(_) => (op, named()),
+            TicketOp::End(_) => (op, named()),
             TicketOp::EndInGroup(id) => (TicketOp::End(id), self.tickets.values_of(id, group)),
             _ => (TicketOp::Nothing, Vec::new()),
         };
@@ -766,7 +742,6 @@ impl Keeper {
         for &value in values {
             match op {
                 TicketOp::Save(id, term) => self.tickets.save((value, *id, term.clone()), cx),
-                TicketOp::Confirm(edition) => self.tickets.confirm(edition),
                 TicketOp::End(id) | TicketOp::EndInGroup(id) => {
                     // To call a ticket saved that has ended promises nothing.
                     let owner = self.owner(value.group());
@@ -861,30 +836,12 @@ impl Keeper {
         self.tickets.of(value).map(|(id, since)| (id, now.saturating_sub(since))).collect()
     }
 
-    pub fn label(&self, value: ValueId, id: TicketId) -> Option<&Label> {
+    pub fn label(&self, value: ValueId, id: TicketId) -> Option<&str> {
         self.tickets.label(value, id)
-    }
-
-    pub fn sightings(
-        &self,
-        name: &str,
-        after: Option<Sighting>,
-    ) -> impl Iterator<Item = &Sighting> {
-        let first = Sighting { name: name.into(), ticket: open_tickets::FIRST_TICKET, revision: 0 };
-        self.tickets.sightings(after.map_or(Bound::Included(first), Bound::Excluded))
     }
 
     pub fn open_tickets(&self, now: Time) -> impl Iterator<Item = (ValueId, TicketId, Duration)> {
         self.tickets.iter(now)
-    }
-
-    pub fn contents(&self) -> Contents {
-        let is_published = |(value, id): &EntryKey| self.label(*value, *id).is_some();
-        Contents {
-            values: self.replicas.keys().flat_map(|group| self.values_in(*group)).collect(),
-            tickets: self.tickets.keys().collect(),
-            published: self.tickets.keys().filter(is_published).collect(),
-        }
     }
 
     /// Entries in every table.

@@ -2,9 +2,9 @@
 //!
 //! Anyone may load an open ticket, so no worker's node can hold it. Each keeper of each of its values
 //! has an entry for it instead, and a value with an entry is not freed. A published ticket is kept in
-//! the same way, with a label.
+//! the same way, with its name as a label.
 //!
-//! Invariants: `expiries` has exactly the entries that have a time limit, and `sightings` those that are confirmed.
+//! Invariant: `expiries` has exactly the entries that have a time limit.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,9 +15,7 @@ use std::{
 
 use crate::{
     EntryKey, GroupId, NodeId, Term, TicketEntry, TicketId, TicketPage, Time, ValueId, WorkerId,
-    context::Context,
-    deadline::Deadline,
-    published::{Edition, Label, Sighting},
+    context::Context, deadline::Deadline,
 };
 
 pub(crate) const FIRST_TICKET: TicketId =
@@ -27,14 +25,13 @@ pub(crate) const FIRST_TICKET: TicketId =
 pub(super) struct OpenTickets {
     entries: BTreeMap<EntryKey, Entry>,
     expiries: BTreeSet<(Time, ValueId, TicketId)>,
-    sightings: BTreeSet<Sighting>,
 }
 
 #[derive(Clone, Debug, Hash)]
 struct Entry {
     since: Time,
     deadline: Deadline,
-    label: Option<Arc<Label>>,
+    label: Option<Arc<str>>,
 }
 
 impl OpenTickets {
@@ -48,23 +45,12 @@ impl OpenTickets {
             Term::Published(label) => (None, Some(label)),
         };
         let deadline = Deadline::after(ttl, now);
-        self.sightings.extend(label.as_ref().and_then(|label| label.sighting()));
         self.entries.insert((value, id), Entry { since, deadline, label });
         self.expiries.extend(deadline.time().map(|at| (at, value, id)));
     }
 
-    pub fn confirm(&mut self, edition: &Edition) {
-        let entry = self.entries.get_mut(&(edition.body.value, edition.ticket.id));
-        if let Some(label) = entry.and_then(|entry| entry.label.as_mut()) {
-            label.sighting().inspect(|old| _ = self.sightings.remove(old));
-            Arc::make_mut(label).confirmed = Some(edition.clone());
-            self.sightings.extend(label.sighting());
-        }
-    }
-
     pub fn end(&mut self, value: ValueId, id: TicketId) {
         let Some(entry) = self.entries.remove(&(value, id)) else { return };
-        entry.label.and_then(|label| label.sighting()).inspect(|it| _ = self.sightings.remove(it));
         if let Some(at) = entry.deadline.time() {
             assert!(self.expiries.remove(&(at, value, id)), "{id} had a time limit and no expiry");
         }
@@ -118,21 +104,13 @@ impl OpenTickets {
     }
 
     /// Absent unless the ticket is a published one.
-    pub fn label(&self, value: ValueId, id: TicketId) -> Option<&Label> {
+    pub fn label(&self, value: ValueId, id: TicketId) -> Option<&str> {
         self.entries.get(&(value, id))?.label.as_deref()
-    }
-
-    pub fn sightings(&self, start: Bound<Sighting>) -> impl Iterator<Item = &Sighting> {
-        self.sightings.range((start, Bound::Unbounded))
     }
 
     /// Every entry with its age, in the order of their values.
     pub fn iter(&self, now: Time) -> impl Iterator<Item = (ValueId, TicketId, Duration)> {
         self.entries.iter().map(move |(key, entry)| (key.0, key.1, now.saturating_sub(entry.since)))
-    }
-
-    pub fn keys(&self) -> impl Iterator<Item = EntryKey> {
-        self.entries.keys().copied()
     }
 
     pub fn next_expiry(&self) -> Option<(Time, ValueId, TicketId)> {

@@ -5,9 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Description, Node};
-use crate::{
-    Handle, Holder, LocalHold, NodeId, TicketId, ValueId, copies::keepers_to_ask, retreat::Contents,
-};
+use crate::{Handle, Holder, LocalHold, NodeId, TicketId, ValueId, copies::keepers_to_ask};
 
 /// A member that has not answered the caller, so that another keeper must describe its groups.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,10 +82,6 @@ impl Node {
 
     pub(crate) fn kept_tickets(&self) -> Vec<(ValueId, TicketId)> {
         self.keeper.open_tickets(self.cx.now()).map(|(value, id, _)| (value, id)).collect()
-    }
-
-    pub(crate) fn contents(&self) -> Contents {
-        self.keeper.contents()
     }
 
     /// Absent unless this node keeps the value.

@@ -48,8 +48,7 @@ pub struct Node {
 impl Node {
     /// A node that is a member of `view`. [`Self::install`] that view before anything else.
     pub fn new(me: NodeId, view: &View, settings: Settings, mut store: Store) -> Self {
-        // A registry that is restored from old data gives out node and group ids again. Counting
-        // from a random start keeps an old ticket from naming a new value or worker even then.
+        // Counting from a random start keeps a ticket of a lost view from naming a new value or worker.
         let random = view.members.get(&me).map_or(0, |member| member.profile.token);
         let mut copies = Copies::new(std::mem::take(&mut store.called_lost));
         store.values().for_each(|handle| copies.adopt(handle));
@@ -317,9 +316,8 @@ impl Node {
             }
             Message::Gone { worker } => self.mail.on_gone(cx, there(worker)),
             Message::Inquire { worker } => self.mail.on_inquiry(cx, from, worker),
-            Message::Claimed { name, worker, from } => {
-                cx.emit(Event::Claimed { name, worker: there(worker), from });
-            }
+            Message::AwaitEntry(index) => cx.emit(Event::AwaitsEntry { peer: from, index }),
+            Message::Applied(index) => cx.emit(Event::HasApplied { peer: from, index }),
             Message::ListUpdate(update) => {
                 self.keeper.on_list_update(cx, from, view, &update);
                 self.holdings.on_list_update(cx, from, update);
@@ -334,7 +332,6 @@ impl Node {
             Message::Unexpect(value) => self.unexpect(value),
             Message::Lost(value) => self.copies.on_lost(cx, value),
             Message::ShutOff(is_shut_off) => self.note_shut_off(from, is_shut_off),
-            Message::CatchUp => {}
             Message::Pulling => self.puts.on_pulling(cx, from),
             Message::NoRoom(value) => self.puts.on_no_room(cx, from, value),
             Message::FoundRoom(value) => self.puts.on_found_room(from, value),

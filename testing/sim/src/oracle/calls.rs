@@ -229,7 +229,7 @@ impl Oracle {
         self.ending.retain(|ticket, loaders| {
             !loaders.iter().any(|loader| {
                 let host = *self.returned_as.get(loader).unwrap_or(loader);
-                let node = cluster.node(cluster.registry.machine_of(host));
+                let node = cluster.node(cluster.log.machine_of(host));
                 node.is_some_and(|node| node.id() == host && !node.is_ending(*ticket))
             })
         });
@@ -272,7 +272,9 @@ impl Oracle {
                     node.view().group_of(value).is_some_and(|group| group.keepers.len() == 1)
                         && cluster.refused.iter().any(|other| other.group() == value.group())
                 };
-                self.is_open(index) && handles.iter().any(|handle| has_one_copy(handle.value))
+                self.is_open(index)
+                    && cluster.settings.copies > 1
+                    && handles.iter().any(|handle| has_one_copy(handle.value))
             }
             (_, Reason::Abandoned) => call.abandoned,
             (Goal::Flush(receivers, _), Reason::PeerGone) => {
@@ -303,7 +305,7 @@ impl Oracle {
                 let state = &self.tickets[*index];
                 !self.must_hold(state, cluster.now)
             }
-            (_, Reason::Behind) => node.view().number < cluster.registry.view.number,
+            (_, Reason::Behind) => node.view().number < cluster.log.view.number,
             _ => false,
         }
     }

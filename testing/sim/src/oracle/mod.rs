@@ -56,6 +56,8 @@ pub enum Promise {
     Progress,
     /// No fault makes a node send messages without bound.
     NoStorm,
+    /// Every process applies the same entries.
+    OneLog,
     NoPanic,
 }
 
@@ -100,10 +102,8 @@ pub struct Oracle {
     pub last_expulsion: Time,
     /// Nodes that have crashed or been expelled, whether they know it or not.
     lost: BTreeSet<NodeId>,
-    /// Nodes that were stranded, and will be lost as soon as they know or their leases run out.
-    revoked: BTreeSet<NodeId>,
-    /// When each lease was last marked as missed.
-    missed_at: BTreeMap<NodeId, Time>,
+    /// When each node sent the renewal that gave it its last lease.
+    leased_at: BTreeMap<NodeId, Time>,
     /// For each lost node whose process has joined again, its latest id.
     returned_as: BTreeMap<NodeId, NodeId>,
     /// When each expelled node must stop answering its workers.
@@ -112,6 +112,8 @@ pub struct Oracle {
     /// Those that have heard that they are members.
     have_run: BTreeSet<NodeId>,
     renewed_at: BTreeMap<NodeId, Time>,
+    /// From the first to the last of its latest renewals in a row at which most members were cut off from it.
+    parted_during: BTreeMap<NodeId, Range<Time>>,
     values: FxHashMap<ValueId, values::Value>,
     /// The values that have a copy somewhere.
     stored: BTreeSet<ValueId>,
@@ -133,8 +135,7 @@ pub struct Oracle {
 
 impl Oracle {
     pub fn observe(&mut self, cluster: &Cluster, notice: Notice) -> Verdict {
-        self.note_revoked_that_have_ended(cluster);
-        self.note_overslept_that_have_ended(cluster);
+        self.check_those_that_have_ended(cluster)?;
         self.note_ends(cluster);
         match notice {
             Notice::ForWorker(Event::Deliver { receiver, sender, handles, body }, _) => {
@@ -170,14 +171,17 @@ impl Oracle {
             }
             Notice::Unreadable { machine, value } => self.remove_copy(machine, value),
             Notice::WorkerExpelled(worker) => self.on_worker_expelled(cluster.now, worker)?,
-            Notice::Renewed(node) => drop(self.renewed_at.insert(node, cluster.now)),
-            Notice::Missed(node) => drop(self.missed_at.insert(node, cluster.now)),
+            Notice::Renewed(node) => self.on_renewed(cluster, node),
             Notice::Leased { node, until } => {
                 let limit = self.must_stop_at.get(&node).map_or(until, |at| cluster.now.max(*at));
                 ensure!(until <= limit, SilentExpelled, "{node} is expelled, and has a new lease");
+                let leased_at = self.leased_at.entry(node).or_default();
+                *leased_at = until.saturating_sub(cluster.settings.expel_after).max(*leased_at);
             }
-            Notice::Condemned(node, by) => self.on_condemned(cluster, node, by)?,
-            Notice::Revoked(node, by) => self.on_revoked(cluster, node, by)?,
+            Notice::Condemned(node, view) => self.on_condemned(cluster, &view, node)?,
+            Notice::Forked { index } => {
+                ensure!(false, OneLog, "two processes have applied different entries {index}");
+            }
             Notice::ViewAfter(before) => {
                 self.check_members(cluster, &before)?;
                 self.check_keepers(cluster, &before)?;
@@ -188,7 +192,7 @@ impl Oracle {
             }
             Notice::Ended(node) => self.on_ended(cluster, node)?,
             Notice::Crashed { machine, node } => {
-                self.note_doomed(cluster, &cluster.registry.view);
+                self.note_doomed(cluster, &cluster.log.view);
                 self.on_crash(cluster, machine, node);
             }
             other => {

@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     Promise, Violation,
-    cluster::{Cluster, Notice, Process},
+    cluster::{Cluster, Notice, Voters},
     oracle::{Oracle, RECLAIM_WITHIN, Storms, Verdict, Worker, ensure},
 };
 use actions::Actor;
@@ -69,9 +69,12 @@ pub struct Options {
     /// Damage copies, as a disk might. A host with a disk has no fixed room.
     #[arg(long, conflicts_with_all = ["steady", "tight"])]
     pub damage: bool,
-    /// Add hosts that hear the registry late, and processes that wake after they were replaced.
+    /// Add hosts that hear the log late, machines that reboot, and suspensions of the whole job.
     #[arg(long)]
     pub laggards: bool,
+    /// Keep the log on three arbiters or on the hosts, in place of one arbiter, and strike its leader.
+    #[arg(long, conflicts_with = "steady")]
+    pub voters: bool,
     /// Have nodes find some hosts slow, and give up waiting for repairs that stall.
     #[arg(long, conflicts_with_all = ["steady", "tight"])]
     pub slow: bool,
@@ -105,6 +108,7 @@ impl Default for Options {
             tight: false,
             damage: false,
             laggards: false,
+            voters: false,
             slow: false,
             plain_ending: false,
             flaw: None,
@@ -130,6 +134,8 @@ pub struct Report {
     pub aimed_groups: u64,
     /// The longest that a group needed a steadily silent host, if it could do without.
     pub slowest_repair: Duration,
+    /// Trials that lost most of their voters, and so say nothing of progress.
+    pub cut_short: u64,
     pub simulated: Duration,
 }
 
@@ -146,6 +152,7 @@ impl std::ops::AddAssign for Report {
         self.owners_changed += other.owners_changed;
         self.aimed_groups += other.aimed_groups;
         self.slowest_repair = self.slowest_repair.max(other.slowest_repair);
+        self.cut_short += other.cut_short;
         self.simulated += other.simulated;
     }
 }
@@ -153,7 +160,12 @@ impl std::ops::AddAssign for Report {
 pub fn run(seed: u64, options: Options) -> Result<Report, Violation> {
     panic::catch_unwind(|| {
         let mut trial = Trial::new(seed, options);
-        let verdict = trial.play(options);
+        let mut verdict = trial.play(options);
+        // A death can race a change of voters, and so take more than the trial meant it to.
+        let is_stuck = verdict.as_ref().is_err_and(|it| it.promise == Promise::Progress);
+        if is_stuck && trial.cluster.needs_recovery() {
+            (verdict, trial.report.cut_short) = (Ok(()), 1);
+        }
         let simulated = trial.cluster.now;
         verdict.map(|()| Report { simulated, ..trial.report }).map_err(|violation| Violation {
             detail: format!("at {simulated:.3?}, {}", violation.detail),
@@ -189,8 +201,8 @@ struct Trial {
     late_tries: FxHashMap<(GroupId, NodeId), Time>,
     /// When, in the steady fault, each owner first had each follower from which it is cut off.
     cuts_met: FxHashMap<(NodeId, NodeId), Time>,
-    /// Processes that have yet to wake, each with the machine whose address it had.
-    frozen: Vec<(usize, Process)>,
+    /// Each `expel --dead` that is under way: its machine, whom it names, and when it ends.
+    accusations: Vec<(usize, NodeId, Time)>,
     /// Nodes that have crashed, each with when an operator will say so.
     untold_deaths: Vec<(Time, NodeId)>,
     /// When each member last had no room for each group that was short.
@@ -219,7 +231,12 @@ impl Trial {
         if options.slow {
             shape.slow = (0..shape.machines).filter(|_| rng.u8(..3) == 0).collect();
         }
-        let mut cluster = Cluster::new(rng.u64(..), shape.machines, shape.settings.clone());
+        let mut voters = Voters::Arbiters(1);
+        if options.voters {
+            voters = [Voters::Arbiters(3), Voters::Hosts(3), Voters::Hosts(5)][rng.usize(..3)];
+            shape.faults.push((faults::Fault::LeaderFails, 6.0));
+        }
+        let mut cluster = Cluster::new(rng.u64(..), shape.machines, shape.settings.clone(), voters);
         cluster.has_disks = options.damage || options.slow;
         cluster.reports_stalls = options.slow;
         #[cfg(debug_assertions)]
@@ -242,7 +259,7 @@ impl Trial {
             steady: None,
             late_tries: FxHashMap::default(),
             cuts_met: FxHashMap::default(),
-            frozen: Vec::new(),
+            accusations: Vec::new(),
             untold_deaths: Vec::new(),
             lacked_room_at: FxHashMap::default(),
             calm_at: Time::ZERO,
@@ -253,7 +270,7 @@ impl Trial {
             no_strike_until: Time::ZERO,
             ambushes_left: if options.ambush { AMBUSHES } else { 0 },
         };
-        trial.log(format_args!("{:?}", trial.shape));
+        trial.log(format_args!("{voters:?}, {:?}", trial.shape));
         for machine in 0..trial.shape.machines {
             let rack = machine.checked_rem(trial.shape.racks);
             trial.cluster.machines[machine].rack = rack.map(|rack| rack.to_string());
@@ -375,7 +392,7 @@ impl Trial {
         for (id, worker) in &self.oracle.workers {
             ensure!(worker.throttled.is_empty(), Progress, "{id} is still throttled");
         }
-        for (id, group) in &self.cluster.registry.view.groups {
+        for (id, group) in &self.cluster.log.view.groups {
             ensure!(group.takes_puts(), Reclaimed, "the view still has {id:?}: {group:?}");
         }
         self.cluster.check_empty()?;
@@ -431,7 +448,7 @@ impl Trial {
             match &notice {
                 Notice::Renewed(_) | Notice::Leased { .. } => {}
                 Notice::ViewAfter(before) => {
-                    let view = &self.cluster.registry.view;
+                    let view = &self.cluster.log.view;
                     let expelled = before.members.keys().filter(|node| view.has_expelled(**node));
                     self.report.nodes_expelled += expelled.count() as u64;
                     self.report.groups_lost = view.lost.len() as u64;
@@ -465,7 +482,7 @@ impl Trial {
         }
         receivers.retain(|id| self.oracle.workers.contains_key(id));
         for receiver in receivers {
-            self.report_mailbox((receiver, self.cluster.registry.machine_of(receiver.node)));
+            self.report_mailbox((receiver, self.cluster.log.machine_of(receiver.node)));
         }
         if self.cluster.notices.is_empty() { Ok(()) } else { self.judge() }
     }
@@ -481,7 +498,6 @@ impl Trial {
         let Some((node, view)) = serving.map(|node| (node.id(), node.view().clone())) else {
             return self.judge();
         };
-        self.wake_the_replaced(machine, node)?;
         self.tell_of_deaths(machine);
         self.try_slow_peers(machine, &view);
         let keeps_nothing = view.groups.values().all(|group| !group.names(node));

@@ -1,0 +1,217 @@
+//! The thread: it gives `Control` packets and the time, and carries out what that asks for.
+//!
+//! Every node applies the same entries, so a panic here would come on them all, and end every store.
+//! It therefore ends only this thread. The node's lease then runs out, as if it had been cut off.
+
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, HashMap},
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, Mutex, mpsc},
+    time::Duration,
+};
+
+use moorings_control::{Config, Control, Halt, Output, Route};
+use moorings_shm::{READ_AWAKE_TIME_EVERY, boottime};
+use moorings_transport::{self as transport, ControlEvent, DialFailure, Transport};
+use tracing::{error, info, warn};
+
+use super::{Log, Order, Standing, Verdict};
+use crate::inbox::{Inbox, Input};
+
+/// Taken between two polls, so that a flood of packets holds up no timer.
+const MOST_ORDERS: usize = 256;
+
+const WARN_OF_NO_CLUSTER_AFTER: Duration = Duration::from_secs(3);
+
+thread_local! {
+    static IS_CONTROL: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether a panic on this thread must be left to unwind. Any other should end the process.
+pub fn survives_panic() -> bool {
+    IS_CONTROL.get()
+}
+
+pub struct Driver {
+    control: Control,
+    seeds: Seeds,
+    transport: Arc<Transport>,
+    inbox: Inbox,
+    standing: Arc<Mutex<Standing>>,
+    last: Standing,
+    commands: HashMap<u64, mpsc::Sender<Verdict>>,
+    last_command: u64,
+}
+
+/// The `--join` addresses, each with why its last dial failed, if it did.
+pub struct Seeds(BTreeMap<String, Option<DialFailure>>);
+
+impl Seeds {
+    pub fn new(config: &Config) -> Self {
+        Self(config.join.iter().map(|address| (address.clone(), None)).collect())
+    }
+
+    /// Says why, once most of the others refuse this node. Otherwise the fault may well be theirs.
+    fn note(
+        &mut self,
+        address: &str,
+        outcome: Result<(), DialFailure>,
+        includes_self: bool,
+    ) -> Option<String> {
+        let failure = outcome.err();
+        let last = std::mem::replace(self.0.get_mut(address)?, failure.clone());
+        let DialFailure { cause, is_refusal } = failure?;
+        if last.is_none() && !is_refusal {
+            info!("no node answers at {address} yet: {cause}");
+        }
+        let refusals = self.0.values().flatten().filter(|failure| failure.is_refusal).count();
+        (is_refusal && refusals * 2 > self.0.len() - usize::from(includes_self))
+            .then(|| format!("can't join the node at {address}: {cause}"))
+    }
+}
+
+impl Driver {
+    pub fn new(
+        control: Control,
+        seeds: Seeds,
+        transport: Arc<Transport>,
+        inbox: Inbox,
+        log: &Log,
+    ) -> Self {
+        let (standing, (last, commands, last_command)) = (log.standing.clone(), Default::default());
+        Self { control, seeds, transport, inbox, standing, last, commands, last_command }
+    }
+
+    pub(super) fn run(mut self, orders: mpsc::Receiver<Order>) {
+        IS_CONTROL.set(true);
+        moorings_shm::ask_for_short_turns();
+        if catch_unwind(AssertUnwindSafe(|| self.take_turns(&orders))).is_err() {
+            self.announce(Standing { has_failed: true, ..self.last.clone() });
+        }
+    }
+
+    fn take_turns(&mut self, orders: &mpsc::Receiver<Order>) {
+        self.note_status();
+        let mut warn_at = Some(boottime() + WARN_OF_NO_CLUSTER_AFTER);
+        loop {
+            self.poll();
+            if warn_at.take_if(|at| *at <= boottime()).is_some() && !self.last.status.has_cluster {
+                self.last.trouble().inspect(|trouble| warn!("{trouble}"));
+            }
+            // The wait does not count a suspension of the machine, and the timer does.
+            let rest = self.control.next_timer().saturating_sub(boottime());
+            let first = match orders.recv_timeout(rest.min(READ_AWAKE_TIME_EVERY)) {
+                Err(mpsc::RecvTimeoutError::Disconnected) => return,
+                first => first.ok(),
+            };
+            for order in first.into_iter().chain(orders.try_iter()).take(MOST_ORDERS) {
+                self.obey(order);
+            }
+        }
+    }
+
+    fn obey(&mut self, order: Order) {
+        let now = boottime();
+        match order {
+            Order::Wire(ControlEvent::Packet(from, packet)) => {
+                self.control.on_packet(now, route(from), &packet);
+            }
+            Order::Wire(ControlEvent::HungUp(from)) => self.control.on_hang_up(now, &route(from)),
+            // A node that has never had a cluster loses nothing by exiting.
+            Order::Wire(ControlEvent::Dialled { address, outcome }) => {
+                if !self.last.status.has_cluster
+                    && let Some(why) =
+                        self.seeds.note(&address, outcome, self.control.is_at_join_address())
+                {
+                    self.inbox.send(Input::Fail(why));
+                }
+            }
+            Order::Host(message) => self.control.on_host(now, message),
+            Order::Command(command, reply) => {
+                self.last_command += 1;
+                self.commands.insert(self.last_command, reply);
+                self.control.command(now, self.last_command, command);
+            }
+            Order::Resign => self.control.resign(now),
+            Order::BeginToStop => self.control.begin_to_stop(now),
+            Order::Look(look) => _ = self.control.table().map(look),
+        }
+    }
+
+    fn poll(&mut self) {
+        let mut for_host = Vec::new();
+        for output in self.control.poll(boottime()) {
+            match output {
+                Output::Send(to, packet) => {
+                    let to = match to {
+                        Route::Address(address) => transport::Route::Address(address),
+                        Route::Caller(number) => transport::Route::Caller(number),
+                    };
+                    self.transport.send_control(to, packet);
+                }
+                Output::Host(message) => for_host.push(Input::Log(message)),
+                Output::Done(id, verdict) => {
+                    // Whoever has the answer may look at once.
+                    self.note_status();
+                    self.commands.remove(&id).inspect(|reply| _ = reply.send(verdict));
+                }
+                Output::Changed => self.note_status(),
+            }
+        }
+        if self.is_in_doubt() != self.last.is_in_doubt {
+            self.note_status();
+        }
+        self.inbox.send_all(for_host);
+    }
+
+    fn note_status(&mut self) {
+        let (status, is_in_doubt) = (self.control.status(), self.is_in_doubt());
+        self.announce(Standing { status, is_in_doubt, has_failed: false });
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        self.control.table().is_some_and(|table| table.is_in_doubt)
+    }
+
+    fn announce(&mut self, standing: Standing) {
+        if standing == self.last {
+            return;
+        }
+        if let Some(halt @ Halt::Settings(_)) = &standing.status.halt {
+            self.inbox.send(Input::Fail(halt.to_string()));
+        } else {
+            log_change(&self.last, &standing);
+        }
+        self.standing.lock().expect("nothing panics under this lock").clone_from(&standing);
+        self.last = standing;
+        self.inbox.send(Input::LogChanged);
+    }
+}
+
+fn route(from: transport::Route) -> Route {
+    match from {
+        transport::Route::Address(address) => Route::Address(address),
+        transport::Route::Caller(number) => Route::Caller(number),
+    }
+}
+
+fn log_change(old: &Standing, new: &Standing) {
+    let (before, now) = (&old.status, &new.status);
+    // A joiner has no leader for a moment, which is no news.
+    match new.trouble().filter(|trouble| old.trouble().as_ref() != Some(trouble)) {
+        Some(trouble) if new.has_halted() => error!("{trouble}"),
+        Some(trouble) if before.has_cluster || now.stranger.is_some() => warn!("{trouble}"),
+        _ => {}
+    }
+    if let Some(leader) = now.leader.as_ref().filter(|_| before.leader != now.leader) {
+        info!("the log's leader is {leader}");
+    }
+    if before.voters != now.voters {
+        let voters = Vec::from_iter(now.voters.iter().map(ToString::to_string));
+        info!("the log's voters are {}", voters.join(", "));
+    }
+    if before.recoveries != now.recoveries && before.has_cluster {
+        warn!("the log has been recovered");
+    }
+}

@@ -69,6 +69,9 @@ impl Oracle {
         };
         if members.keys().filter(is_cut).count() * 2 > members.len() {
             self.parted_during.entry(node).or_insert(now..now).end = now;
+            if members.contains_key(&node) && self.was_stranded(cluster, &cluster.log.view, node) {
+                self.overdue_at.insert(node, now);
+            }
         } else {
             self.parted_during.remove(&node);
         }
@@ -114,7 +117,9 @@ impl Oracle {
         renewed: Time,
     ) -> Verdict {
         let now = cluster.now;
-        if self.is_lost(node) || self.was_stranded(cluster, view, node) {
+        // The members can change between the beat that strands it and its hearing of that.
+        let was_overdue = self.overdue_at.get(&node) > self.leased_at.get(&node);
+        if self.is_lost(node) || was_overdue || self.was_stranded(cluster, view, node) {
             return Ok(());
         }
         let machine = cluster.log.machine_of(node);

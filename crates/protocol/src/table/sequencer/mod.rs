@@ -75,6 +75,9 @@ impl Sequencer {
         }
         let mut entries = self.take_batches();
         let beat = self.beats.poll(now, table, || self.orders.accused(now));
+        // Its silence is counted in beats, so it starts at the last one that heard the node.
+        let heard = beat.iter().flat_map(|beat| beat.heard.keys());
+        heard.for_each(|node| self.orders.note_life(now, *node));
         let marked = beat.iter().flat_map(|beat| &beat.marked);
         marked.for_each(|node| self.views.decide(Change::Expel(*node)));
         let view = self.views.poll(now, table, || self.orders.take_due());

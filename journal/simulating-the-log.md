@@ -48,6 +48,14 @@ was a suspension, and a node may be struck only if it has not been heard for 1.5
     `--slow` counted a sound copy as lost. I first blamed the new rule for an isolated owner, which was innocent.
   - A reboot that the voters could not spare became a pause, and the operator called that live host dead for ever.
 
+- **A node could be struck 1.5 s after the last beat that heard it** (seed 1491), where the design says 2 s. Its silence now starts at that beat.
+- The oracle judged a stranded host by the members of the moment, which can change before the host hears of its stranding: 6 of some 26,000 seeds.
+
+## Still open
+
+Seed 1076 with `--ambush` expels a host after a cut of 24 s. Its only peer had been paused, so nobody had answered it for 30 s when two hosts
+joined from which it was cut off. A stranded host counts its time from the last answer, and should count from the joins. No value is lost.
+
 ## What it costs
 
 100 seeds of `--aimed --tight` took 74 s of processor time, against 22 s before, on a busy machine. Most is in a few

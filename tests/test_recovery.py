@@ -134,7 +134,9 @@ def test_a_value_whose_keepers_are_expelled_is_unavailable_and_then_whole(start,
     value.assert_is_back()
 
 
-def test_a_pickle_whose_second_handle_is_unavailable_keeps_both_for_a_retry_of_its_use(start, connect):
+def test_a_pickle_whose_second_handle_is_unavailable_keeps_both_for_a_retry_of_its_use(
+    start, connect
+):
     cluster = start(5, expel_after=EXPEL_AFTER_SECONDS)
     second = Saved.put(connect(cluster.nodes[0]), MB)
     away = keepers(second.handle, cluster)

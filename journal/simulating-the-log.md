@@ -53,8 +53,10 @@ was a suspension, and a node may be struck only if it has not been heard for 1.5
 
 ## Still open
 
-Seed 1076 with `--ambush` expels a host after a cut of 24 s. Its only peer had been paused, so nobody had answered it for 30 s when two hosts
-joined from which it was cut off. A stranded host counts its time from the last answer, and should count from the joins. No value is lost.
+- [Bug 1810](bug-1810-a-cut-beside-a-paused-peer.md): a cut of 24 s expelled a host.
+- In seed 20 with `--voters`, the last member was draining, and gave its vote to a host that had left the view. If that host stops, the log ends. The trial
+  no longer sends the last voter away, so nothing tests this.
+- A trial that ends with no verdict on progress may hide a wrong choice of voters. Seeds 389, 620 and 869 end so. Each has a voter's death within a swap, or just before one.
 
 ## What it costs
 

@@ -214,7 +214,8 @@ def test_of_two_of_the_guides_saves_that_begin_together_one_is_made(a, tmp_path)
 
 def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():
     python = "".join(file.read_text() for file in ROOT.glob("tests/*.py"))
-    rust = "".join(file.read_text() for file in ROOT.glob("crates/*/tests/**/*.rs"))
+    files = [*ROOT.glob("crates/*/tests/**/*.rs"), *ROOT.glob("testing/*/tests/**/*.rs")]
+    rust = "".join(file.read_text() for file in files)
     marked = re.findall(r'xfail\([^)]*reason="bug (\d+)"', python)
     marked += re.findall(r"/// .*[Bb]ug (\d+).*\n(?:///.*\n)*#\[test]\n#\[should_panic", rust)
     listed = re.findall(r"(?m)^\| \[(\d+)]\(journal/bug-", (ROOT / "README.md").read_text())

@@ -92,7 +92,7 @@ impl Host {
         match (input, &mut self.table) {
             (FromLog::Snapshot(new), Some(table)) if new.index < table.index => {}
             (FromLog::Snapshot(new), table) => {
-                *table = Some(*new);
+                (*table, self.upcoming_view) = (Some(*new), 0);
                 self.review_table(true);
                 self.events.push_back(HostEvent::Snapshot);
                 self.take_results();

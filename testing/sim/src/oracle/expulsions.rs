@@ -70,7 +70,7 @@ impl Oracle {
         if members.keys().filter(is_cut).count() * 2 > members.len() {
             self.parted_during.entry(node).or_insert(now..now).end = now;
             if members.contains_key(&node) && self.was_stranded(cluster, &cluster.log.view, node) {
-                self.overdue_at.insert(node, now);
+                self.overdue_at.insert(node, (now, members.keys().copied().collect()));
             }
         } else {
             self.parted_during.remove(&node);
@@ -118,7 +118,9 @@ impl Oracle {
     ) -> Verdict {
         let now = cluster.now;
         // The members can change between the beat that strands it and its hearing of that.
-        let was_overdue = self.overdue_at.get(&node) > self.leased_at.get(&node);
+        let was_overdue = self.overdue_at.get(&node).is_some_and(|(at, members)| {
+            Some(at) > self.leased_at.get(&node) && !members.iter().eq(view.members.keys())
+        });
         if self.is_lost(node) || was_overdue || self.was_stranded(cluster, view, node) {
             return Ok(());
         }
@@ -129,7 +131,12 @@ impl Oracle {
             renewing.fold(0, |set: Machines, (node, _)| set | 1 << cluster.log.machine_of(*node));
         let renewing = (renewing & !(1 << machine)).count_ones() as usize;
         // It answers no member whose join it has not read.
-        let has_stranger = self.joined_at.values().any(|at| *at > renewed);
+        let has_stranger = self.joined_at.values().any(|at| {
+            let hides_it = |t: &Trouble| {
+                t.machine == Some(machine) && t.stops_renewals && t.during.contains(at)
+            };
+            *at > renewed && self.troubles.iter().any(hides_it)
+        });
         let judges = (0..cluster.machines.len()).filter(|judge| *judge != machine);
         let unheard = judges.map(|judge| self.longest_unheard(cluster, node, judge, renewed)).max();
         ensure!(

@@ -114,8 +114,8 @@ pub struct Oracle {
     renewed_at: BTreeMap<NodeId, Time>,
     /// From the first to the last of its latest renewals in a row at which most members were cut off from it.
     parted_during: BTreeMap<NodeId, Range<Time>>,
-    /// The last of its renewals at which it had been stranded for long enough to be expelled.
-    overdue_at: BTreeMap<NodeId, Time>,
+    /// The last of its renewals at which it had been stranded for long enough to be expelled, and the members then.
+    overdue_at: BTreeMap<NodeId, (Time, Vec<NodeId>)>,
     values: FxHashMap<ValueId, values::Value>,
     /// The values that have a copy somewhere.
     stored: BTreeSet<ValueId>,

@@ -34,3 +34,9 @@ no longer excuses a missing entry. One planted flaw, `NoEpoch`, was no longer ca
 
 19,000 fresh seeds passed, in nine mixes of options. The new schedules made two of the simulator's fixed seeds fail, over damaged copies and not tickets. Both looked like a check that was known to be too strict, but one was
 [a promotion that could still have been taken back](suspicions.md#in-seed-100842-a-newcomer-whose-copy-has-just-gone-bad-replaces-a-good-keeper).
+
+## A stand-in that outlived its cluster
+
+A test that counts workers failed once, with one too many, and passed 120 times alone. I first suspected that a killed worker had gone unnoticed, but its values had been freed.
+A stand-in that is let go of keeps trying to spend its ticket. If its cluster had ended and the process joined another, it started a pools' worker there, which stayed.
+Plain pickles now give stand-ins too, which made that likelier. None is started in another cluster.

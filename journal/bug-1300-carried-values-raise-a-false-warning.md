@@ -6,7 +6,7 @@ With values of 20,000 bytes, which are not carried, there was no warning.
 
 **Found by.** A tester of the fix of [1042](bug-1042-status-counts-room-that-is-taken.md), which caused it.
 
-**Cause.** `SpareRoom::of`, in `crates/daemon/src/spare_room.rs`, looked only among a host's spares for what a repair would not need again. A copy that has carriers is no spare. So its pages counted as used, and as needed once more.
+**Cause.** `SpareRoom::of`, in `crates/daemon/src/store/spare_room.rs`, looked only among a host's spares for what a repair would not need again. A copy that has carriers is no spare. So its pages counted as used, and as needed once more.
 
 **Fix.** A carried copy is at hand for a repair, but only while its value is still in its group. It outlives that, and its id still names the group, so to count them all would bring back a missed warning.
 Only the keepers know. So if counting them all would change the warning, `status` asks those hosts what they carry, and then asks the keepers which of that they have.

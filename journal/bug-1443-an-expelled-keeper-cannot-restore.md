@@ -5,7 +5,7 @@ It kept a checkpoint, and logged that `moorings restore` should be run. That sai
 
 **Found by.** A tester of the operator's commands.
 
-**Cause.** `perform`, in `crates/daemon/src/operations.rs`, ran every command as a member.
+**Cause.** `perform`, in `crates/daemon/src/admin/operations/mod.rs`, ran every command as a member.
 
 **Fix.** A stalled host that its newest view still names can restore, if `--without` has every other member of that view. It writes back that view and its annals, and expels those members.
 It asks nobody, so the names are left unsettled. It then joins, and they are mended as they are when any absent keeper comes back. It first listens for members that it has never heard of ([bug 1541](bug-1541-an-outsider-restores-beside-a-member.md)).

@@ -4,7 +4,7 @@
 
 **Found by.** A tester of the operator's commands. It is the rest of [281](bug-281-status-hides-a-value-without-bytes.md).
 
-**Cause.** `add_names` and `holders`, in `crates/daemon/src/operations.rs`, went only by groups.
+**Cause.** `add_names` and `holders`, in `crates/daemon/src/admin/operations/mod.rs`, went only by groups.
 
 **Fix.** A keeper also names the published tickets that hold what it can't give. A name whose present edition has such a ticket is listed beside its value, as lost or unavailable. An edition that was replaced does not count.
 A keeper that is asked about one value says whether it has been called lost. `why` then says so, and `stored` is false.

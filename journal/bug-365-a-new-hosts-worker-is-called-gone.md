@@ -5,7 +5,7 @@
 
 **Found by.** [The check of every promise](promise-list.md) on 39e0266, once under load.
 
-**Cause.** A call that gives the id of a node which the view does not know waits for a newer view (`resolve_id` in `daemon/src/call_handler.rs`). When its time was up, `failures.rs` said `PeerGone`,
+**Cause.** A call that gives the id of a node which the view does not know waits for a newer view (`resolve_id` in `daemon/src/workers/call_handler.rs`). When its time was up, `failures.rs` said `PeerGone`,
 whether or not the node had read the registry since the call began. For `Call::Holder` it already said `Unavailable`. Under load the id had come through a file.
 
 **Fix.** The call raises `PeerGone` only if, since it began, the node has read a sound registry, and every member has then answered with no later view (`daemon/src/absence.rs`). Otherwise it raises `Unavailable`.

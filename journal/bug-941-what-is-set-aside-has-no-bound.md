@@ -6,7 +6,7 @@ If the two workers get different values, it takes 1.4 times. No fault is needed,
 
 **Found by.** A tester of the bound on memory. It is the cost of the fix for bug 342, and has the same cause as [bug 841](bug-841-set-aside-values-and-fetches-add-up.md).
 
-**Cause.** `plan_room`, in `crates/daemon/src/copies.rs`, moved every movable value of a postponed message from the store to the heap. Nothing counted those bytes against later arrivals.
+**Cause.** `plan_room`, in `crates/daemon/src/store/copies.rs`, moved every movable value of a postponed message from the store to the heap. Nothing counted those bytes against later arrivals.
 
 **Fix.** Bytes had to be set aside because their handoffs had been covered, so the bound is on that (`protocol/copies.rs`). A host *vouches* for at most 96 MiB of the values of held-back parcels, in its store or beside it, and the last 32 MiB of that only for enclosures.
 The handoffs of the rest are covered when their parcel is opened, or when they can be vouched for as they are set aside. Until then their senders keep them. So they are dropped in place of being set aside, and pulled again.

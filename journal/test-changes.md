@@ -184,7 +184,7 @@ We also tried moving in every case, as the real node does. Both seeds that we co
 With the narrower rule 85231's trace is the same line for line. That of 208099 changes at 46 s, before it got stuck, so its passing proves little. Two things do:
 with the rule switched on only from 67 s the old story is told and the repeats stop, and a test in [`network.rs`](../testing/sim/src/cluster/network.rs) plants a half-read frame, and fails without the rule.
 
-**A second reader, against `crates/daemon/src/links.rs`: as strict, and no more forgiving in any way that matters.** For an accepted connection the real rule comes to just this exception,
+**A second reader, against `crates/daemon/src/peers/links.rs`: as strict, and no more forgiving in any way that matters.** For an accepted connection the real rule comes to just this exception,
 with the same second. The simulated node moves in fewer cases, and its way back still suffers every cut and mishap. No oracle, limit or seed changed. It is kinder in two small ways, and neither can hide a stuck link.
 Its second runs from the first write, not from the end of a handshake. And it dials where a real node would use the peer's connection, which can give that peer a fresh one up to 2 s before a real stall would.
 As with seed 273354, a kept seed need not tell its old story any more. This verdict is from reading: the reader ran no seeds.

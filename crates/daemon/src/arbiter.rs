@@ -12,12 +12,11 @@ use moorings_transport::{Peer, Transport};
 
 use crate::{
     Config, Stopper,
-    asking::ANSWER_WITHIN,
+    admin::{asking::ANSWER_WITHIN, survey::Question},
     control::{Log, RESIGN_WITHIN},
     inbox::{Answer, Inbox, Input},
     listener::Listener,
     startup,
-    survey::Question,
 };
 
 /// What an arbiter calls itself when it puts a question to members. No member has this id.

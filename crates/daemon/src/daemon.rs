@@ -20,14 +20,16 @@ use tracing::warn;
 
 use crate::{
     Config,
-    allocator::{self, Allocator},
-    copies::Copies,
     dispatcher::Dispatcher,
     inbox::{Inbox, Input, Stopper},
     listener::Listener,
     poller::{Poller, Source},
-    spills::Spills,
     startup,
+    store::{
+        allocator::{self, Allocator},
+        copies::Copies,
+        spills::Spills,
+    },
 };
 
 const MOST_EVENTS: usize = 256;

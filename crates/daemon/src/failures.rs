@@ -6,7 +6,11 @@ use bytesize::ByteSize;
 use moorings_ipc::{Call, Failure, FailureKind as Kind, Outcome};
 use moorings_protocol::{Host, Reason, TicketKind, WorkerId, naming::NotClaimed, published};
 
-use crate::{calls::Waiting, copies::Copies, report::holder_id, workers::Workers};
+use crate::{
+    report::holder_id,
+    store::copies::Copies,
+    workers::{Workers, calls::Waiting},
+};
 
 /// How many holders of each value a `StoreFull` names.
 const NAMED: usize = 3;

@@ -11,8 +11,8 @@ use moorings_ipc::{Failure, Outcome};
 use moorings_protocol::{Change, NodeId, SentMail, View, table::FromLog};
 
 use crate::{
-    commander::Commander, names::Claim, poller::Source, spills::DiskEvent, survey::Question,
-    workers::Attached,
+    admin::survey::Question, commander::Commander, control::names::Claim, poller::Source,
+    store::spills::DiskEvent, workers::Attached,
 };
 
 pub enum Input {

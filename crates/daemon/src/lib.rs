@@ -7,46 +7,21 @@
 //! `daemon` sleeps and `dispatcher` takes a turn. Each other module has one type that owns its state,
 //! and knows nothing of those two.
 
-mod allocator;
+mod admin;
 mod arbiter;
-mod asking;
-mod call_handler;
-mod calls;
 mod commander;
 mod control;
-mod copies;
 mod daemon;
-mod dial_backs;
 mod dispatcher;
 mod failures;
-mod heirs;
 mod inbox;
-mod links;
 mod listener;
-pub mod memory;
-mod mends;
-mod name_calls;
-mod names;
-mod operations;
-mod out_of_reach;
 mod pacing;
 mod peers;
 mod poller;
-mod precedence;
-mod questions;
-mod reading;
-mod repairs;
 pub mod report;
-mod session;
-mod spare_room;
-mod spill_order;
-mod spills;
 mod startup;
-mod steering;
-mod stops;
-mod survey;
-mod waker;
-mod watches;
+mod store;
 mod workers;
 
 use std::{net::SocketAddr, path::PathBuf};
@@ -57,6 +32,7 @@ pub use daemon::Daemon;
 pub use inbox::Stopper;
 use moorings_protocol::Settings;
 pub use moorings_shm::janitor::run as run_janitor;
+pub use store::memory;
 
 #[derive(Clone, Copy)]
 pub enum Start {

@@ -26,12 +26,14 @@ use tracing::warn;
 
 use crate::{
     Config,
+    admin::operations,
     commander::Commander,
-    control::Log,
+    control::{
+        Log,
+        names::{Claim, LOG_WAIT},
+    },
     failures::{not_a_member, refused},
     inbox::{Inbox, Input},
-    names::{Claim, LOG_WAIT},
-    operations,
     workers::{Newcomer, mailbox_body_bytes},
 };
 

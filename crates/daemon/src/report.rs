@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use moorings_protocol::{Holder, NodeId, WorkerId};
 use serde::{Deserialize, Serialize};
 
-use crate::spare_room::SpareRoom;
+use crate::store::spare_room::SpareRoom;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Status {

@@ -28,62 +28,46 @@
 
 #![forbid(unsafe_code)]
 
-mod ahead;
+mod collections;
 mod context;
-mod copies;
 mod deadline;
-mod dense;
 mod event;
 #[cfg(test)]
 mod fixture;
-mod group_set;
-mod held_tickets;
 mod holder;
 mod host;
 mod keeper;
-mod lease;
-mod link;
 mod mail;
 mod membership;
-mod message;
 pub mod naming;
 mod node;
-mod placement;
-mod probes;
 pub mod published;
 mod puts;
-mod reach;
-mod rejoin;
-mod reopening;
+mod replication;
 mod settings;
-mod silence;
 pub mod table;
-mod ticket_calls;
-mod timing;
-mod view;
+mod tickets;
 pub mod wire;
-mod wishes;
-mod withdrawals;
 
-pub use ahead::RUN;
+pub use collections::ahead::RUN;
 pub use event::{Event, Misuse, Outcome, Purpose, Reason};
-pub use group_set::GroupSet;
 pub use holder::{Holder, LocalHold};
 pub use host::{Host, HostEvent, SentMail, Traffic};
 pub use keeper::Store;
-pub use link::LinkError;
 pub use membership::Mismatch;
-pub use message::{
-    Content, EntryKey, ListUpdate, Message, Parcel, Term, TicketEntry, TicketOp, TicketPage,
-};
+pub use membership::reach::Health;
+pub use membership::silence::Silence;
 pub use moorings_types::*;
 pub use node::{Census, Description, Listing, Missing, NODE_ITSELF, Node};
 pub use puts::LONG_PUT_BYTES;
-pub use reach::Health;
+pub use replication::group_set::GroupSet;
+pub use replication::view::{Change, Group, Member, Profile, Step, View};
 pub use settings::{Flaw, Settings};
-pub use silence::Silence;
 pub use table::Objection;
-pub use view::{Change, Group, Member, Profile, Step, View};
+pub use wire::link::LinkError;
+pub use wire::message::{
+    Content, EntryKey, ListUpdate, Message, Parcel, Term, TicketEntry, TicketOp, TicketPage,
+};
 
 /// A moment, as the time since any fixed origin on a clock that runs on while the host sleeps.
 pub type Time = std::time::Duration;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::timing::Timing;
+use crate::membership::timing::Timing;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Settings {

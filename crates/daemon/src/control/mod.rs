@@ -2,7 +2,9 @@
 //!
 //! It has a thread of its own, so that a busy loop delays no vote. All its decisions are `Control`'s.
 
+pub mod names;
 mod standing;
+pub mod stops;
 mod thread;
 
 use std::{

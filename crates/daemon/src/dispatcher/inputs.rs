@@ -7,12 +7,14 @@ use moorings_transport as transport;
 
 use super::{Dispatcher, steps::Step};
 use crate::{
-    asking::ANSWER_WITHIN,
+    admin::{
+        asking::ANSWER_WITHIN,
+        operations,
+        survey::{self, Question},
+    },
     inbox::{Answer, Input},
-    operations,
     pacing::Share,
     peers,
-    survey::{self, Question},
 };
 
 impl Dispatcher {

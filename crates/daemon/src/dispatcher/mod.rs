@@ -26,21 +26,15 @@ use tracing::warn;
 use self::steps::Step;
 use crate::{
     Config,
-    call_handler::CallHandler,
-    calls::Calls,
-    control::Log,
-    copies::Copies,
-    dial_backs::DialBacks,
+    admin::questions::Questions,
+    control::{Log, names::Names},
     failures,
-    heirs::Heirs,
     inbox::Input,
-    links::Links,
-    names::Names,
     pacing::{Rest, Share},
+    peers::{dial_backs::DialBacks, links::Links, slow_peers::Steering},
     poller::{Poller, Source},
-    questions::Questions,
-    steering::Steering,
-    workers::Workers,
+    store::copies::Copies,
+    workers::{Workers, call_handler::CallHandler, calls::Calls, inherited_pins::Heirs},
 };
 
 /// How often anything that waits is looked at again.

@@ -7,7 +7,7 @@ use moorings_protocol::{
 };
 
 use super::{Dispatcher, steps::Step};
-use crate::{calls::CallKey, failures};
+use crate::{failures, workers::calls::CallKey};
 
 impl Dispatcher {
     /// Sees each of the host's events, before any other part does.

@@ -5,7 +5,7 @@ use moorings_protocol::{Body, Misuse, RUN, WorkerId};
 use smallvec::SmallVec;
 
 use super::{Dispatcher, steps::Step};
-use crate::{pacing::Share, session::Staged};
+use crate::{pacing::Share, workers::session::Staged};
 
 impl Dispatcher {
     pub(super) fn on_worker_socket(&mut self, worker: WorkerId) {

@@ -8,7 +8,7 @@ use moorings_ipc::Request;
 use moorings_protocol::{LinkError, Misuse, Node, NodeId, ValueId, WorkerId, wire::Frame};
 
 use super::Dispatcher;
-use crate::{calls::CallKey, inbox::Input, links::Reading};
+use crate::{inbox::Input, peers::links::Reading, workers::calls::CallKey};
 
 /// Anything that may give the protocol an input.
 pub(super) enum Step<'a> {

@@ -26,9 +26,11 @@ pub(crate) use self::entries::{Entries, HoldKind};
 pub use self::entries::{Holder, LocalHold};
 use crate::{
     Flaw, GroupId, Handle, ListUpdate, Message, NodeId, Table, ValueId, View,
-    ahead::{RUN, read_ahead, run_at},
+    collections::{
+        ahead::{RUN, read_ahead, run_at},
+        dense::DenseTable,
+    },
     context::{Context, Signal},
-    dense::DenseTable,
 };
 
 /// A handoff as its receiver knows it: the sending node, and its number on that link.

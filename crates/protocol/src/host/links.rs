@@ -4,9 +4,11 @@ use super::{Host, HostEvent, TURNS};
 use crate::{
     Event, Flaw, LinkError, Message, NodeId,
     context::QUEUE_KEPT,
-    link::{Link, Place},
-    reach::LOOK_EVERY,
-    wire::Frame,
+    membership::reach::LOOK_EVERY,
+    wire::{
+        Frame,
+        link::{Link, Place},
+    },
 };
 
 /// Every frame that is not a worker's parcel, bare acknowledgements included.

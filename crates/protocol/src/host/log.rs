@@ -5,10 +5,12 @@ use std::{sync::Arc, time::Duration};
 use super::{Host, HostEvent, TURNS};
 use crate::{
     Change, Event, Flaw, Node, NodeId, Time, View,
-    membership::Finding,
-    reach::{LOOK_EVERY, Reach, suspects},
+    membership::{
+        Finding,
+        reach::{LOOK_EVERY, Reach, suspects},
+    },
+    replication::wishes::Wishes,
     table::{Entry, FromLog, Objection, Op, OpId, ReadId, Table, ToLog},
-    wishes::Wishes,
 };
 
 /// The feed brings entries this often anyway.

@@ -17,13 +17,10 @@ pub use links::{SentMail, Traffic};
 
 use crate::{
     Event, Flaw, Mismatch, Node, NodeId, Profile, Settings, Store, TicketId, Time, ValueId, View,
-    link::Link,
-    membership::Membership,
-    probes::Probes,
-    reach::Reach,
-    reopening::Reopening,
+    membership::{Membership, probes::Probes, reach::Reach},
+    replication::{reopening::Reopening, wishes::Wishes},
     table::{Effect, OpId, OpResult, Proposer, ReadId, Table, ToLog},
-    wishes::Wishes,
+    wire::link::Link,
 };
 
 /// Peers take turns within the window, so that bookkeeping never comes in one burst.

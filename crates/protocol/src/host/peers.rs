@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, time::Duration};
 use super::Host;
 use crate::{
     Health, Message, Node, NodeId, Time,
-    link::Link,
-    reach::{LOOK_EVERY, Progress},
+    membership::reach::{LOOK_EVERY, Progress},
+    wire::link::Link,
 };
 
 impl Host {

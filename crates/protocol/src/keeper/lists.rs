@@ -10,9 +10,11 @@ use std::{collections::BTreeMap, time::Duration};
 use super::holder_list::HolderList;
 use crate::{
     Flaw, GroupId, Holder, ListUpdate, NodeId, ValueId,
-    ahead::{read_ahead, run_at},
+    collections::{
+        ahead::{read_ahead, run_at},
+        dense::DenseTable,
+    },
     context::Context,
-    dense::DenseTable,
 };
 
 #[derive(Clone, Debug, Default, Hash)]

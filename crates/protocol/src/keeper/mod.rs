@@ -45,8 +45,7 @@ use crate::{
     Change, EntryKey, Event, Flaw, Group, GroupId, Handle, Health, Holder, ListUpdate, Message,
     NodeId, Purpose, Table, Term, TicketId, TicketOp, TicketPage, Time, ValueId,
     context::{Context, Signal},
-    ticket_calls::Withdrawal,
-    withdrawals::Share,
+    tickets::{calls::Withdrawal, withdrawals::Share},
 };
 
 /// How long an owner remembers that a member had no room for a group.

@@ -17,7 +17,7 @@ use std::{collections::BTreeMap, time::Duration};
 use crate::{
     Flaw, Group, Health, NodeId, Step, Time,
     context::Context,
-    placement::{MOST_GROUPS_PER_NODE, Placement},
+    replication::placement::{MOST_GROUPS_PER_NODE, Placement},
 };
 
 /// While every member is full, each is tried again this often. A try costs a view and some copying.

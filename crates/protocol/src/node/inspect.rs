@@ -5,7 +5,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Description, Node};
-use crate::{Handle, Holder, LocalHold, NodeId, TicketId, ValueId, copies::keepers_to_ask};
+use crate::{
+    Handle, Holder, LocalHold, NodeId, TicketId, ValueId, replication::copies::keepers_to_ask,
+};
 
 /// A member that has not answered the caller, so that another keeper must describe its groups.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

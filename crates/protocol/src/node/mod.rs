@@ -19,14 +19,12 @@ use crate::{
     Change, Content, Event, Flaw, Handle, Health, Holder, Message, NodeId, Parcel, Settings, Store,
     Time, ValueId, View, WorkerId,
     context::{Context, Signal},
-    copies::Copies,
-    held_tickets::HeldTickets,
     holder::{HoldKind, Holdings},
     keeper::Keeper,
     mail::Mail,
     puts::Puts,
-    ticket_calls::TicketCalls,
-    withdrawals::Withdrawals,
+    replication::copies::Copies,
+    tickets::{calls::TicketCalls, held::HeldTickets, withdrawals::Withdrawals},
 };
 
 #[derive(Clone, Debug, Hash)]

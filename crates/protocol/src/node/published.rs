@@ -6,7 +6,7 @@
 use super::Node;
 use crate::{
     CallId, Handle, Message, Misuse, NodeId, Reason, Term, Ticket, TicketId, TicketKind, ValueId,
-    WorkerId, published::KeepersTask, ticket_calls::Goal,
+    WorkerId, published::KeepersTask, tickets::calls::Goal,
 };
 
 /// The index in the [`crate::Event::Done`] of a call that no worker made. No worker has it.

@@ -17,7 +17,10 @@ use super::{
 use crate::{
     CallId, Event, GroupId, Host, HostEvent, NODE_ITSELF, NodeId, Settings, TicketId, Time,
     WorkerId,
-    table::{self, OpId, ReadId, published::Effect, published::Op, published::OpResult},
+    table::{
+        self, OpId, ReadId,
+        published::{Effect, Op, OpResult},
+    },
 };
 
 /// Two sweeps, any lingering and the frees that follow must fit in the 15 s of promise 5.

@@ -28,7 +28,7 @@ use crate::{
     Change, Event, Group, GroupId, Handle, Health, Holder, NodeId, Outcome, Reason, Time, ValueId,
     context::{CallKey, Context, Signal, calls_of},
     holder::HoldKind,
-    placement::{GROUPS_PER_NODE, MOST_GROUPS_PER_NODE, Placement},
+    replication::placement::{GROUPS_PER_NODE, MOST_GROUPS_PER_NODE, Placement},
 };
 
 #[derive(Clone, Debug, Default, Hash)]

@@ -14,7 +14,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, View, timing::Timing};
+use crate::{NodeId, View, membership::timing::Timing};
 
 /// When a renewal was sent, in milliseconds on its sender's own clock, which counts pauses.
 pub type Stamp = u64;

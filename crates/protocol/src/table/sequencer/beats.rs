@@ -15,8 +15,8 @@ use std::{
 use super::opinions::Poll;
 use crate::{
     Flaw, NodeId, Settings, Time,
+    membership::timing::Timing,
     table::{Beat, Renewal, Stamp, Standing, Table},
-    timing::Timing,
 };
 
 /// The least time between two beats, however many nodes wait for one.

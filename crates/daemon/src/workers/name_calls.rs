@@ -1,6 +1,6 @@
 //! Answers the calls that look for a worker, or are about a published name.
 //!
-//! None of them polls. Each waits in [`Calls`](crate::calls::Calls) under the read, the name or the change
+//! None of them polls. Each waits in [`Calls`](crate::workers::calls::Calls) under the read, the name or the change
 //! that will let it go on.
 
 use moorings_ipc::{Address, Call, Failure, Holder, Outcome, PublishedCall, check_published_name};
@@ -12,9 +12,11 @@ use moorings_protocol::{
 use moorings_shm::boottime;
 
 use crate::{
-    call_handler::CallHandler,
-    calls::{CallKey, Waiting},
     failures,
+    workers::{
+        call_handler::CallHandler,
+        calls::{CallKey, Waiting},
+    },
 };
 
 impl CallHandler<'_> {

@@ -20,14 +20,16 @@ use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
 use crate::{
-    allocator::Allocator,
-    mends::Mends,
     peers,
-    precedence::{Claimant, Request},
-    reading::Reading,
-    repairs::{Repairs, Start},
-    spill_order::Rank,
-    spills::{DiskEvent, Spills},
+    store::{
+        allocator::Allocator,
+        precedence::{Claimant, Request},
+        reading::Reading,
+        refetches::Mends,
+        repairs::{Repairs, Start},
+        spill_order::Rank,
+        spills::{DiskEvent, Spills},
+    },
 };
 
 /// The owner of a short put is told that it is being pulled only once that has taken this long, and only

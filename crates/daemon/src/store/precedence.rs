@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use moorings_protocol::{Time, ValueId};
 
-use crate::calls::CallKey;
+use crate::workers::calls::CallKey;
 
 /// A claim lapses unless this share of what it lacks comes free in this time.
 const GAIN_SHARE: u64 = 8;

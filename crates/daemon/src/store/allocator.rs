@@ -16,8 +16,10 @@ use moorings_shm::{
 
 use crate::{
     Config,
-    memory::Limits,
-    precedence::{Claimant, Precedence, Request},
+    store::{
+        memory::Limits,
+        precedence::{Claimant, Precedence, Request},
+    },
 };
 
 /// A put or a backup that has waited this long no longer counts the room of what is still arriving.

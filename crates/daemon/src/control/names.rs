@@ -11,7 +11,7 @@ use moorings_protocol::{
 use moorings_shm::{awake_time, boottime};
 use rustc_hash::FxHashMap;
 
-use crate::{commander::Commander, failures, watches::Watches};
+use crate::{commander::Commander, failures, workers::watches::Watches};
 
 /// How long a call that needs only the log tries for.
 pub const LOG_WAIT: Duration = Duration::from_secs(10);

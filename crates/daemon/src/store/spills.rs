@@ -28,8 +28,10 @@ use tracing::{info, warn};
 use crate::{
     Config,
     inbox::{Inbox, Input},
-    reading::Reading,
-    spill_order::{Rank, SpillOrder},
+    store::{
+        reading::Reading,
+        spill_order::{Rank, SpillOrder},
+    },
 };
 
 /// Each has one chunk in flight. Reads have threads of their own, so that none queues behind a write.

@@ -1,5 +1,13 @@
 //! This host's workers: their sessions, their forked children, and who has fallen silent.
 
+pub mod call_handler;
+pub mod calls;
+pub mod inherited_pins;
+pub mod name_calls;
+pub mod session;
+pub mod waker;
+pub mod watches;
+
 use std::{
     collections::VecDeque,
     io,
@@ -17,12 +25,16 @@ use tokio::sync::watch;
 use tracing::warn;
 
 use crate::{
-    control::with_trouble,
-    heirs::Heirs,
+    control::{
+        stops::{Stops, Verdict},
+        with_trouble,
+    },
     poller::{Poller, Source},
-    session::{PinUse, Session, Staged},
-    stops::{Stops, Verdict},
-    waker::Waker,
+    workers::{
+        inherited_pins::Heirs,
+        session::{PinUse, Session, Staged},
+        waker::Waker,
+    },
 };
 
 /// Senders are throttled once this much of long bodies waits for a worker, or this share of a

@@ -15,7 +15,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, GroupId, GroupSet, NodeId, Settings, ValueId, placement};
+use crate::{ClusterId, GroupId, GroupSet, NodeId, Settings, ValueId, replication::placement};
 
 /// How many view numbers, node ids and group ids a recovery skips, if it may have lost entries.
 const IDS_SKIPPED: u32 = 1 << 16;

@@ -8,7 +8,7 @@ use moorings_protocol::{Host, NodeId, ValueId};
 use moorings_transport::{Stopwatch, Transport};
 use rustc_hash::FxHashMap;
 
-use crate::calls::{CallKey, Calls};
+use crate::workers::calls::{CallKey, Calls};
 
 pub struct Steering {
     transport: Arc<Transport>,

@@ -3,6 +3,9 @@
 //! The length has a check of its own so that a damaged one is noticed at once, and not after
 //! waiting for bytes that will never come.
 
+pub(crate) mod link;
+pub(crate) mod message;
+
 use moorings_types::append;
 use serde::{Deserialize, Serialize};
 

@@ -1,5 +1,9 @@
 //! From the protocol's ids to the transport's addresses.
 
+pub mod dial_backs;
+pub mod links;
+pub mod slow_peers;
+
 use moorings_protocol::{Host, NodeId};
 use moorings_transport::{Lane, Peer, Transport};
 

@@ -15,11 +15,10 @@ use serde::de::IgnoredAny;
 
 use super::{Cluster, POLL_INTERVAL, Result};
 use crate::{
-    asking,
+    admin::{asking, survey::Question},
     commander::Commander,
     failures::{not_a_member, refused},
     report::Expulsion,
-    survey::Question,
 };
 
 /// How long a host that is said to be dead has to stop showing signs of life, and how long the log

@@ -23,19 +23,21 @@ use serde_json::json;
 
 pub use self::draining::unreachable_targets;
 use crate::{
+    admin::{
+        asking::{self, Answers},
+        out_of_reach::{Held, Reach},
+        survey::{Cancellation, Question, Share, Topic},
+    },
     arbiter::NOBODY,
-    asking::{self, Answers},
     commander::Commander,
     control::Log,
     failures::{not_a_member, refused},
     inbox::{Inbox, Input},
-    out_of_reach::{Held, Reach},
     report::{
         AbsentKeeper, BrokenPair, Counts, HolderKind, Holding, HostStatus, Inventory, Member,
         OutOfReach, PAGE, Repair, Roll, Status, Ticket, Value, Why, page_of, walled_off_pairs,
     },
-    spare_room,
-    survey::{Cancellation, Question, Share, Topic},
+    store::spare_room,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

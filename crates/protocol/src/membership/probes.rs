@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{NodeId, Settings, Time, View, reach::patience};
+use crate::{NodeId, Settings, Time, View, membership::reach::patience};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Probes {

@@ -9,14 +9,14 @@ use moorings_protocol::{
 use moorings_shm::Blob;
 
 use crate::{
-    allocator::RoomRequest,
-    calls::{CallKey, Calls, NextPut, ROOM_WAIT, Waiting},
-    copies::Copies,
-    failures,
-    names::Names,
-    peers,
-    session::PinUse,
-    workers::Workers,
+    control::names::Names,
+    failures, peers,
+    store::{allocator::RoomRequest, copies::Copies},
+    workers::{
+        Workers,
+        calls::{CallKey, Calls, NextPut, ROOM_WAIT, Waiting},
+        session::PinUse,
+    },
 };
 
 /// A new call for room first has the older ones tried, until this many have been refused.

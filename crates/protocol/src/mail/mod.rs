@@ -16,7 +16,7 @@ use crate::{
     Content, Event, Flaw, Message, NodeId, Outcome, Parcel, Reason, ValueId, WorkerId,
     context::{CallKey, Context, Signal, calls_of},
     holder::HoldKind,
-    withdrawals::Share,
+    tickets::withdrawals::Share,
 };
 
 /// While a receiver has this many parcels held back, a sender that adds one is deferred.

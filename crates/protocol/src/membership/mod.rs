@@ -5,11 +5,16 @@
 //! - A host resigns only once it has ended its workers, and joins again only once that is in the view.
 //! - It names as its predecessors only stores that its first read of the log showed at its own seat.
 
+pub mod lease;
+pub mod probes;
+pub mod reach;
+pub mod rejoin;
+pub mod silence;
+pub mod timing;
+
 use crate::{
     Flaw, NodeId, Profile, Settings, Time, View,
-    lease::Lease,
-    reach::Reach,
-    rejoin::Rejoin,
+    membership::{lease::Lease, reach::Reach, rejoin::Rejoin},
     table::{Join, Renewal, Request, Table},
 };
 

@@ -19,8 +19,8 @@ use moorings_shm::{Blob, Fence, NodeSession, PinIds, PinTable, Wake, socket, sto
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
-use crate::{
-    heirs::{Lot, Pinned},
+use crate::workers::{
+    inherited_pins::{Lot, Pinned},
     waker::Waker,
 };
 

@@ -11,7 +11,7 @@ use moorings_shm::Usage;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{copies::Copies, spills::Spills};
+use crate::store::{copies::Copies, spills::Spills};
 
 const LEAST_PAGE_BYTES: u64 = 4096;
 const LEAST_SLOT_BYTES: u64 = 64;

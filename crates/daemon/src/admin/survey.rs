@@ -11,13 +11,11 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    copies::Copies,
     report::{
         Counts, HolderKind, Holding, HostStatus, Inventory, Member, PAGE, SilentWorker, Ticket,
         Value, holder_id, page_of,
     },
-    spare_room::SpareRoom,
-    spills::Spills,
+    store::{copies::Copies, spare_room::SpareRoom, spills::Spills},
     workers::Workers,
 };
 

@@ -9,8 +9,8 @@ use moorings_protocol::{Missing, NodeId};
 use serde::de::DeserializeOwned;
 
 use crate::{
+    admin::survey::Question,
     inbox::{Inbox, Input},
-    survey::Question,
 };
 
 /// For a member that lives. `top` waits 8 s, and the commands 15 s, in which they may ask twice.

@@ -1,0 +1,8 @@
+//! Where values live: the view and its groups, choosing keepers, and having the bytes here.
+
+pub mod copies;
+pub mod group_set;
+pub mod placement;
+pub mod reopening;
+pub mod view;
+pub mod wishes;

@@ -6,16 +6,14 @@
 import argparse
 import json
 import os
-import secrets
 import shutil
 import statistics
-import subprocess
 import sys
 from importlib.metadata import version
 from pathlib import Path
 
-from compare import HERE, HOSTS, ROOT, last_line_of
 from draw import draw_sizes
+from launch import HOSTS, ROOT, network, run_pair
 
 SYSTEMS = ("moorings", "aimed", "ray", "mpi", "sockets")
 KINDS = {
@@ -23,37 +21,20 @@ KINDS = {
     "rested": "after 6 s of rest",
     "first": "first of a new cluster",
 }
-CONGESTION_CONTROL = Path("/proc/sys/net/ipv4/tcp_congestion_control")
-# Neither Ray nor MPI can be told which to use, but a network namespace has its own default.
-WITH_RENO = ["unshare", "--map-root-user", "--net", "sh", "-c"]
-WITH_RENO += [f'ip link set lo up && echo reno > {CONGESTION_CONTROL} && exec "$@"', "sh"]
-# Open MPI would use shared memory on one machine. The namespace makes everyone root.
-OVER_TCP = "mpirun -n 2 --allow-run-as-root --oversubscribe --bind-to none --mca pml ob1".split()
-OVER_TCP += "--mca btl self,tcp --mca btl_tcp_if_include lo --mca oob_tcp_if_include lo".split()
 DIFFERENCES = (
     "Only Moorings keeps a backup and protects the bytes on the wire, as it does by default. "
     "MPI and the socket reuse one buffer."
 )
 
 
-def network() -> tuple[list[str], str]:
-    """What to put before each command, and what the connections will then be like."""
-    if shutil.which("unshare") and subprocess.run([*WITH_RENO, "true"]).returncode == 0:
-        return WITH_RENO, "All use loopback TCP with Reno."
-    default = CONGESTION_CONTROL.read_text().strip()
-    exception = ", but Moorings with Cubic or Reno" if default.startswith("bbr") else ""
-    return [], f"All use loopback TCP with {default}{exception}."
-
-
 def run(options: argparse.Namespace, prefix: list[str], system: str, size_mb: int) -> dict:
-    work = {"seed": secrets.randbits(32), "size": size_mb << 20, "hosts": HOSTS}
+    work = {"size": size_mb << 20}
     work["consumer_host"] = 0 if options.same_host else HOSTS // 2
     work["store_bytes"] = options.store_mb << 20
     work |= {"back_to_back": min(max(2048 // size_mb, 5), 201), "rested": options.rests}
     python = options.moorings_python if system in ("moorings", "aimed") else sys.executable
-    launcher = OVER_TCP if system == "mpi" else []
     load = os.getloadavg()[0]
-    waits = last_line_of([*prefix, *launcher, python, HERE / f"pair_{system}.py"], work)
+    work, waits = run_pair(prefix, python, system, **work)
     medians = (f"{kind} {statistics.median(waits[kind]):9.2f}" for kind in KINDS)
     print(f"{size_mb:5} MB  {system:9}" + "   ".join(medians), flush=True)
     return {"system": system, "size_mb": size_mb, "work": work, "load_before": load, "ms": waits}

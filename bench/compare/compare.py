@@ -7,16 +7,13 @@ import argparse
 import json
 import os
 import secrets
-import subprocess
 import sys
 from importlib.metadata import version
 from pathlib import Path
 
 from draw import draw
+from launch import HERE, HOSTS, ROOT, last_line_of
 
-HERE = Path(__file__).resolve().parent
-ROOT = HERE.parents[1]
-HOSTS = 8
 SYSTEMS = ("moorings", "ray", "dask")
 HELD_BY_EACH = 600  # Beside the exchanges. With fewer, a worker can run out of handles to send.
 # The (workers, chains for each) that each system may choose from for its relay.
@@ -25,18 +22,6 @@ SHAPES = {
     "ray": [(8, 16), (12, 64), (24, 64), (24, 1000)],
     "dask": [(8, 4), (16, 4)],
 }
-
-
-def last_line_of(command: list, work: dict) -> dict:
-    """Runs one system's script, which takes its work and gives its result as JSON."""
-    # Every side uses the benchmark's own data, check and percentiles.
-    paths = os.pathsep.join(map(str, [HERE, ROOT / "bench/workloads/moorings_bench"]))
-    environment = os.environ | {"PYTHONPATH": paths, "OPENBLAS_NUM_THREADS": "1"}
-    words = [*command, json.dumps(work)]
-    done = subprocess.run(words, env=environment, capture_output=True, text=True, check=False)
-    if done.returncode:
-        sys.exit(f"{command[-1].name} failed on {work}:\n{done.stderr[-4000:]}")
-    return json.loads(done.stdout.splitlines()[-1])
 
 
 def run(options: argparse.Namespace, system: str, workers: int, handles: int, **work) -> dict:

@@ -22,6 +22,7 @@ mod bell;
 mod buffer;
 mod carried;
 mod connect;
+mod copy;
 mod description;
 mod envelope;
 mod error;

@@ -6,7 +6,7 @@ use moorings_ipc::{Call, MAX_CARRIED_BYTES};
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Handle, Result, Value, Wait, Worker, packing::carried_bytes, put::Room, session::Pending,
+    Handle, Result, Value, Wait, Worker, copy::Room, packing::carried_bytes, session::Pending,
 };
 
 /// Enough to keep the backups busy. Far more would queue for so long that each was tried elsewhere too.

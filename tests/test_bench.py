@@ -63,6 +63,26 @@ def test_ensemble_holds_its_rates_and_times_its_handoffs_beside_the_floor():
     assert min(result["handles_held"]) > 0 and result["remote_fetches_per_s"] > 0
 
 
+@pytest.mark.parametrize("how", ["", "--aimed"])
+def test_burst_times_five_values_of_each_rank_and_step_beside_both_floors(how):
+    result = result_of(launch(f"burst --workers 12 --period 0.5 --size 256KB {how}"))
+    timed, *by_growth = (row["count"] for row in result["exchange_ms"].values())
+    assert (timed, sum(by_growth)) == (4 * 12 * 5, 5 * 12 * 5)
+    assert [row["count"] for row in result["idle_floor_ms"].values()] == [12 * 5, 12 * 5]
+
+
+def test_every_rank_of_a_burst_gets_five_values_from_other_hosts():
+    step = plan.burst(np.random.default_rng(1), 1.0, payload.MB, (0, 1), workers=512, hosts=4)
+    consumers = [exchange.paths[0][0] for exchange in step]
+    assert sorted(consumers) == sorted(5 * list(range(512)))
+    assert all((it.producer - to) % 4 for it, to in zip(step, consumers, strict=True))
+
+
+def test_puts_counts_the_puts_of_the_timed_part():
+    result = result_of(launch("puts --nodes 3 --workers 2"))
+    assert result["load_put_ms"]["1 KB"]["count"] == 2 * result["puts_per_s"] > 0
+
+
 def test_bytes_times_each_size():
     result = result_of(launch("bytes --nodes 3 --largest 16MB --bytes-per-s 48MB --memory 256MB"))
     counts = {label: row["count"] for label, row in result["exchange_ms"].items()}

@@ -5,7 +5,7 @@ import resource
 import sys
 from pathlib import Path
 
-from . import sizes
+from . import burst, sizes, small_puts
 from .figures import figures
 from .options import parse
 from .run import Run
@@ -14,14 +14,16 @@ from .table import table
 from .team import Failed
 from .timing import for_json
 
+_WITH_THEIR_OWN_RUNS = {"burst": burst, "puts": small_puts, "sizes": sizes}
+
 
 def main() -> int:
     options = parse()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     with open_stage(options) as stage:
-        if options.workload == "sizes":
-            found, as_text = sizes.run(options, stage), sizes.table
+        if load := _WITH_THEIR_OWN_RUNS.get(options.workload):
+            found, as_text = load.run(options, stage), load.table
         else:
             record = Run(options, stage).perform()
             found, as_text = figures(options, stage, record) if options.rank == 0 else {}, table

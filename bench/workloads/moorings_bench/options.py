@@ -15,6 +15,8 @@ _DEFAULTS: dict[str, dict] = {
     "ensemble": {"nodes": 60, "workers": 1000, "memory": 6 * GB, "duration": 30.0},
     "bytes": {"nodes": 8, "workers": None, "memory": 5 * GB, "duration": 60.0},
     "steps": {"nodes": 60, "workers": 1000, "memory": GB, "duration": 30.0},
+    "burst": {"nodes": 4, "workers": 512, "memory": 4 * GB, "duration": 30.0, "period": 1.0},
+    "puts": {"nodes": 4, "workers": 128, "memory": GB, "duration": 10.0, "size": KB},
     "relay": {"nodes": 8, "workers": 24, "memory": GB, "duration": 10.0},
     "sizes": {"nodes": 8, "workers": None, "memory": 3 * GB, "duration": 0.0},
 }
@@ -51,17 +53,20 @@ def _parser() -> argparse.ArgumentParser:
     # Off, since the default times a program that does not know its consumer. Turn it on to time one
     # that does. See journal/aimed-puts.md.
     add("--aimed", action="store_true", help="each timed exchange's put names its consumers")
+    # Gains one transfer, and the wait for each put. Off, since the plain figure comes first. Turn
+    # it on to time a program that sends futures. See journal/burst.md.
+    add("--fused", action="store_true", help="burst: send each put's future, and do not wait")
     # Gains workers fast enough to load the nodes: `relay` reached 2.66 million handoffs a second.
     # Off, since users write Python. Turn it on to find the nodes' limit. See journal/baseline.md.
     add("--native", action="store_true", help="Rust workers instead of Python")
     add("--seed", type=int, default=secrets.randbits(32), help="default: a new one for each run")
 
     add = parser.add_argument_group("size of the run").add_argument
-    add("--nodes", type=int, help="of the local cluster (60; 8 for bytes, relay and sizes)")
+    add("--nodes", type=int, help="of the local cluster (60; 4 or 8 for the smaller loads)")
     add("--memory", type=_size, help="of each local node")
     add("--set", type=_setting, action="append", default=[], metavar="NAME=VALUE",
         help="a setting of the local nodes, such as window=0.1")  # fmt: skip
-    add("--workers", type=int, help="in all (1000; 24 for relay)")
+    add("--workers", type=int, help="in all (1000; 512 for burst, 128 for puts, 24 for relay)")
     add("--duration", type=float, help="timed seconds (a headline run has 300)")
     add("--warm-up", type=float, help="seconds of load before them (3; 15 for ensemble)")
     add("--exchanges", type=float, help="timed ones a second, of each kind (40; 20 for ensemble)")
@@ -77,8 +82,8 @@ def _parser() -> argparse.ArgumentParser:
     add("--keep", type=float, default=0.0, metavar="SECONDS",
         help="bytes: hold each value this long, and then fetch it again")  # fmt: skip
     add("--largest", type=_size, default=2 * GB, help="bytes, sizes: the largest value")
-    add("--period", type=float, default=2.0, help="steps: seconds from one to the next")
-    add("--size", type=_size, default=MB, help="steps: of each value")
+    add("--period", type=float, help="steps, burst: seconds from one to the next (2; 1)")
+    add("--size", type=_size, help="steps, burst, puts: of each value (1MB; 1KB for puts)")
     add("--chains", type=int, help="relay: started by each worker (256, or 2048 if native)")
     add("--shared-size", type=_size, default=256 * MB, help="sizes: the value that all fetch")
     add("--rounds", type=int, default=3, help="sizes: repeats")
@@ -119,6 +124,14 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
         parser.error("--of needs --node and --coordinator")
     if options.aimed and (options.native or options.workload == "sizes"):
         parser.error("--aimed is for the exchanges of Python workers; leave it out")
+    if options.fused and options.workload != "burst":
+        parser.error("--fused is for burst; leave it out")
+    if options.workload in ("burst", "puts") and (options.native or options.fault):
+        parser.error(
+            f"{options.workload} has no native workers and no faults; use counts for those"
+        )
+    if options.workload == "puts" and (options.aimed or options.of > 1):
+        parser.error("puts runs on one machine, and has no consumers to aim at")
     if options.keep and (options.native or options.workload != "bytes"):
         parser.error("--keep is for bytes with Python workers; leave it out")
     if options.native and not os.path.exists(native_worker("play")[0]):
@@ -136,6 +149,9 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
         vars(options).update({k: v for k, v in values.items() if getattr(options, k) is None})
 
     default(**_DEFAULTS[options.workload], chains=2048 if options.native else 256)
+    if options.workload == "burst":
+        default(idle_floor=options.duration / 3)
+    default(period=2.0, size=MB)
     default(idle_floor=min(max(options.duration / 10, 3), 30), fault_at=options.duration / 3)
     default(timed_share=1 / max(options.duration, 50))
     if options.workload in FULL_LOADS:

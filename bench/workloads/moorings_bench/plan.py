@@ -9,12 +9,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from .payload import GB, MB, offsets, size_name
+from .payload import GB, KB, MB, offsets, size_name
 from .team import Failed
 from .timing import starts
 
 DIRECT, RELAYED, NEIGHBOUR, SHARED = "direct", "three relays", "neighbour", "to everyone"
 BYTES_SIZES = (MB, 4 * MB, 16 * MB, 128 * MB, 512 * MB, 2 * GB)
+BURST_VALUES = 5  # Of a rank, at each step.
 
 
 class Exchange(NamedTuple):
@@ -87,6 +88,31 @@ def steps(rng, period_s: float, size: int, span: tuple, workers: int) -> list[Ex
     return plan
 
 
+def burst(rng, period_s: float, size: int, span: tuple, workers: int, hosts: int) -> list[Exchange]:
+    """At each step, every rank puts a tile and four fields of 8 to 32 KB, and gets as many.
+
+    Each goes to a neighbour on another host, who stays the same throughout.
+    """
+    if workers % hosts:
+        raise Failed(f"burst needs as many ranks on each host: give a multiple of {hosts} workers")
+    rows = workers // hosts
+    neighbours = [
+        [
+            int(row * hosts + (host + shift) % hosts)
+            for row, shift in zip(rng.permutation(rows), rng.integers(1, hosts, rows), strict=True)
+            for host in range(hosts)
+        ]
+        for _ in range(BURST_VALUES)
+    ]
+    plan = []
+    for step in range(math.ceil(span[0] / period_s), math.ceil(span[1] / period_s)):
+        for rank in range(workers):
+            sizes = [size, *(8 * rng.integers(KB, 4 * KB + 1, BURST_VALUES - 1)).tolist()]
+            for nbytes, offset, to in zip(sizes, offsets(rng, len(sizes)), neighbours, strict=True):
+                plan.append(Exchange(DIRECT, step * period_s, nbytes, offset, rank, ((to[rank],),)))
+    return plan
+
+
 def by_producer(plan: list[Exchange]) -> dict[int, list[tuple[int, Exchange]]]:
     numbered = defaultdict(list)
     for number, exchange in enumerate(plan):
@@ -100,7 +126,9 @@ def common_time(drift_of_host: list[dict], worker: int, seconds: float) -> float
     return seconds + drift["shift"] + drift["slope"] * seconds
 
 
-def waits(plan: list[Exchange], finishes: list, drift_of_host: list[dict]) -> list[Wait]:
+def waits(
+    plan: list[Exchange], finishes: list, drift_of_host: list[dict], since: float = 0
+) -> list[Wait]:
     """Matches (number, consumer, time) records with the plan. What has no record is infinite."""
     ended = {
         (number, consumer): common_time(drift_of_host, consumer, at)
@@ -108,7 +136,7 @@ def waits(plan: list[Exchange], finishes: list, drift_of_host: list[dict]) -> li
     }
     found = []
     for number, exchange in enumerate(plan):
-        if exchange.start >= 0:
+        if exchange.start >= since:
             began = common_time(drift_of_host, exchange.producer, exchange.start)
             for path in exchange.paths:
                 found.append(Wait(exchange, path, ended.get((number, path[-1]), math.inf) - began))

@@ -89,17 +89,9 @@ class Run:
         floor.start(exchanges, origin)
         finishes = floor.finishes()
         self.team.share(None)
-        self.record.idle_floor = self.waits(
-            exchanges, finishes, self.team.drift_since(clock, origin)
+        self.record.idle_floor = gather_waits(
+            self.stage, exchanges, finishes, self.team.drift_since(clock, origin)
         )
-
-    def waits(self, exchanges: list, finishes: list, drift: dict) -> list[plan.Wait]:
-        parts = self.team.gather((finishes, drift))
-        if not parts:
-            return []
-        parts = [part or ([], drift) for part in parts]
-        drifts = [parts[rank][1] for rank in self.stage.rank_of_host]
-        return plan.waits(exchanges, [end for ends, _ in parts for end in ends], drifts)
 
     def watched(self) -> set[int]:
         """Every large value, and enough others to make up the rate that was asked for."""
@@ -183,8 +175,8 @@ class Run:
         team.share(None)
         drift = team.drift_since(clock, origin)
         finishes = [end for player in players.values() for end in player.pop("finishes")]
-        self.record.exchanges = self.waits(self.workload.exchanges, finishes, drift)
-        self.record.loaded_floor = self.waits(floor_plan, floor_finishes, drift)
+        self.record.exchanges = gather_waits(self.stage, self.workload.exchanges, finishes, drift)
+        self.record.loaded_floor = gather_waits(self.stage, floor_plan, floor_finishes, drift)
         mine: dict = {
             "private_bytes_at_rest": at_rest,
             "samples": samples,
@@ -265,6 +257,18 @@ class Run:
             expelled = origin + options.fault_at + options.set.get("expel_after", 30) + 3
             began = max(began, expelled)
         return await_memory(self.stage, self.observer, self.values_before, began)
+
+
+def gather_waits(
+    stage: Stage, exchanges: list, finishes: list, drift: dict, since: float = 0
+) -> list[plan.Wait]:
+    """Rank 0 gets the waits of all machines' exchanges that started `since` then."""
+    parts = stage.team.gather((finishes, drift))
+    if not parts:
+        return []
+    parts = [part or ([], drift) for part in parts]
+    drifts = [parts[rank][1] for rank in stage.rank_of_host]
+    return plan.waits(exchanges, [end for ends, _ in parts for end in ends], drifts, since)
 
 
 def await_memory(stage: Stage, observer, values_before: int, since: float) -> dict:

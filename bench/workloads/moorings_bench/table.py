@@ -24,6 +24,7 @@ def heading(result: dict) -> str:
     link = f"round trip up to {result['round_trip_ms']:.2f} ms" if len(machines) > 1 else "loopback"
     kind = "native" if options["native"] else "Python"
     kind += ", aiming" if options.get("aimed") else ""
+    kind += ", fused" if options.get("fused") else ""
     return (
         f"{options['workload']}: {result['workers']} {kind} workers on {result['hosts']} hosts, "
         f"seed {options['seed']}\n{len(machines)} x {first['cores']} cores ({first['cpu']}), "
@@ -39,7 +40,11 @@ def gate_line(gate: dict) -> str:
     )
 
 
-def _waits(result: dict) -> Iterator[str]:
+def errors_line(errors: dict) -> str:
+    return ", ".join(f"{count} {name}" for name, count in errors.items()) or "none"
+
+
+def wait_rows(result: dict) -> Iterator[str]:
     yield f"{'ms':38}{'count':>8}{'failed':>7}" + "".join(f"{name:>10}" for name in PERCENTILES)
     for key, title in _WAITS.items():
         for label, row in result.get(key, {}).items():
@@ -89,7 +94,7 @@ def _facts(r: dict) -> Iterator[tuple[str, str]]:
         yield "started late", late.format(**r["late_starts"])
     if "worst_surviving_wait_ms" in r:
         yield "worst surviving wait", f"{r['worst_surviving_wait_ms']:.0f} ms"
-    yield "errors", ", ".join(f"{count} {name}" for name, count in r["errors"].items()) or "none"
+    yield "errors", errors_line(r["errors"])
     yield "memory gate", gate_line(r["gate"])
 
 
@@ -110,4 +115,4 @@ def _summary(r: dict) -> str:
 
 def table(result: dict) -> str:
     facts = [f"{name:26}{text}" for name, text in _facts(result)]
-    return "\n".join([heading(result), *_waits(result), "", *facts, "", _summary(result)])
+    return "\n".join([heading(result), *wait_rows(result), "", *facts, "", _summary(result)])

@@ -2,7 +2,7 @@
 # demo   a small ocean model on a local cluster
 # test   everything: lint, the Rust tests and the Python tests
 # quick  the same without the model checks, the full simulator, and the slow or heavy Python tests
-# audit  every promise, judged from what clients record under faults: 30 minutes on 12 cores.
+# audit  every promise, judged from what clients record under faults: 45 minutes on 12 cores.
 #        AUDIT=full does it under full load: 12 minutes on 32 cores. AUDIT=--help lists the rest
 # install  the C library and the Fortran modules, under PREFIX (default ~/.local)
 # dist   a manylinux wheel and a source archive, in DIST (default dist)

@@ -489,3 +489,4 @@ A page ends where its bug stood before [the log and the client's rules](README.m
 | [1752](reading-the-client.md#four-faults) | An MPI send of a fetched value waited for its receiver | fixed |
 | [1753](reading-the-client.md#four-faults) | Some comparisons of handles with lists were silently false | now refused |
 | [1810](bug-1810-a-cut-beside-a-paused-peer.md) | A cut of under 27 s can expel a host whose only peer was paused | **open** |
+| [1900](bug-1900-puts-with-no-leader.md) | With no leader, a put can't go round three dead backups | **open** |

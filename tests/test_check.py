@@ -16,6 +16,7 @@ from dataclasses import replace
 import pytest
 
 import moorings
+from audit.scenes import SCENES
 from moorings_check import loss, plan
 from moorings_check.record import Clock
 from support import ROOT, available_cores, leave_out
@@ -263,6 +264,7 @@ def test_every_promise_holds_in_broadcasts_with_a_lossy_a_slow_and_a_starved_hos
 
 
 def test_the_clean_runs_have_time_for_every_kind_of_fault():
-    assert set(sum(CLEAN.values(), WORKER_FAULTS + BROADCAST)) == set(plan.NAMES)
+    audited = {name for _, names in SCENES.values() for name in names} & set(plan.SCENES)
+    assert set(sum(CLEAN.values(), WORKER_FAULTS + BROADCAST)) | audited == set(plan.NAMES)
     for names in [*CLEAN.values(), AIMED, PUBLISHED]:
         assert plan.WARM_UP_S + sum(plan.EPISODES[n].lasts_s for n in names) <= CLEAN_SECONDS

@@ -637,3 +637,37 @@ def test_a_lone_message_is_late_if_its_mailbox_was_empty_after_three_seconds(
 def test_a_host_that_reaches_only_the_arbiter_must_be_expelled(violations, put_at, late):
     events = {0: [*put(put_at), [80, "fail", "recv", None, 80, "Expelled", ""]]}
     assert violations(events, [Fault("cut", 40, 90, [0])]) == ["not expelled"] * late
+
+
+@pytest.mark.parametrize("in_turn", [False, True])
+def test_a_rolling_restart_explains_no_loss(violations, in_turn):
+    deaths = [Fault("kill-node", at, at + 0.5, [at - 40], in_turn=in_turn) for at in (40, 41)]
+    assert violations(failed_fetch("ValueLost", 60), deaths) == ["fetch ValueLost"] * in_turn
+
+
+@pytest.mark.parametrize(("racks", "unexplained"), [([0, 1, 2, 0, 1], 0), ([0, 0, 1, 1, 2], 1)])
+def test_the_deaths_of_one_rack_explain_no_loss(violations, racks, unexplained):
+    events = failed_fetch("ValueLost", 60) | {3: [[0, "racks", racks]]}
+    deaths = [death(0, 40, 50), death(1, 40, 50)]
+    assert violations(events, deaths) == ["fetch ValueLost"] * unexplained
+
+
+@pytest.mark.parametrize(("back_at", "late"), [(42.9, False), (43.1, True), (None, True)])
+def test_every_host_must_have_names_within_3_s_of_the_leaders_death(violations, back_at, late):
+    events = {host: [[41, "probed", 40.1]] for host in (0, 1, 2)}
+    events[0] += put(1)
+    events[3] = [[back_at, "probed", 40.1]] if back_at else []
+    assert violations(events, [Fault("kill-node", 40, 50, [4], at_leader=True)]) == ["late"] * late
+
+
+@pytest.mark.parametrize(("after_s", "untimely"), [(29.9, True), (32, False), (37.1, True)])
+def test_others_must_expel_a_paused_host_after_30_to_37_s(violations, after_s, untimely):
+    events = {0: [*put(1), [2, "probed", 2], [10 + after_s, "saw-gone", 4]]}
+    assert violations(events, [Fault("pause-host", 10, 52, [4])]) == ["untimely"] * untimely
+
+
+@pytest.mark.parametrize(("seconds", "is_fatal"), [(29.9, False), (30.2, True)])
+def test_a_host_that_was_paused_for_30_s_may_not_go_on(violations, seconds, is_fatal):
+    events = {0: put(1), 4: [[45, "read", KEY, 45, None]]}
+    pause = Fault("pause-host", 10, 10 + seconds, [4])
+    assert violations(events, [pause]) == ["not expelled"] * is_fatal

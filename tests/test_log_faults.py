@@ -8,7 +8,7 @@ import time
 import pytest
 
 import moorings
-from faults import EXPELLED_BY_SECONDS, Saved, Traffic, leader, paused
+from faults import EXPELLED_BY_SECONDS, Saved, Traffic, keepers, leader, paused
 from moorings._cluster import status_of
 from support import MB, SETTLE_SECONDS, arbiter, await_empty, await_stats, eventually, noise, takes
 
@@ -61,6 +61,17 @@ def test_names_work_soon_after_each_death_of_a_leader_that_is_a_host(start, conn
         victim.restart()
         await_stats(worker, under_replicated=0)
     assert [worker.lookup(f"day/{day}") for day in range(3)] == [0, 1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.NotSaved, reason="bug 1900")
+def test_with_no_leader_a_put_goes_round_any_number_of_dead_backups(start, connect):
+    cluster = start(7, expel_after=120)
+    writer = connect(cluster.nodes[0])
+    saved = writer.put(noise(MB))
+    with paused(cluster.arbiter.pid):
+        for _ in cluster.nodes[2:]:
+            keepers(saved, cluster)[1].kill()
+            saved = writer.put(noise(MB), timeout=3)
 
 
 def test_the_arbiter_may_be_away_for_a_minute_and_come_back(start, connect):

@@ -15,6 +15,7 @@ from pathlib import Path
 from . import record
 from .judge import Judge
 from .plans import PASSES, crowded_passes
+from .scenes import SCENES, check_options
 
 # When the first process in these ends, so do all the others.
 NAMESPACES = "unshare --mount --pid --kill-child --mount-proc".split()
@@ -82,12 +83,28 @@ def perform_all(runs, folder, options):
     ]
 
 
+def check_all(names, folder, options):
+    """Gives the names of those that failed."""
+
+    def holds(name):
+        words = [sys.executable, "-m", "moorings.check", *check_options(name)]
+        done = subprocess.run([*words, f"--record={folder / name}"], stdout=subprocess.PIPE)
+        (folder / name / "verdict.txt").write_bytes(done.stdout)
+        print(
+            f"{name}: {'BROKEN' if done.returncode else 'held'}\n{done.stdout.decode()}", flush=True
+        )
+        return done.returncode == 0
+
+    with ThreadPoolExecutor(options.at_once) as pool:
+        return [name for name, held in zip(names, pool.map(holds, names), strict=True) if not held]
+
+
 def main():
     passes = PASSES | crowded_passes()
     known = [run.name for runs in passes.values() for run in runs]
     parser = argparse.ArgumentParser(prog="audit", description=__doc__)
     add = parser.add_argument
-    add("names", nargs="*", help=f"passes {[*passes]}, or runs {known}")
+    add("names", nargs="*", help=f"passes {[*passes, 'log']}, or runs {[*known, *SCENES]}")
     add("--records", type=Path, help="where to keep the records and nodes' logs")
     add("--at-once", type=int, default=3, help="runs side by side: 4 cores each")
     # Gains a verdict without a new run; the time saved was not measured. Off, since it needs an
@@ -103,7 +120,11 @@ def main():
     if options.machines and (len(options.machines) < 4 or not options.secret_file):
         parser.error("--machines needs four addresses or more, and --secret-file")
     passes = {} if options.machines else dict(PASSES)
-    names = options.names or list(passes) or ["full"]
+    names = options.names or ([*passes, "log"] if passes else ["full"])
+    if unknown := set(names) - {*PASSES, *crowded_passes(), "log", *known, *SCENES}:
+        parser.error(f"no pass or run is called {', '.join(unknown)}")
+    scenes = [name for name in SCENES if {name, "log"} & set(names)]
+    names = [name for name in names if name not in ("log", *SCENES)]
     passes |= crowded_passes(len(options.machines or range(8)), options.share)
     by_name = {run.name: run for runs in passes.values() for run in runs}
     folder = (options.records or Path(tempfile.mkdtemp(prefix="audit-"))).resolve()
@@ -112,7 +133,7 @@ def main():
     if options.judge:
         return judge(folder)
     runs = [run for name in names for run in passes.get(name) or [by_name[name]]]
-    failed = perform_all(runs, folder, options)
+    failed = perform_all(runs, folder, options) + check_all(scenes, folder, options)
     success = "The first machine has the verdict." if options.rank else "Every promise held."
     print(f"Failed: {', '.join(failed)}" if failed else success)
     return bool(failed)

@@ -52,6 +52,7 @@ def parser() -> argparse.ArgumentParser:
     add("--aimed", type=float, default=0, help="the share of puts that name their consumers (0)")
     add("--published", type=float, default=0, help="calls a second about published names (0)")
     add("--broadcasts", type=float, default=0, help="values a second that all hosts fetch (0)")
+    add("--heirlooms", type=int, default=0, help="tickets and names to last the run, a worker (0)")
     # Gains a check of full hosts; how much more it finds was not measured. Off, since it changes
     # the load that a seed stands for. Turn it on, like --aimed, --published and --broadcasts, after
     # a change to what it exercises. See journal/aimed-puts.md.
@@ -84,6 +85,10 @@ def parser() -> argparse.ArgumentParser:
     add("--series", type=int, default=1, help="of episodes at once, each on its own hosts (1)")
     add("--record", type=path_argument, help="a new folder to keep the record and the logs in")
     add("--voters", type=int, help="how many hosts vote, with no arbiter (one arbiter votes)")
+    add("--racks", action="store_true", help="put the hosts in three racks, for a rack's faults")
+    # Gains the times of elections and expulsions. Off, since it adds 20 entries a second to the log
+    # for each host. Turn it on after a change to the log. See journal/checking-the-log.md.
+    add("--probes", action="store_true", help="time calls about names, and expulsions")
     # Gains the disk's faults: one run met 2,915 refused writes and 204 damaged copies. Off, since
     # it needs a disk. Turn it on after a change to spilling. See journal/spilling.md.
     add("--spill-directory", type=path_argument, help="for the nodes; the disk's faults need it")
@@ -115,12 +120,14 @@ def make_plan(options: argparse.Namespace, names: list[str], series: int = 1) ->
     new.voters = getattr(options, "voters", None)
     new.aimed, new.fills = options.aimed, options.fill
     new.name_calls_per_s, new.broadcasts_per_s = options.published, options.broadcasts
+    new.heirlooms = options.heirlooms
     plan.draw_faults(new, names, series)
     return new
 
 
 def fault_names(text: str | None, possible: list[str]) -> list[str]:
-    names = possible if text is None else [] if text == "none" else text.split(",")
+    usual = [name for name in possible if name not in plan.SCENES]
+    names = usual if text is None else [] if text == "none" else text.split(",")
     if unknown := [name for name in names if name not in possible]:
         sys.exit(f"Can't inject {', '.join(unknown)} here. Choose from {', '.join(possible)}.")
     return names
@@ -133,6 +140,7 @@ def run_here(options: argparse.Namespace) -> int:
     lacking = "arbiter" if options.voters else "voters"
     possible = [name for name in plan.NAMES if plan.needs(name) != lacking]
     possible = [n for n in possible if options.spill_directory or plan.needs(n) != "disks"]
+    possible = [name for name in possible if options.racks or plan.needs(name) != "racks"]
     if not loss.is_allowed():
         possible.remove("lossy")
         if "lossy" in (options.faults or "lossy"):
@@ -148,10 +156,11 @@ def run_here(options: argparse.Namespace) -> int:
         sys.exit(f"{folder} is not empty.")
     shape = f"{options.voters} voters" if options.voters else "one arbiter"
     note(f"Seed {options.seed}, {options.seconds:.0f} s of load, on {shape}. Record: {folder}")
-    proxies = any(plan.needs(name) in ("proxies", "arbiter", "voters") for name in names)
+    proxies = any(plan.needs(name) in ("proxies", "arbiter", "voters", "racks") for name in names)
     settings = options.binary, options.memory, proxies, options.flaw
     new = make_plan(options, names, options.series)
     new.spill_directory = options.spill_directory
+    new.has_racks, new.probes = options.racks, options.probes
     Cluster(new, folder, Clock.of(folder), *settings).run()
     status = report([folder], [], options.json)
     if status == 0 and not options.record:

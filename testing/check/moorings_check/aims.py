@@ -15,7 +15,6 @@ class Aims:
         self._hosts = multiprocessing.RawArray("i", [UNKNOWN] * len(faults))
 
     def aim(self, fault: Fault, host: int) -> None:
-        fault.hosts = [host]
         self._hosts[self._places[id(fault)]] = host
 
     def host_of(self, fault: Fault) -> int | None:

@@ -14,6 +14,7 @@ from .record import Fault
 from .trouble import SAFE_CUT_S, SETTLE_S, Trouble
 
 SAFE_PAUSE_S = 29.5  # a pause of 29 s, as late as a busy machine may end it
+FATAL_PAUSE_S = 30.1  # a pause of 30 s, and the time to send the signals
 EXPELLED_BY_S = 33.0
 RECLAIM_S = 15.0
 WAITS = ("Timeout", "Unavailable")
@@ -89,6 +90,8 @@ class Causes:
         fatal = kind in ("kill-node", "stop-node")
         may = fatal or end - start >= safe_s
         must = fatal or certain and fault.end - fault.slack_s >= expelled_by
+        if kind == "pause-host" and not any(outage.overlaps(start, end) for outage in self.outages):
+            must |= fault.end - fault.start - 2 * fault.slack_s >= FATAL_PAUSE_S
         silent_until = min(end, expelled_by) if certain else end
         for host in fault.hosts + (fault.others or []):
             yield Trouble(fault, host, start, end, silent_until, may, must)

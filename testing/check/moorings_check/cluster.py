@@ -11,6 +11,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
@@ -20,13 +21,14 @@ from pathlib import Path
 from . import disk, machine
 from .aims import Aims
 from .host import Host, drain_host
-from .plan import SLOW_DISK_S, Plan
+from .plan import RACKS, SLOW_DISK_S, Plan
 from .proxy import ARBITER, ARBITER_LAST_PART, LISTEN_PORT, PROXY_PORT, Proxy
 from .record import Clock, Fault, Log
 
 START_WITHIN_S = 60
 LEADER_WITHIN_S = 5
 AIM_SLACK_S = 0.05
+RECOVER_BEFORE_S = 40  # the lost voters' return, so that they are expelled first
 DAMAGED_SHARE = 0.3  # of the 64 KiB stretches, so that many values are spoilt only in the middle
 OWN_KILL_WITHIN_S = 3.5  # a worker that is to kill its node just after a put has this long
 
@@ -61,6 +63,7 @@ class Cluster:
         self.nodes: dict[int, subprocess.Popen] = {}
         self.loads: dict[int, int] = {}
         self.ended: set[int] = set()  # the pids of nodes that were meant to end
+        self.paused: set[int] = set()
         self.subnet = f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}"
         with tempfile.TemporaryDirectory(prefix="moorings-check-") as scratch:
             self.scratch = Path(scratch)
@@ -100,6 +103,8 @@ class Cluster:
         self.plan.postpone(self.clock.now() + 8 + self.plan.hosts / 4 + self.plan.workers / 200)
         suspensions = (fault for fault in self.plan.faults if fault.kind == "suspend")
         self.clock.suspensions.extend((fault.start + fault.end) / 2 for fault in suspensions)
+        if self.plan.has_racks:
+            self.log("racks", [host % RACKS for host in range(self.plan.hosts)])
         self.aims = Aims(self.plan.faults)
         places = [*([] if self.plan.voters else [ARBITER]), *range(self.plan.hosts)]
         for host in places if self.proxies else []:
@@ -139,6 +144,7 @@ class Cluster:
             settings["join"] = ",".join(map(self.reached_at, seeds))
         if host != ARBITER:
             settings |= {"memory": self.memory_bytes, "spill-directory": self.plan.spill_directory}
+            settings["rack"] = self.plan.has_racks and f"rack{host % RACKS}"
         command = [self.command, "node", *(f"--{k}={v}" for k, v in settings.items() if v)]
         command += ["--found"] * founds + ["--arbiter"] * (host == ARBITER)
         prepare = self.give_a_faulty_disk(host) or machine.die_with_parent
@@ -174,23 +180,30 @@ class Cluster:
     def aim(self, fault: Fault) -> None:
         """Asks until some node names a leader that is running."""
         deadline = time.monotonic() + LEADER_WITHIN_S
-        running = [host for host, node in self.nodes.items() if node.poll() is None]
+        running = self.running_hosts()
         for asked in itertools.cycle(running):
-            leader = self.leader_according_to(asked)
+            leader = next(iter(self.voters_according_to(asked)), None)
             if leader is not None and leader in running:
+                fault.hosts = self.plan.hit_with(fault, leader)
                 return self.aims.aim(fault, leader)
             if time.monotonic() > deadline:
                 break
         sys.exit(f"The log had no leader for {LEADER_WITHIN_S} s. See the logs in {self.folder}")
 
-    def leader_according_to(self, asked: int) -> int | None:
+    def running_hosts(self) -> list[int]:
+        return [h for h, node in self.nodes.items() if node.poll() is None and h not in self.paused]
+
+    def voters_according_to(self, asked: int) -> list[int]:
+        """The leader first. With no leader, none."""
         command = [self.command, "status", "--json", "--node", self.address(asked)]
         try:
             status = json.loads(subprocess.check_output(command, timeout=LEADER_WITHIN_S))
         except subprocess.SubprocessError:
-            return None
-        address = status["hosts"].get(status["leader"], {}).get("address")
-        return next((host for host in self.nodes if self.reached_at(host) == address), None)
+            return []
+        at = {self.reached_at(host): host for host in self.nodes}
+        hosts = {id: at[host["address"]] for id, host in status["hosts"].items()}
+        ids = dict.fromkeys([status["leader"], *status["voters"]])
+        return [hosts[id] for id in ids if id in hosts] if status["leader"] in hosts else []
 
     def steps(self) -> list[tuple[float, int, Callable[[Fault], None], Fault]]:
         steps: list[tuple[float, int, Callable[[Fault], None], Fault]] = []
@@ -199,7 +212,11 @@ class Cluster:
                 steps.append((fault.start, -1, self.aim, fault))
             if fault.kind in ("kill-node", "stop-node"):
                 moment = fault.start + OWN_KILL_WITHIN_S * fault.after_put
-                steps.append((moment, 0, self.end_node, fault))
+                steps.append((moment, 0, self.end_nodes, fault))
+            elif fault.kind in ("kill-each", "stop-each"):
+                steps.append((fault.start, 0, self.restart_each, fault))
+            elif fault.kind == "lose-voters":
+                steps.append((fault.start, 0, self.lose_voters, fault))
             elif fault.kind == "pause-host":
                 steps.append((fault.start, 0, self.pause_host, fault))
             elif fault.kind == "pause-arbiter":
@@ -214,9 +231,9 @@ class Cluster:
                 steps.append((fault.start, 0, self.drain, fault))
             elif fault.slot is None:
                 steps.append((fault.start, 0, self.log_fault, fault))
-            if fault.kind in ("kill-node", "stop-node", "absent"):
-                steps.append((fault.end, 1, lambda f: self.launch_node(f.hosts[0]), fault))
-                steps.append((fault.end, 2, lambda f: self.await_node(f.hosts[0]), fault))
+            if fault.kind in ("kill-node", "stop-node", "absent", "lose-voters"):
+                steps.append((fault.end, 1, self.launch_nodes, fault))
+                steps.append((fault.end, 2, self.await_nodes, fault))
         return steps
 
     def log_fault(self, fault: Fault) -> None:
@@ -232,22 +249,63 @@ class Cluster:
         self.ended.add(node.pid)
         return node.returncode is not None
 
-    def end_node(self, fault: Fault) -> None:
-        host = fault.hosts[0]
-        if not self.note_if_dead(host):
-            self.log.fault(Fault(fault.kind, self.clock.now(), hosts=[host]))
-            node = self.nodes[host]
-            node.send_signal(signal.SIGKILL if fault.kind == "kill-node" else signal.SIGTERM)
+    def end_nodes(self, fault: Fault) -> None:
+        for host in fault.hosts:
+            if not self.note_if_dead(host):
+                death = Fault(fault.kind, self.clock.now(), hosts=[host], in_turn=fault.in_turn)
+                self.log.fault(replace(death, at_leader=fault.at_leader and host == fault.hosts[0]))
+                node = self.nodes[host]
+                node.send_signal(signal.SIGKILL if fault.kind == "kill-node" else signal.SIGTERM)
+
+    def launch_nodes(self, fault: Fault) -> None:
+        for host in fault.hosts:
+            self.launch_node(host)
+
+    def await_nodes(self, fault: Fault) -> None:
+        for host in fault.hosts:
+            self.await_node(host)
+
+    def restart_each(self, fault: Fault) -> None:
+        """It waits for nothing but each one's ready line."""
+        kind = "kill-node" if fault.kind == "kill-each" else "stop-node"
+        order = random.Random(f"{self.plan.seed} {fault.start - self.plan.begin:.0f}")
+        for host in order.sample(fault.hosts, len(fault.hosts)):
+            self.end_nodes(Fault(kind, 0, hosts=[host], in_turn=True))
+            self.nodes[host].wait(START_WITHIN_S)
+            self.launch_node(host)
+            self.await_node(host)
+            time.sleep(0.001)  # the record's times are rounded
+
+    def lose_voters(self, fault: Fault) -> None:
+        """The leader and enough others die at once, and an operator recovers without them."""
+        voters = self.voters_according_to(fault.hosts[0])
+        fault.hosts, start = voters[: len(voters) // 2 + 1], self.clock.now()
+        self.end_nodes(Fault("kill-node", 0, hosts=fault.hosts))
+        self.clock.sleep_until(fault.end - RECOVER_BEFORE_S)
+        command = [self.command, "recover", "--node", self.address(self.running_hosts()[0])]
+        for flag in (f"--without={','.join(map(self.reached_at, fault.hosts))}", "--accept"):
+            done = subprocess.run([*command, flag], capture_output=True, timeout=START_WITHIN_S)
+            if done.returncode:
+                self.log("not-recovered", done.stderr.decode())
+        everyone = list(range(self.plan.hosts))
+        self.log.fault(Fault("pause-arbiter", start, self.clock.now(), everyone))
 
     def pause_host(self, fault: Fault) -> None:
         host, start = fault.hosts[0], self.clock.now()
         os.killpg(self.loads[host], signal.SIGSTOP)
         self.nodes[host].send_signal(signal.SIGSTOP)
-        time.sleep(fault.end - fault.start)
-        end = self.clock.now()
-        os.killpg(self.loads[host], signal.SIGCONT)
-        self.nodes[host].send_signal(signal.SIGCONT)
-        self.log.fault(Fault(fault.kind, start, end, [host]))
+        self.paused.add(host)
+
+        def resume() -> None:
+            end = self.clock.now()
+            os.killpg(self.loads[host], signal.SIGCONT)
+            self.nodes[host].send_signal(signal.SIGCONT)
+            self.paused.remove(host)
+            self.log.fault(Fault(fault.kind, start, end, [host], at_leader=fault.at_leader))
+
+        timer = threading.Timer(fault.end - fault.start, resume)
+        self.cleanup.callback(timer.cancel)
+        timer.start()
 
     def pause_arbiter(self, fault: Fault) -> None:
         start = self.clock.now()

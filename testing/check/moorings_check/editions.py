@@ -68,7 +68,7 @@ class Editions:
 
     def may_be_true(self, lookup: Lookup) -> bool:
         """Whether an edition was read too late is for the order of them all to say."""
-        name, began, ended, is_found, id = lookup
+        name, began, ended, is_found, id, _ = lookup
         if id and id not in self.history.editions:
             # A machine that someone else destroyed may have taken the end of its record with it.
             return any(f.kind == "kill-node" and f.slack_s for f in self.history.faults)

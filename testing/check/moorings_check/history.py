@@ -103,6 +103,7 @@ class Lookup(NamedTuple):
     ended: float
     is_found: bool
     edition: str | None  # a list of names doesn't say
+    host: int
 
 
 class Listed(NamedTuple):
@@ -203,6 +204,7 @@ class History:
         self.capacity: dict[int, int] = {}
         self.counts: Counter[str] = Counter()
         self.hosts, self.copies, self.begin, self.stop = 0, 0, inf, -inf
+        self.racks: dict[int, int] = {}  # by host, if the nodes were given any
         self.crowd_held: Counter[int] = Counter()  # for each second
         self.crowd_handoffs: Counter[int] = Counter()
         self._ended_tags, self._ended_at = array("q"), array("d")
@@ -355,6 +357,9 @@ class Reader:
         fault.start += self.correction_s
         fault.end += self.correction_s
         self.history.faults.append(fault)
+
+    def on_racks(self, at: float, racks: list[int]) -> None:
+        self.history.racks = dict(enumerate(racks))
 
     def on_up(self, at: float, host: int) -> None:
         self.history._ups.append((at, host))
@@ -531,11 +536,12 @@ class Reader:
         self.history.editions[id].made = at
 
     def on_looked_up(self, at: float, name: str, began: float, id: str | None) -> None:
-        self.history.lookups.append(Lookup(name, began + self.correction_s, at, bool(id), id))
+        began += self.correction_s
+        self.history.lookups.append(Lookup(name, began, at, bool(id), id, self.host))
 
     def on_names(self, at: float, began: float, found: dict[str, bool]) -> None:
         began += self.correction_s
-        self.history.lookups += (Lookup(name, began, at, found[name], None) for name in found)
+        self.history.lookups += (Lookup(n, began, at, found[n], None, self.host) for n in found)
 
     def on_kept_names(self, at: float, began: float, names: list[str]) -> None:
         self.history.kept_names.append((began + self.correction_s, at, names))

@@ -10,11 +10,12 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any
 
-from . import disk, machine, worker
+from . import disk, machine, probes, worker
 from .plan import Plan
 from .record import Clock, Fault, Log
 
 SAMPLE_EVERY_S = 1.0
+OVERSLEPT_S = 0.1
 RESPAWN_AFTER_S = 2.0
 HUNG_AFTER_S = 20
 DRAIN_WITHIN_S = 60
@@ -39,6 +40,10 @@ class Host:
             if fault.kind == "absent" and self.index in fault.hosts:
                 self.clock.sleep_until(fault.end + 1)
         watchers = [machine.fork(self.watch_memory), machine.fork(self.watch_cluster)]
+        if self.plan.probes:
+            log = Log(self.folder, self.clock, self.index)
+            arguments = self.index, self.plan.hosts, self.address, log
+            watchers.append(machine.fork(probes.probe, *arguments))
         self.pids: dict[int, int] = {}
         self.start_at = dict.fromkeys(self.plan.slots_on(self.index), 0.0)
         self.paused: dict[int, Fault] = {}
@@ -115,7 +120,10 @@ class Host:
                     log("disk", disk.used_bytes(pid, directory))
             except OSError:
                 paths = []
+            due = log.now() + SAMPLE_EVERY_S
             time.sleep(SAMPLE_EVERY_S)
+            if log.now() > due + OVERSLEPT_S:
+                log("overslept", log.now() - due)
 
     def watch_cluster(self) -> None:
         """The hosts take turns to list what is stored, so that some host always does."""

@@ -7,7 +7,7 @@ from math import inf
 from statistics import median_low
 from typing import Any
 
-from . import values
+from . import probes, values
 from .causes import WAITS, Causes
 from .client import REPAIR_S, TICKET_CALLS, TIMEOUT_S
 from .detours import late_messages
@@ -47,6 +47,7 @@ class Verdict:
     faults: Counter[str] = field(default_factory=Counter)
     explained: Counter[str] = field(default_factory=Counter)
     untested: list[str] = field(default_factory=list)
+    figures: probes.Figures = field(default_factory=dict)
 
     @property
     def clean(self) -> bool:
@@ -62,6 +63,8 @@ class Verdict:
                 ("Errors that a fault or the load explains", self.explained),
             ]
         ]
+        for what, seconds in self.figures.items():
+            lines.append(f"Seconds, {what}: {', '.join(f'{each:.2f}' for each in seconds)}")
         lines.append("")
         for promise, found in self.violations.items():
             label = f"{promise}. " if promise.isdigit() else ""
@@ -101,6 +104,10 @@ class Judge:
             self.broken("cause", at, text)
         for at, text in self.causes.editions.untruths():
             self.broken("names", at, text)
+        for at, text in probes.late_names(self.history, self.verdict.figures):
+            self.broken("cause", at, text)
+        for at, text in probes.untimely_expulsions(self.history, self.verdict.figures):
+            self.broken("4", at, text)
         reclaiming = Reclaiming(self.history, self.causes, self.verdict.counts)
         late = [*reclaiming.late_in_listings(), *reclaiming.revived_tickets()]
         late += reclaiming.late_names()
@@ -165,6 +172,12 @@ class Judge:
                     self.broken("cause", odd.at, f"a node ended: host {host}, status {status}")
             case ["drained", host, False]:
                 self.broken("cause", odd.at, f"drain failed: host {host}")
+            case ["not-recovered", why]:
+                self.broken("cause", odd.at, f"recover failed: {why}")
+            case ["overslept", seconds]:  # it excuses nothing, but tells an overloaded machine
+                if not self.causes.under("pause-host", odd.host, odd.at, odd.at):
+                    worst = self.verdict.figures.setdefault("the machine's longest stall", [0])
+                    worst[0] = max(worst[0], seconds)
 
     def judge_slow_call(
         self, worker: Worker, ended: float, call: str, took_s: float, timeout_s: float, subject=None
@@ -254,7 +267,7 @@ class Judge:
         }
         aimed = {"aim": "aimed puts", "fetch-async": "background fetches", "full": "hosts filled"}
         named = {"change_made": "changes of published names", "looked_up": "lookups"}
-        optional = aimed | named | {"broadcast": "broadcasts"}
+        optional = aimed | named | {"broadcast": "broadcasts", "inherited": "heirlooms"}
         events.update({k: name for k, name in optional.items() if history.counts[k]})
         verdict.counts.update({name: history.counts[kind] for kind, name in events.items()})
         verdict.counts["changes of keepers"] = sum(
@@ -282,5 +295,7 @@ class Judge:
         verdict.untested = [
             f"the record has no {name}" for name in needed if not verdict.counts[name]
         ]
+        if (unused := history.counts["heirloom"] - history.counts["inherited"]) > 0:
+            verdict.untested.append(f"{unused} heirlooms were never asked for")
         unrecorded = sorted(set(range(history.hosts)) - set(history.capacity))
         verdict.untested += [f"the record has nothing of host {host}" for host in unrecorded]

@@ -91,6 +91,7 @@ class Keepers:
             list(filter(matters, self.troubles)),
             self.standstills,
             REPAIR_S + self.copy_s(id, listed, ended),
+            self.history.racks,
         )
 
     def copy_s(self, group: str, listed: Listed, ended: float) -> float:
@@ -124,6 +125,7 @@ class Group:
     troubles: list[Trouble]  # of every host, in that time
     standstills: list[Span]  # when no group can be repaired
     repair_s: float
+    racks: dict[int, int]
 
     @cached_property
     def lapsed(self) -> set[int]:
@@ -184,12 +186,22 @@ class Group:
                 due = max(due, end + self.repair_s)
         return due
 
+    def spared_by(self, trouble: Trouble, keepers: tuple[int, ...]) -> float:
+        """From when the group can lose another keeper. In a rolling restart, the line says so."""
+        return min(
+            self.repaired_by(trouble, keepers), trouble.end if trouble.fault.in_turn else inf
+        )
+
+    def share_a_rack(self, keepers: tuple[int, ...]) -> bool:
+        racks = {self.racks.get(host) for host in keepers}
+        return len(keepers) > 1 and len(racks) == 1 and None not in racks
+
     def all_troubled(self) -> Iterator[tuple[tuple[Trouble, ...], float]]:
         """A trouble for each keeper, and by when one of those keepers had to be replaced."""
-        for keepers in self.possible:
+        for keepers in (each for each in self.possible if not self.share_a_rack(each)):
             for troubles in product(*map(self.on, keepers)):
                 # One that only some callers can't reach is no reason for a repair.
-                due = (self.repaired_by(t, keepers) for t in troubles if not t.partial)
+                due = (self.spared_by(t, keepers) for t in troubles if not t.partial)
                 yield troubles, min(due, default=inf)
 
     def may_be_lost(self) -> bool:

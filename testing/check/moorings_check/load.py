@@ -157,8 +157,12 @@ class Load:
         if self.rng.random() < 0.2:
             for inner in self.client.read(held)[1]:
                 self.client.drop(inner)
+        ticket, data = self.issue(held, kind, sorted(peers) if kind == "addressed" else None)
+        if data is not FAILED:
+            self.deliver_ticket(ticket, data, peers)
+
+    def issue(self, held: Held, kind: str, to: list[str] | None) -> tuple[dict[str, str], bytes]:
         ticket = {"id": os.urandom(6).hex(), "key": held.key, "kind": kind}
-        to = sorted(peers) if kind == "addressed" else None
         ttl = TICKET_TTL_S if kind == "expiring" else None
         self.log("ticket", ticket["id"], held.key, kind, to, ttl)
         subject = {**ticket, "to": to}
@@ -167,8 +171,7 @@ class Load:
         )
         self.log("issued", ticket["id"], data is not FAILED)
         self.client.drop(held)
-        if data is not FAILED:
-            self.deliver_ticket(ticket, data, peers)
+        return ticket, data
 
     def _dumps(self, held: Held, kind: str, to: list[str] | None, ttl: float | None, timeout):
         if kind == "pickled":

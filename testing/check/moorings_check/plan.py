@@ -14,6 +14,7 @@ WARM_UP_S = 8
 FILL_S = 3  # so short that a full host excuses no error and no wait
 FILL_EVERY_S = 10
 SLOW_DISK_S = 3  # for each read, write or freeing
+RACKS = 3
 STAGGER_S = 10  # the most by which one series of episodes starts after another
 
 
@@ -35,6 +36,9 @@ class Plan:
     spill_directory: Path | None = None
     name_calls_per_s: float = 0  # about published names
     broadcasts_per_s: float = 0
+    heirlooms: int = 0  # open tickets, and as many names, for each worker
+    probes: bool = False
+    has_racks: bool = False
     faults: list[Fault] = field(default_factory=list)
 
     @property
@@ -50,6 +54,9 @@ class Plan:
 
     def slots_on(self, host: int) -> range:
         return range(host, self.workers, self.hosts)
+
+    def hit_with(self, fault: Fault, host: int) -> list[int]:
+        return list(range(host % RACKS, self.hosts, RACKS)) if fault.with_rack else [host]
 
     def fills_of(self, host: int) -> list[float]:
         """When it is to have no room. The hosts take turns."""
@@ -182,6 +189,41 @@ EPISODES = {
     "isolate-leader-long": Episode(57, lambda *_: [_at_leader("cut", 0, 40)], "voters"),
 }
 
+
+def _pause_in_elections(seconds: float) -> Episode:
+    """The last election falls just before the host's 30 s are up."""
+
+    def faults(host: int, *_: object) -> list[Fault]:
+        elections = [_at_leader("pause-host", start, start + 3) for start in (6, 16)]
+        return [
+            Fault("pause-host", 0, seconds, [host]),
+            *elections,
+            _at_leader("kill-node", 27, 45),
+        ]
+
+    return Episode(65, faults, "voters")
+
+
+# These run only when they are named, as the audit's pass `log` does.
+SCENES = {
+    "stop-each": Episode(80, lambda a, b, everyone: [Fault("stop-each", 0, 60, everyone)]),
+    "kill-each": Episode(80, lambda a, b, everyone: [Fault("kill-each", 0, 60, everyone)]),
+    "lose-rack": Episode(
+        60, lambda a, b, _: [Fault("kill-node", 0, 40, [a], with_rack=True)], "racks"
+    ),
+    "isolate-rack": Episode(
+        60, lambda a, b, _: [Fault("cut", 0, 40, [a], arbiter=True, with_rack=True)], "racks"
+    ),
+    "pause-host-30": Episode(47, lambda a, b, _: [Fault("pause-host", 0, 30.2, [a])]),
+    "elections-29": _pause_in_elections(29),
+    "elections-30": _pause_in_elections(30.2),
+    "elections-42": _pause_in_elections(42),
+    # The operator recovers 40 s before the end: while the leases last, or after they have run out.
+    "lose-voters": Episode(75, lambda *_: [_at_leader("lose-voters", 0, 50)], "voters"),
+    "lose-voters-long": Episode(105, lambda *_: [_at_leader("lose-voters", 0, 80)], "voters"),
+}
+EPISODES |= SCENES
+
 # For each: the kind of fault, how long it lasts, and the share of the workers that it hits.
 WORKER_FAULTS = {
     "crash": ("kill-worker", 0, 0.05),
@@ -219,7 +261,7 @@ def draw_faults(plan: Plan, names: list[str], series: int = 1) -> None:
 
 
 def _needs_every_host(name: str) -> bool:
-    return name in ("suspend", "pause-arbiter") or needs(name) == "voters"
+    return name in ("suspend", "pause-arbiter", *SCENES) or needs(name) == "voters"
 
 
 def _draw_rounds(plan: Plan, rng: random.Random, names: list[str]) -> None:
@@ -246,6 +288,8 @@ def _draw_episode(
     for fault in EPISODES[name].faults(one, other, list(range(plan.hosts))):
         fault.start += start
         fault.end += start
+        if fault.with_rack:
+            fault.hosts, fault.at_leader = plan.hit_with(fault, one), bool(plan.voters)
         if fault.kind == "cut":
             fault.reset = rng.random() < 0.5
             # With no arbiter, a host that is cut off from the others has lost the log too.

@@ -190,7 +190,7 @@ class Proxy:
             if (host := leader()) is None:
                 self.loop.call_later(AIM_POLL_S, self.begin, fault, leader)
                 return
-            fault.hosts = [host]
+            fault.hosts = self.plan.hit_with(fault, host)
         self.change(fault, True)
         self.loop.call_later(self.clock.seconds_until(fault.end), self.change, fault, False)
 

@@ -62,6 +62,8 @@ class Fault:
     others: list[int] | None = None  # the far side of a cut; None is every other host
     arbiter: bool = False  # whether a cut also parts `hosts` from the arbiter, or there is none
     at_leader: bool = False  # `hosts` is whichever leads the log when it begins
+    with_rack: bool = False  # it hits the rest of that host's rack too
+    in_turn: bool = False  # a restart, after whose ready line the next host may go at once
     one_way: str | None = None  # "out" loses only what `hosts` send, "in" only what they hear
     slot: int | None = None
     after_put: bool = False
@@ -85,7 +87,7 @@ class Log:
     def __init__(self, folder: Path, clock: Clock, host: int | None, slot: int | None = None):
         name = f"host{host}-slot{slot}-{uuid.uuid4().hex[:8]}.jsonl"
         self.descriptor = os.open(folder / name, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
-        self.now = clock.now
+        self.folder, self.now = folder, clock.now
         self("process", clock.name, host, slot)
 
     def __call__(self, kind: str, *details: object) -> None:

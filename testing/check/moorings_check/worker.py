@@ -15,6 +15,7 @@ import moorings
 from . import values
 from .client import FAILED, TIMEOUT_S, Client, Held
 from .crowd import Crowd
+from .heirlooms import Heirlooms
 from .load import Load
 from .machine import node_pid
 from .plan import FILL_S, FINISH_S, Plan
@@ -66,6 +67,7 @@ class Life:
         self.load = Load(client, plan)
         self.crowd = Crowd(self.load)
         self.publishing = Publishing(self.load)
+        self.heirlooms = Heirlooms(self.publishing, slot, self.log.folder)
         self.over = threading.Event()
         self.anchors: list[Held] = []
         self.draft: moorings.Draft | None = None
@@ -89,6 +91,8 @@ class Life:
                 self.at(self.plan.begin, self.publishing.tick, False)
             if self.plan.broadcasts_per_s:
                 self.at(self.plan.begin, self.broadcast, False)
+            if self.plan.heirlooms:
+                self.at(self.plan.begin, self.heirlooms.make)
         self.serve(self.plan.stop)
         self.finish()
         if self.plan.name_calls_per_s:
@@ -168,6 +172,8 @@ class Life:
         for held in self.anchors[:]:
             self.anchors.remove(held)
             self.load.use(held)
+        if self.heirlooms.path.exists():
+            self.heirlooms.use()
         while self.client.agenda:
             self.do_next()
         self.forget_memory()

@@ -24,6 +24,8 @@ Two hosts that each list only the other in `--join` sent the user back and forth
 
 ### Why the ready line does not wait for repairs
 
+This was the wrong choice, and [it now does](rolling-restarts.md). The reasons were these.
+
 That would make the old sentence true. But a repair can wait for hours, for room or for an absent keeper, and a node that serves workers must be able to say so: launchers wait for that line.
 It also could not help the first restart, if values were already short. A drain gives the guarantee, and `status` shows it where a drain is not possible.
 

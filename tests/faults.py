@@ -218,3 +218,21 @@ class Traffic:
                 unread.popleft().check()
         for saved in unread:
             saved.check()
+
+
+class Estate:
+    """Values from each of these nodes that only published names and open tickets hold."""
+
+    def __init__(self, nodes, count=30):
+        self.tickets = {}
+        for place, node in enumerate(nodes):
+            with moorings.connect(node.address) as worker:
+                for n in range(place, count, len(nodes)):
+                    worker.publish(f"v{n}", worker.put(bytes([n]) * MB))
+                    self.tickets[n] = worker.dumps(worker.put(bytes([n + 1]) * MB))
+
+    def check(self, node):
+        with moorings.connect(node.address) as worker:
+            for n, ticket in self.tickets.items():
+                assert worker.lookup(f"v{n}", timeout=20).fetch() == bytes([n]) * MB
+                assert worker.loads(ticket).fetch() == bytes([n + 1]) * MB

@@ -178,7 +178,7 @@ def test_records_of_separate_machines_are_judged_by_a_list_of_faults(tmp_path):
         time.sleep(25)
         lost_at = time.time()
         loads[1].kill()
-        cluster.nodes[1].restart()
+        cluster.nodes[1].restart(repaired=False)
         back_at = time.time()
         loads[1] = start(1)
         assert [load.wait() for load in loads] == [0] * hosts
@@ -215,7 +215,7 @@ def test_separate_machines_may_join_and_be_drained(tmp_path):
         assert check("drain", 1).wait() == 0
         time.sleep(3)
         stopped_at = time.time()
-        cluster.nodes[1].restart()
+        cluster.nodes[1].restart(repaired=False)
         assert [load.wait() for load in loads] == [0] * 5
 
     faults = tmp_path / "faults.toml"

@@ -377,7 +377,7 @@ def test_work_is_done_again_after_a_node_dies_and_its_worker_restarts(cluster, c
     future = client.submit(pass_on, make(1), workers=["left"], allow_other_workers=True)
     wait(future)
     assert list(client.who_has(future)[future.key]) == [address_of(client, "left")]
-    cluster.nodes[1].restart()
+    cluster.nodes[1].restart(repaired=False)
     kill(client, "left")
     assert client.submit(is_right, future, 1, workers=["left"]).result(SECONDS)
 
@@ -392,7 +392,7 @@ def test_the_scheduler_holds_results_again_after_its_node_restarts(cluster, conn
     with dask_on(cluster) as client:
         plugin = client.cluster.scheduler.plugins["moorings"]
         future, mailbox = submit() if made == "before" else None, plugin.mailbox.id
-        cluster.nodes[0].restart()
+        cluster.nodes[0].restart(repaired=False)
         user = connect(cluster.nodes[0])
         eventually(lambda: mailbox not in [each.id for each in user.workers()], SECONDS)
         if made == "by a new worker":
@@ -1243,7 +1243,7 @@ def test_a_result_whose_handle_is_void_fails_the_tasks_that_use_it(cluster, a, e
         used = client.submit(is_right, result, 1, workers=["right"])
         assert made.wait(SECONDS)
         if error is moorings.Expelled:
-            cluster.nodes[1].restart()
+            cluster.nodes[1].restart(repaired=False)
         go.set()
         assert isinstance(used.exception(SECONDS / 3), error)
         with pytest.raises(error):
@@ -1288,7 +1288,7 @@ def test_data_that_is_scattered_while_its_receivers_node_is_away_is_kept(start, 
         with user.put(noise(SIZE, 1), to=backup) as one, user.put(noise(SIZE, 2), to=backup) as two:
             [data] = client.scatter([{one: two}], ["right"], direct=way == "direct")
         client.run(spill)
-        cluster.nodes[2].restart()
+        cluster.nodes[2].restart(repaired=False)
         time.sleep(SETTLE_SECONDS)
 
         def check(box):
@@ -1327,7 +1327,7 @@ def test_a_task_that_comes_while_the_schedulers_node_is_away_keeps_its_argument(
                 future = client.submit(is_right_when, back, handle, 1)
             cluster.nodes[0].kill()
         eventually(lambda: client.cluster.scheduler.tasks, SECONDS)
-        cluster.nodes[0].restart()
+        cluster.nodes[0].restart(repaired=False)
         time.sleep(SETTLE_SECONDS)
         back.set()
         assert future.result(SECONDS)
@@ -1472,7 +1472,7 @@ def test_a_result_that_is_copied_while_its_receivers_node_is_away_is_kept(start,
         cluster.nodes[2].kill()
         used = client.submit(use, result, back := Event(), workers=["right"])
         eventually(lambda: any(client.run(has_asked).values()), SECONDS)
-        cluster.nodes[2].restart()
+        cluster.nodes[2].restart(repaired=False)
         back.set()
         assert used.result(SECONDS)
 
@@ -1499,7 +1499,7 @@ def test_a_result_that_is_copied_while_no_backup_can_be_made_is_kept(start, conn
         eventually(lambda: cannot_be_saved(user), SECONDS)
         go.set()
         eventually(lambda: any(client.run(has_asked).values()), SECONDS)
-        cluster.nodes[1].restart()
+        cluster.nodes[1].restart(repaired=False)
         eventually(lambda: not cannot_be_saved(user), SECONDS)
         back.set()
         assert used.result(SECONDS)
@@ -1510,7 +1510,7 @@ def no_backup(cluster, user):
     cluster.nodes[1].kill()
     eventually(lambda: cannot_be_saved(user), SECONDS)
     yield
-    cluster.nodes[1].restart()
+    cluster.nodes[1].restart(repaired=False)
     eventually(lambda: not cannot_be_saved(user), SECONDS)
 
 
@@ -1600,7 +1600,7 @@ def test_an_item_stays_in_its_queue_while_its_readers_node_is_away(start, connec
         with pytest.raises((moorings.Unavailable, moorings.Expelled)):
             client.submit(take, workers=["left"], pure=False).result(SECONDS)
         assert queue.qsize() == 3
-        cluster.nodes[1].restart()
+        cluster.nodes[1].restart(repaired=False)
         assert client.submit(take, workers=["left"], pure=False).result(SECONDS)
         assert queue.get() == ("third" if batch else "second")
         await_empty(user)
@@ -1648,7 +1648,7 @@ def test_a_read_raises_while_its_readers_node_is_away(start, connect, kind):
         cluster.nodes[1].kill()
         with pytest.raises((moorings.Unavailable, moorings.Expelled)):
             client.submit(read, workers=["left"], pure=False).result(SECONDS)
-        cluster.nodes[1].restart()
+        cluster.nodes[1].restart(repaired=False)
         client.submit(read, workers=["left"], pure=False).result(SECONDS)
         assert client.submit(lambda: is_right(get_worker().kept, 1), workers=["left"]).result()
 
@@ -1685,12 +1685,12 @@ def test_asking_again_for_several_results_leaves_nothing(start, connect):
     backup, user = connect(cluster.nodes[1]), connect(cluster.nodes[0])
     with dask_on(cluster, hosts=(2, 3)) as client:
         data = scatter_while_away(cluster, client, user, backup, range(4))
-        cluster.nodes[2].restart()
+        cluster.nodes[2].restart(repaired=False)
         assert client.submit(is_right, data[0], 0, workers=["left"]).result(SECONDS)
         cluster.nodes[3].kill()
         used = client.submit(lambda its: all(map(is_right, its, range(4))), data, workers=["right"])
         time.sleep(SETTLE_SECONDS)
-        cluster.nodes[3].restart()
+        cluster.nodes[3].restart(repaired=False)
         assert used.result(SECONDS)
         del data, used
         await_empty(user)
@@ -1704,7 +1704,7 @@ def test_a_worker_that_is_killed_while_its_node_is_away_leaves_nothing(start, co
         data = scatter_while_away(cluster, client, user, backup, [1], direct)
         left = address_of(client, "left")
         os.kill(client.run(os.getpid, workers=[left])[left], signal.SIGKILL)
-        cluster.nodes[2].restart()
+        cluster.nodes[2].restart(repaired=False)
         del data
         await_empty(user)
 
@@ -1720,7 +1720,7 @@ def test_scattered_data_outlasts_the_rest_of_its_batch_while_its_node_is_away(
         del unwanted
         eventually(lambda: len(client.cluster.scheduler.tasks) == 1)
         time.sleep(SETTLE_SECONDS)
-        cluster.nodes[2].restart()
+        cluster.nodes[2].restart(repaired=False)
         assert client.submit(is_right, wanted, 2, workers=["left"]).result(SECONDS)
         del wanted
         await_empty(user)
@@ -1869,7 +1869,7 @@ def test_a_shuffle_holds_its_handles_and_leaves_nothing(client, a):
 def test_a_nodes_restart_in_a_shuffle_loses_nothing(cluster, a):
     with dask_on(cluster) as client:
         future = half_done_shuffle(client, go := Event())
-        cluster.nodes[1].restart()
+        cluster.nodes[1].restart(repaired=False)
         time.sleep(SETTLE_SECONDS)
         go.set()
         assert all(map(is_right, future.result(SECONDS).flat, range(8)))
@@ -1904,7 +1904,7 @@ def test_a_nodes_restart_before_a_shard_is_written_loses_nothing(cluster, a, tmp
         )
         del first, block
         eventually((tmp_path / "received").exists, SECONDS)
-        cluster.nodes[1].restart()
+        cluster.nodes[1].restart(repaired=False)
         (tmp_path / "restarted").touch()
         assert is_right(future.result(SECONDS)[0, 0].handle[0], 0)
 
@@ -1966,10 +1966,10 @@ def test_a_shuffle_outlives_its_workers_node_once_the_schedulers_is_back(start, 
         user = connect(cluster.nodes[3])
         cluster.nodes[0].kill()
         future = half_done_shuffle(client, go := Event())
-        cluster.nodes[0].restart()
+        cluster.nodes[0].restart(repaired=False)
         eventually(lambda: client.cluster.scheduler.plugins["moorings"].tickets.wanted, SECONDS)
         time.sleep(2 * SETTLE_SECONDS)
-        cluster.nodes[1].restart()
+        cluster.nodes[1].restart(repaired=False)
         time.sleep(SETTLE_SECONDS)
         go.set()
         assert all(map(is_right, future.result(SECONDS).flat, range(8)))
@@ -1990,7 +1990,7 @@ def test_a_nodes_restart_in_a_shuffle_in_memory_loses_nothing(start, connect):
     with dask.config.set({"distributed.p2p.storage.disk": False}), dask_on(cluster) as client:
         future = half_done_shuffle(client, go := Event())
         eventually(lambda: all(client.run(shards_on_disk).values()), SECONDS)
-        cluster.nodes[1].restart()
+        cluster.nodes[1].restart(repaired=False)
         time.sleep(SETTLE_SECONDS)
         go.set()
         assert all(map(is_right, future.result(SECONDS).flat, range(8)))
@@ -2016,7 +2016,7 @@ def test_a_shuffle_of_carried_handles_outlasts_the_loss_of_their_backup(start, c
         (tmp_path / "go").touch()
         with contextlib.suppress(TimeoutError):
             wait(future, 8)
-        cluster.nodes[1].restart()
+        cluster.nodes[1].restart(repaired=False)
         assert all(map(is_right, future.result(SECONDS).flat, range(8)))
 
 
@@ -2059,7 +2059,7 @@ def test_a_shard_waits_for_its_receivers_node(start, connect, tmp_path, module, 
         cluster.nodes[1].kill()
         (tmp_path / "killed").touch()
         time.sleep(2)
-        cluster.nodes[1].restart()
+        cluster.nodes[1].restart(repaired=False)
         assert is_right(future.result(SECONDS)[0, 0].handle[1], 0)
         del future
         await_empty(user)
@@ -2112,7 +2112,7 @@ def test_a_shuffles_worker_that_is_killed_while_the_schedulers_node_is_down_leav
         zeros = columns.map_blocks(lambda cells: np.zeros(cells.shape), dtype=float)
         client.compute(zeros).result(SECONDS)
         (tmp_path / "died").stat()
-        cluster.nodes[0].restart()
+        cluster.nodes[0].restart(repaired=False)
         await_empty(user)
 
 
@@ -2133,7 +2133,7 @@ def test_an_answer_to_run_outlives_the_schedulers_node(cluster, connect, a, tmp_
         answers = threads.submit(client.run, answer)
         eventually((tmp_path / "answered").exists, SECONDS)
         time.sleep(SETTLE_SECONDS)
-        cluster.nodes[0].restart()
+        cluster.nodes[0].restart(repaired=False)
         user = connect(cluster.nodes[0])
         time.sleep(SETTLE_SECONDS)
         (tmp_path / "restarted").touch()

@@ -28,7 +28,7 @@ def test_a_result_is_not_spilled_until_its_node_is_back(start, connect):
         cluster.nodes[1].kill()
         time.sleep(SETTLE_SECONDS)
         assert client.run(try_to_spill, workers=[left]) == {left: 0}
-        cluster.nodes[1].restart()
+        cluster.nodes[1].restart(repaired=False)
         assert client.run(spill, workers=[left]) == {left: 1}
         assert is_right(result.result(SECONDS), 1)
         del result
@@ -59,6 +59,6 @@ def test_an_exception_with_a_handle_waits_until_its_node_is_back(
         (tmp_path / "go").touch()
         eventually((tmp_path / "raised").exists, SECONDS)
         time.sleep(SETTLE_SECONDS)
-        cluster.nodes[1].restart()
+        cluster.nodes[1].restart(repaired=False)
         assert type(error := failed.exception(SECONDS)) is KeyError
         assert is_right(error.args[0], 1)

@@ -111,10 +111,10 @@ def test_a_replaced_host_that_is_started_again_leaves_its_successor_alone(start,
     successor = cluster.add_node(advertise=old.listen)
     worker = connect(successor)
     # The old host still takes the address for its own.
-    old.restart()
+    old.restart(repaired=False)
     assert is_unharmed(successor, worker)
     successor.kill()
-    old.restart()
+    old.restart(repaired=False)
 
 
 @isolated

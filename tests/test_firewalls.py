@@ -55,7 +55,7 @@ def test_a_host_that_restarts_behind_a_firewall_founds_no_second_cluster(
     node.kill()
     cut_off([node], rest_of(cluster, node), verdict)
     with concurrent.futures.ThreadPoolExecutor(1) as pool:
-        joined = pool.submit(node.restart)
+        joined = pool.submit(node.restart, repaired=False)
         eventually(lambda: "found no cluster" in command("status", node=node, check=False).stderr)
         assert command("init", node=node, check=False).returncode != 0
         assert not concurrent.futures.wait([joined], 8).done

@@ -4,13 +4,14 @@ import contextlib
 import json
 import resource
 import select
+import signal
 import subprocess
 import time
 
 import pytest
 
 import moorings
-from faults import Saved, leader, paused
+from faults import Estate, Saved, leader, paused
 from support import MB, MOORINGS, command, eventually, free_port
 
 pytestmark = pytest.mark.slow
@@ -236,21 +237,28 @@ def test_arbiters_that_are_killed_and_restarted_in_turn_keep_the_log(launch):
     assert set(status(arbiter)["voters"]) == {it.id for it in arbiters}
 
 
+@pytest.mark.parametrize("how", ["SIGTERM", "SIGKILL"])
 @pytest.mark.parametrize("count", [2, 5])
-def test_restarts_in_turn_lose_nothing_if_each_waits_for_its_backups(launch, count):
+def test_restarts_in_turn_lose_nothing_if_each_waits_for_the_ready_line(launch, count, how):
     nodes = found(launch, count)
     join = [node.listen for node in nodes]
-    with moorings.connect(nodes[0].address) as worker:
-        for number in range(30):
-            worker.publish(f"v{number}", worker.put(bytes([number]) * MB))
+    estate = Estate(nodes)
     for place, node in enumerate(nodes):
-        node.process.terminate()
-        assert node.process.wait(10) == 0
-        nodes[place] = new = launch(node.listen, join)
-        assert new.is_ready_within(20)
-        eventually(lambda new=new: "\n0 values short of" in command("status", node=new).stdout)
-    with moorings.connect(nodes[0].address) as worker:
-        assert all(worker.lookup(f"v{n}").fetch() == bytes([n]) * MB for n in range(30))
+        node.process.send_signal(getattr(signal, how))
+        assert node.process.wait(10) == (0 if how == "SIGTERM" else -9)
+        nodes[place] = launch(node.listen, join)
+        assert nodes[place].is_ready_within(20)
+    estate.check(nodes[0])
+
+
+def test_a_successor_on_another_port_waits_for_the_repairs_too(launch):
+    nodes = found(launch, 3)
+    estate = Estate(nodes)
+    for place, node in enumerate(nodes):
+        node.kill()
+        nodes[place] = launch(*addresses(1), [it.listen for it in nodes])
+        assert nodes[place].is_ready_within(60)
+    estate.check(nodes[0])
 
 
 def test_a_drained_host_has_no_vote(start):

@@ -26,7 +26,7 @@ def test_every_value_is_counted_once_and_none_is_called_safe(start, connect, ask
     maker.close()
     await_stats(holder, values=VALUES, under_replicated=0, repairs=[])
     with loop_slowed(control_thread(behind)):
-        restarted.restart()
+        restarted.restart(repaired=False)
         eventually(lambda: restarted.id in holder.stats()["hosts"])
         node = {"restarted": restarted, "behind": behind, "third": third}[asked]
         status = json.loads(command("status", "--json", node=node).stdout)

@@ -86,7 +86,7 @@ def test_a_holder_that_is_read_keeps_its_name_while_a_take_over_is_held_up(
             day += 1
         giving_up.result()
         node.kill()
-    node.restart()
+    node.restart(repaired=False)
     holder.publish("state", -1, timeout=20)
     assert holder.name == LONG_NAME and not is_free(node)
 
@@ -149,7 +149,7 @@ def test_an_earlier_holders_late_going_costs_no_name(start, connect, end):
             pool.submit(earlier.close).result()
     with holder:
         if end == "killed":
-            other.restart()
+            other.restart(repaired=False)
         time.sleep(SETTLE_SECONDS)
         holder.publish("state", 1, timeout=20)
         assert holder.name == LONG_NAME and not is_free(other)

@@ -58,7 +58,7 @@ def test_a_node_restarts_at_its_address_as_a_new_member(cluster, connect, b):
     node.kill()
     assert is_gone(pid) and not node.running
     node.kill()
-    node.restart()
+    node.restart(repaired=False)
     assert node.running and node.address == address and node.pid != pid and node.id != member
     worker = connect(node)
     worker.send("b", worker.put(b"back", timeout=20))

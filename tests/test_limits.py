@@ -271,7 +271,7 @@ def test_no_call_hangs_past_its_timeout(start, connect, silent):
 
 def test_handles_do_not_revive_through_a_new_worker(cluster, connect, a):
     handle = a.put(noise(MB))
-    cluster.nodes[0].restart()
+    cluster.nodes[0].restart(repaired=False)
     again = connect(cluster.nodes[0])
     for use in [handle.fetch, lambda: again.send(again.id, handle), lambda: a.put(b"x")]:
         with pytest.raises(moorings.Expelled):

@@ -58,7 +58,7 @@ def test_names_work_soon_after_each_death_of_a_leader_that_is_a_host(start, conn
             with takes(at_most=NAMES_WORK_AGAIN_SECONDS):
                 connect(cluster.nodes[cluster.nodes.index(victim) - 1], f"day {day}")
         worker.publish(f"day/{day}", day, timeout=10)
-        victim.restart()
+        victim.restart(repaired=False)
         await_stats(worker, under_replicated=0)
     assert [worker.lookup(f"day/{day}") for day in range(3)] == [0, 1, 2]
 

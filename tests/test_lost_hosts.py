@@ -275,7 +275,7 @@ def test_a_name_follows_a_rank_that_is_restarted_elsewhere(start, connect):
             sender.flush(timeout=10)
             assert rank.stdout.readline() == f"{turn}\n"
             if turn >= 3:
-                cluster.nodes[turn % 3].restart()
+                cluster.nodes[turn % 3].restart(repaired=False)
 
 
 def test_put_async_gives_a_true_future(start, connect):
@@ -334,7 +334,7 @@ def test_every_host_may_be_restarted_as_soon_as_it_is_said_to_be_safe(start, con
                 tickets.append((writer.dumps(outer), inner.seed))
         if drained:
             command("drain", node=node)
-        node.restart()
+        node.restart(repaired=False)
         watcher = connect(following)
         if not drained:
             eventually(lambda w=watcher, id=node.id: id in w.stats()["hosts"])
@@ -356,7 +356,7 @@ def test_a_fetch_under_way_goes_on_from_the_other_copy(start, connect):
         with concurrent.futures.ThreadPoolExecutor() as pool:
             fetching = pool.submit(saved.handle.fetch, timeout=20)
             time.sleep(0.03)
-            both[turn % 2].restart()
+            both[turn % 2].restart(repaired=False)
             assert saved.matches(fetching.result())
         del fetching, saved
         await_empty(reader)

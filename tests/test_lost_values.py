@@ -33,9 +33,10 @@ class Doomed:
                 return saved
 
     def lose(self):
-        for step in ("kill", "restart"):
-            for node in self.keepers:
-                getattr(node, step)()
+        for node in self.keepers:
+            node.kill()
+        for node in self.keepers:
+            node.restart(repaired=False)
         ids = {node.id for node in self.cluster.nodes}
         for worker in (self.reader, self.other):
             eventually(lambda worker=worker: set(worker.stats()["hosts"]) == ids)

@@ -48,7 +48,7 @@ def test_a_restart_beside_one_silent_host_of_three_holds_up_no_publish(start, co
     first, node, home = start(3, expel_after=120).nodes
     worker = connect(home)
     with paused(first.pid):
-        node.restart()
+        node.restart(repaired=False)
         worker.publish("checkpoint", "day 7", timeout=10)
 
 
@@ -104,7 +104,7 @@ def test_a_new_host_gives_a_name_out_only_once_its_holders_host_is_expelled(star
     holder, silent = connect(home, "member"), home.id
     holder.publish("checkpoint", "day 7")
     with paused(home.pid):
-        node.restart()
+        node.restart(repaired=False)
         with pytest.raises(moorings.Refused, match="belongs to"):
             connect(node, "member")
         command("expel", silent, node=node)
@@ -178,7 +178,7 @@ def test_a_take_over_on_a_host_that_is_cut_off_fences_the_old_worker(
         with paused(home.pid):
             stack.enter_context(take_over(node))
             if successor == "dies":
-                node.restart()
+                node.restart(repaired=False)
         with pytest.raises(moorings.Refused):
             old.publish("state", "stale", timeout=20)
         assert old.name is None and old.published() == []
@@ -196,7 +196,7 @@ def test_a_worker_learns_that_it_was_replaced_though_its_successors_node_has_gon
         node = node if host == "old" else newcomer
         gone = node.id
         with take_over(node):
-            node.restart()
+            node.restart(repaired=False)
         eventually(lambda: gone not in reader.stats()["hosts"])
     eventually(lambda: old.name is None)
     assert bystander.name == "other"
@@ -226,7 +226,7 @@ def test_a_change_outlives_its_host_while_the_old_objects_keeper_is_away(start, 
             connect(node).publish("state", 2, timeout=20)
         else:
             assert connect(node).unpublish("state", timeout=20)
-        node.restart()
+        node.restart(repaired=False)
     eventually(lambda: keeper.log.read_text().count("joined cluster") == 2)
     reader = connect(keeper)
     with pytest.raises(moorings.ValueLost if change == "publish" else moorings.NotFound):
@@ -242,7 +242,7 @@ def test_changes_outlive_the_restart_of_every_host_in_turn(start, connect):
         worker.publish(name, None)
     assert connect(nodes[0]).unpublish("removed", timeout=20)
     for node in nodes:
-        node.restart()
+        node.restart(repaired=False)
         assert connect(node).published(timeout=20) == ["lost"]
     with pytest.raises(moorings.ValueLost):
         connect(nodes[0]).lookup("lost")
@@ -269,8 +269,8 @@ def test_keepers_that_sleep_through_hundreds_of_views_return(start, connect):
         goal = report("status", home)["view"] + 300
         while report("status", home)["view"] < goal:
             for _ in range(5):
-                busy.restart()
-        home.restart()
+                busy.restart(repaired=False)
+        home.restart(repaired=False)
     reader = connect(home)
     eventually(lambda: len(reader.stats()["hosts"]) == 4, 30)
     assert reader.lookup("checkpoint", timeout=20) == "day 7"

@@ -229,7 +229,7 @@ def test_a_ticket_whose_graph_is_garbage_gives_an_error_and_holds_nothing(a, b):
 def test_an_expelled_worker_loses_its_nests(cluster, a, b):
     container = by_message(a, b, wrapped(a, a.put(b"pearl"), 2))
     (middle,) = container.fetch()
-    cluster.nodes[1].restart()
+    cluster.nodes[1].restart(repaired=False)
     eventually(lambda: not b.alive)
     for handle in (container, middle):
         for use in (handle.fetch, handle.__copy__, lambda handle=handle: a.put([handle])):

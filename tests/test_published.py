@@ -226,7 +226,7 @@ def test_a_name_outlives_all_the_hosts_that_first_kept_it_one_after_another(star
     cluster = start(4, expel_after=EXPEL_AFTER_SECONDS)
     publish_edition(connect(cluster.nodes[0]), 1)
     for node in cluster.nodes:
-        node.restart()
+        node.restart(repaired=False)
         with connect(node) as reader:
             assert read_edition(reader) == 1
             await_stats(reader, under_replicated=0, repairs=[])
@@ -257,9 +257,10 @@ def test_a_name_whose_keepers_all_died_is_lost_until_it_is_published_again(start
     connect(cluster.nodes[0]).publish("state", "first")
     (body,) = listed(cluster.nodes[0])["values"]
     doomed = [node for node in cluster.nodes if node.id in (body["owner"], *body["backups"])]
-    for step in ("kill", "restart"):
-        for node in doomed:
-            getattr(node, step)()
+    for node in doomed:
+        node.kill()
+    for node in doomed:
+        node.restart(repaired=False)
     reader = connect(doomed[1])
     with pytest.raises(moorings.ValueLost):
         reader.lookup("state")
@@ -277,9 +278,10 @@ def test_a_lost_value_fails_only_its_own_fetch_and_cannot_be_published(start, co
     maker.send(publisher, handle)
     handle = publisher.recv(timeout=10).body
     publisher.publish("state", [handle, publisher.put(b"sound")])
-    for step in ("kill", "restart"):
-        for node in doomed:
-            getattr(node, step)()
+    for node in doomed:
+        node.kill()
+    for node in doomed:
+        node.restart(repaired=False)
     lost, sound = connect(doomed[1]).lookup("state")
     assert sound.fetch() == b"sound"
     with pytest.raises(moorings.ValueLost):
@@ -321,7 +323,7 @@ def test_a_crash_in_a_replacement_leaves_the_old_or_the_new_and_leaks_nothing(
         with script(PUBLISHER, node.address, f"publisher-{turn}", turn * 10_000) as publisher:
             publisher.stdout.readline()
             time.sleep(random.uniform(0.1, 0.2))
-            publisher.kill() if victim == "worker" else node.restart()
+            publisher.kill() if victim == "worker" else node.restart(repaired=False)
             told = last_number(publisher)
         assert read_edition(reader) in (told, told + 1)
         await_stats(reader, values=3, under_replicated=0, repairs=[])

@@ -170,7 +170,7 @@ def test_a_value_is_lost_only_once_both_keepers_are_known_to_be_dead(start, conn
         value.assert_calls_raise(moorings.Unavailable, timeout=1)
         value.assert_operators_see("unavailable")
         if news == "restart":
-            node.restart()
+            node.restart(repaired=False)
         else:
             said = command("expel", node.id, "--dead", node=value.node).stdout
             assert ("are lost with it" in said) == (node is value.keepers[-1])

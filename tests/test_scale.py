@@ -202,7 +202,7 @@ def test_sixty_nodes_that_restart_together_on_two_cores_do_not_keep_each_other_b
         node.kill()
 
     def restart(node):
-        node.restart()
+        node.restart(repaired=False)
         for thread in psutil.Process(node.pid).threads():
             with contextlib.suppress(ProcessLookupError):
                 os.sched_setaffinity(thread.id, sorted(cores)[:2])
@@ -220,7 +220,7 @@ def test_sixty_nodes_come_to_rest_once_they_have_restarted_together_on_two_cores
 
     def restart(node):
         os.sched_setaffinity(0, sorted(cores)[:2])  # Of this thread, and so of the node.
-        node.restart()
+        node.restart(repaired=False)
 
     def processor_seconds():
         return sum(sum(psutil.Process(node.pid).cpu_times()[:2]) for node in nodes)

@@ -212,7 +212,7 @@ def test_an_outage_of_the_name_service_shuts_nobody_off(start, connect, tmp_path
     shell(f"mount --bind {table} /etc/hosts")
     for node in cluster.nodes:
         node._flags += ["--advertise", node.listen.replace(node.host, f"{node.id}.test")]
-        node.restart()
+        node.restart(repaired=False)
     connect(cluster.nodes[0]).put(VALUES[0], timeout=10)
     time.sleep(2)
     table.write_text("")

@@ -148,7 +148,7 @@ def test_spilled_values_are_repaired_onto_a_host_that_must_spill_them(spilling, 
     values = put_many(a := connect(cluster.nodes[0]))
     c = connect(cluster.add_node())
     values = [value.hand(a, c) for value in values]
-    cluster.nodes[0].restart()
+    cluster.nodes[0].restart(repaired=False)
     assert not any(directory.iterdir())
     eventually(lambda: c.stats()["under_replicated"] == 0, 30)
     cluster.nodes[1].kill()

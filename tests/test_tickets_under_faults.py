@@ -159,7 +159,7 @@ def outlive_the_last_host(start, connect, survivor, ending, nested, is_in_time=F
             with worker.loads(ended, timeout=10) as handle:
                 # Keepers confirm in order, so this outwaits the load's cancel.
                 worker.cancel(worker.dumps(handle, timeout=10), timeout=10)
-    last.restart()
+    last.restart(repaired=False)
     reader = connect(last)
     await_members(reader, 2)
     time.sleep(5)

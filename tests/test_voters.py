@@ -73,7 +73,7 @@ def test_every_host_is_restarted_in_turn_with_nothing_lost(start, connect, hosts
         await_stats(worker, under_replicated=0)
         os.kill(node.pid, how)
         eventually(lambda node=node: is_gone(node.pid))
-        node.restart()
+        node.restart(repaired=False)
         assert len(voters_of(cluster, node)) == min(hosts, 5)
         await_stats(worker, under_replicated=0)
     worker = connect(cluster.nodes[0])

@@ -111,6 +111,8 @@ class LocalCluster:
                 self.join = self.arbiter.listen
             page = {"http": self._settings.pop("http", None)}
             self._add_nodes([self._settings | page] + [self._settings] * (hosts - 1))
+            for node in self.nodes if join else []:
+                node._await_ready()
             if voters:
                 await_voters(self.nodes, min(voters, hosts), time.monotonic() + START_SECONDS)
             self.secret_file = self.nodes[0]._secret_file

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import json
 import os
+import select
 import shutil
 import signal
 import socket
@@ -12,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import warnings
 import weakref
 from pathlib import Path
 from typing import Any
@@ -120,12 +122,11 @@ class LocalNode:
     @property
     def running(self) -> bool:
         """Whether the process exists, even if it is paused."""
-        try:
-            while self._stdout and self._stdout.recv(4096, socket.MSG_DONTWAIT):
-                pass
-        except BlockingIOError:
-            return True
-        return False
+        if not (stdout := self._stdout):
+            return False
+        hang_up = select.poll()
+        hang_up.register(stdout, select.POLLRDHUP)
+        return not hang_up.poll(0)
 
     def kill(self) -> None:
         """Ends the node at once, like a power cut: nobody is told. Its workers are expelled."""
@@ -137,11 +138,17 @@ class LocalNode:
                 time.sleep(0.002)
         self._forget()
 
-    def restart(self) -> None:
-        """Kills the node if it is running, and starts an empty one at the same address."""
+    def restart(self, *, repaired: bool = True) -> None:
+        """Kills the node if it is running, and starts an empty one at the same address.
+
+        Returns once the values have their backups again, and warns if they can't. With
+        `repaired=False` it returns as soon as the node has joined.
+        """
         self.kill()
         self._launch()
         self._await_joined(time.monotonic() + START_SECONDS)
+        if repaired:
+            self._await_ready()
 
     def _found(self, voters: int) -> None:
         self._launch("--found", f"--voters={voters}")
@@ -150,16 +157,17 @@ class LocalNode:
 
     def _launch(self, *founding: str) -> None:
         command = [executable(), "node", "--listen", self.listen, "--socket", self.address]
-        command += [*(founding or ["--join", self._join]), "--exit-with-stdin", *self._flags]
+        command += [*(founding or ["--join", self._join]), "--exit-with-stdin", "--print-joined"]
+        command += self._flags
         self._stdout, theirs = socket.socketpair()
         with theirs, open(self.log, "ab") as log:
             self._supervisor.spawn(command, theirs.fileno(), log.fileno())
 
-    def _await_joined(self, deadline: float) -> None:
+    def _read_line(self, timeout: float | None) -> Any:
         assert self._stdout
-        self._stdout.settimeout(max(deadline - time.monotonic(), 0.001))
+        self._stdout.settimeout(timeout)
         try:
-            with self._stdout.makefile("rb") as stdout:
+            with self._stdout.makefile("rb", buffering=0) as stdout:
                 line = stdout.readline()
         except TimeoutError:
             raise Unavailable(self._explain(f"did not join within {START_SECONDS} s")) from None
@@ -167,7 +175,15 @@ class LocalNode:
             self._stdout.settimeout(None)
         if not line:
             raise Refused(self._explain(f"could not start from {executable()}"))
-        joined = json.loads(line)
+        return json.loads(line)
+
+    def _await_ready(self) -> None:
+        """Call it after `_await_joined`. The node itself gives up on a repair that has stalled."""
+        if warning := self._read_line(None)["warning"]:
+            warnings.warn(f"don't restart another node yet: {warning}", RuntimeWarning, 3)
+
+    def _await_joined(self, deadline: float) -> None:
+        joined = self._read_line(max(deadline - time.monotonic(), 0.001))
         if (release := joined.get("release", "0.1")) != _native.VERSION:
             raise Refused(
                 f"{executable()} is Moorings {release}, and this package is {_native.VERSION}; "

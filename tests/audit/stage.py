@@ -138,7 +138,7 @@ class Stage:
 
     def start_node(self, host):
         address, prefix = self.places[host]
-        flags = [f"--listen={address}:7400", *self.run.flags]
+        flags = [f"--listen={address}:7400", "--print-joined", *self.run.flags]
         flags += [f"--spill-directory={self.disk(host)}"] * self.run.spills
         self.nodes[host] = self.launch(f"node-{host}", prefix, *flags)
         assert self.nodes[host].stdout.readline(), f"node {host} did not start"

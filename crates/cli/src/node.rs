@@ -18,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::builder::RangedI64ValueParser;
 use moorings_control::{DEFAULT_VOTERS, MOST_VOTERS};
-use moorings_daemon::{Arbiter, Config, Daemon, Start, Stopper, memory::Limits};
+use moorings_daemon::{Arbiter, Config, Daemon, Stage, Start, Stopper, memory::Limits};
 use moorings_protocol::Settings;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::{
@@ -156,6 +156,12 @@ pub struct Options {
     /// Stop when standard input closes, so that a launcher that is killed leaves nothing behind.
     #[arg(long)]
     exit_with_stdin: bool,
+    // Gains a launcher a time limit on the join alone, since a repair can take long. Off, since a script
+    // would take the first line for the ready line. Turn it on in a launcher that reads both. See
+    // journal/rolling-restarts.md.
+    /// Also print a line on joining, before the ready line, which waits for repairs.
+    #[arg(long)]
+    print_joined: bool,
     // Gains proof that a check can fail; there is nothing to measure. Off, since it breaks a safety
     // rule. Turn it on only to test a check. See journal/checking.md.
     /// Leave out one rule, to show that the checks notice.
@@ -185,20 +191,31 @@ fn serve(options: Options) -> Result<()> {
     setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files })?;
 
     let (socket, exit_with_stdin) = (options.socket.clone(), options.exit_with_stdin);
+    let print_joined = options.print_joined;
     let (http, secret_file) = (options.http.clone(), options.secret_file()?);
     let config = options.into_config(&secret_file)?;
     let page = http.map(|at| http::serve(&at, socket.clone(), &config.secret)).transpose()?;
-    let announce = move |node: String, listen: SocketAddr| {
+    let announce = move |node: String, listen: SocketAddr, stage: Stage| {
+        let warning = match stage {
+            Stage::Joined if !print_joined => return,
+            Stage::Joined => Some("it has not yet waited for repairs".to_owned()),
+            Stage::Ready(verdict) => verdict.err().map(|why| why.to_string()),
+        };
         let ready = serde_json::json!({
             "node": node, "listen": listen, "socket": socket, "pid": process::id(), "page": page,
             "secret_file": secret_file.to_string_lossy(), "release": env!("CARGO_PKG_VERSION"),
+            "warning": warning,
         });
         stdout.send(format!("{ready}\n").as_bytes());
     };
     if config.is_arbiter {
         let arbiter = Arbiter::start(config)?;
         stop_when_asked(arbiter.stopper(), exit_with_stdin)?;
-        return Ok(arbiter.run(announce)?);
+        return Ok(arbiter.run(|id, listen| {
+            [Stage::Joined, Stage::Ready(Ok(()))]
+                .into_iter()
+                .for_each(|stage| announce(id.clone(), listen, stage));
+        })?);
     }
     let mut daemon = Daemon::start(config)?;
     daemon.start_janitor(&["janitor"]);

@@ -20,7 +20,7 @@ use tracing::warn;
 
 use crate::{
     Config,
-    dispatcher::Dispatcher,
+    dispatcher::{Dispatcher, Stage},
     inbox::{Inbox, Input, Stopper},
     listener::Listener,
     poller::{Poller, Source},
@@ -110,24 +110,20 @@ impl Daemon {
         Stopper(self.inbox.clone())
     }
 
-    /// Runs until stopped, calling `on_joined` once with its id and where it listens. The process
+    /// Runs until stopped, giving `announce` its id and where it listens at each stage. The process
     /// should exit when this returns.
-    pub fn run(self, on_joined: impl FnOnce(String, SocketAddr)) -> io::Result<()> {
+    pub fn run(self, announce: impl Fn(String, SocketAddr, Stage)) -> io::Result<()> {
         // Dropping the daemon would free its blobs under the arrays that workers still have.
-        ManuallyDrop::new(self).take_turns(on_joined)
+        ManuallyDrop::new(self).take_turns(announce)
     }
 
-    fn take_turns(&mut self, on_joined: impl FnOnce(String, SocketAddr)) -> io::Result<()> {
-        let mut on_joined = Some(on_joined);
+    fn take_turns(&mut self, announce: impl Fn(String, SocketAddr, Stage)) -> io::Result<()> {
         let mut events = Events::with_capacity(MOST_EVENTS);
         while self.dispatcher.is_running() {
             self.await_work(&mut events)?;
             self.dispatcher.take_turn(&events, &self.inputs);
-            if on_joined.is_some()
-                && let Some(node) = self.dispatcher.joined_as()
-                && let Some(on_joined) = on_joined.take()
-            {
-                on_joined(node.to_string(), self.transport.local_addr());
+            while let Some((node, stage)) = self.dispatcher.take_stage() {
+                announce(node.to_string(), self.transport.local_addr(), stage);
             }
         }
         self.listener.close();

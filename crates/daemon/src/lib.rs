@@ -29,6 +29,7 @@ use std::{net::SocketAddr, path::PathBuf};
 pub use arbiter::Arbiter;
 pub use control::survives_panic;
 pub use daemon::Daemon;
+pub use dispatcher::Stage;
 pub use inbox::Stopper;
 use moorings_protocol::Settings;
 pub use moorings_shm::janitor::run as run_janitor;

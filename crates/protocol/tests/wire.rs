@@ -127,6 +127,8 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Expect(Handle { value: value(n), size: n, is_body: false }),
         Message::Unexpect(value(n)),
         Message::ShutOff(true),
+        Message::AskShortage { round: n, silent: [NodeId(2)].into() },
+        Message::Shortage { round: n, shortage: Default::default() },
         Message::Aside(n.to_le_bytes().into()),
         Message::Probe,
     ];

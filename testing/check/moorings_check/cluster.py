@@ -128,7 +128,7 @@ class Cluster:
     def reached_at(self, host: int) -> str:
         return f"{self.ip(host)}:{PROXY_PORT if self.proxies else LISTEN_PORT}"
 
-    def launch_node(self, host: int, founds: bool = False) -> None:
+    def launch_node(self, host: int, founds: bool = False, in_turn: bool = False) -> None:
         seeds = range(self.plan.hosts) if self.plan.voters else [ARBITER]
         settings = {
             "listen": f"{self.ip(host)}:{LISTEN_PORT}",
@@ -147,6 +147,8 @@ class Cluster:
             settings["rack"] = self.plan.has_racks and f"rack{host % RACKS}"
         command = [self.command, "node", *(f"--{k}={v}" for k, v in settings.items() if v)]
         command += ["--found"] * founds + ["--arbiter"] * (host == ARBITER)
+        # Any other fault must not wait for the last one's repairs.
+        command += ["--print-joined"] * (not in_turn)
         prepare = self.give_a_faulty_disk(host) or machine.die_with_parent
         self.nodes[host] = self.spawn(
             name_of(host), command, stdout=subprocess.PIPE, preexec_fn=prepare
@@ -272,7 +274,7 @@ class Cluster:
         for host in order.sample(fault.hosts, len(fault.hosts)):
             self.end_nodes(Fault(kind, 0, hosts=[host], in_turn=True))
             self.nodes[host].wait(START_WITHIN_S)
-            self.launch_node(host)
+            self.launch_node(host, in_turn=True)
             self.await_node(host)
             time.sleep(0.001)  # the record's times are rounded
 

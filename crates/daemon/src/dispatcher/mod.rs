@@ -8,6 +8,7 @@ mod inputs;
 mod log;
 mod names;
 mod requests;
+mod start;
 mod steps;
 
 use std::{
@@ -23,6 +24,7 @@ use moorings_shm::{Wake, awake_time, boottime};
 use moorings_transport::Transport;
 use tracing::warn;
 
+pub use self::start::Stage;
 use self::steps::Step;
 use crate::{
     Config,
@@ -79,6 +81,7 @@ pub struct Dispatcher {
     /// The workers with work that have yet to be served in this round.
     ready: VecDeque<WorkerId>,
     is_outnumbered: bool,
+    start: start::Start,
     /// A node that is stopping leaves once it has given up its vote, or else then.
     leave_at: Option<Time>,
     stop_at: Option<Time>,
@@ -113,6 +116,7 @@ impl Dispatcher {
             ready: VecDeque::new(),
             questions: Questions::default(),
             is_outnumbered: false,
+            start: start::Start::default(),
             leave_at: None,
             stop_at: None,
             failure: None,
@@ -122,12 +126,6 @@ impl Dispatcher {
             log,
             names: Names::new(&config.settings),
         })
-    }
-
-    /// This node's id, once it can answer workers and another node can safely be restarted.
-    pub fn joined_as(&self) -> Option<NodeId> {
-        let is_ready = || self.workers.has_lease() && self.log.standing().status.is_settled;
-        self.host.node().filter(|_| is_ready()).map(|node| node.id())
     }
 
     pub fn heirs(&mut self) -> &mut Heirs {
@@ -151,6 +149,7 @@ impl Dispatcher {
             return Time::ZERO;
         }
         let is_waiting = self.copies.is_waiting()
+            || self.start.awaits_backups()
             || self.copies.has_backups()
             || self.calls.need_chores()
             || self.workers.have_a_full_mailbox();
@@ -203,6 +202,7 @@ impl Dispatcher {
         if self.leave_at.is_some_and(|at| at <= self.now) {
             self.step(Step::Leave);
         }
+        self.step(Step::GetReady);
         self.step(Step::TellLog);
         self.write_to_workers();
         self.workers.set_name_lease(self.names.directory.until());

@@ -17,6 +17,7 @@ pub(super) enum Step<'a> {
     EndReading { reading: Reading, outcome: io::Result<()>, is_writable: bool },
     WriteLinks,
     TellLog,
+    GetReady,
     Leave,
     Input(Input),
     Request { worker: WorkerId, request: Request<'a> },
@@ -69,6 +70,7 @@ impl Dispatcher {
             }
             Step::WriteLinks => self.links.write(host, now),
             Step::TellLog => self.tell_log(),
+            Step::GetReady => self.get_ready(),
             Step::Leave => self.leave(),
             Step::Input(input) => self.on_input(input),
             Step::Request { worker, request } => self.on_request(worker, request)?,

@@ -263,11 +263,15 @@ impl Copies {
             self.spills.iter_mut().for_each(|spills| spills.forget(value));
         }
         // A fetched copy ranks as used once it is lent.
-        let is_expected = self.wanted.get(&value).is_some_and(|w| w.purpose == Purpose::Prefetch);
+        let purpose = self.wanted.get(&value).map(|wanted| wanted.purpose);
+        let is_expected = purpose == Some(Purpose::Prefetch);
         self.publish(value, Arc::new(blob), if is_expected { Rank::Used } else { Rank::Backup });
         self.stop_wanting(value);
         if let Some(node) = host.node_mut() {
             node.pulled(value);
+            if purpose == Some(Purpose::Repair) {
+                node.note_repair_progress();
+            }
         }
     }
 
@@ -378,6 +382,11 @@ impl Copies {
         }
         for &value in self.pulls.values().filter(|v| pull_of(**v).is_some_and(Pull::is_crawling)) {
             host.node_mut().into_iter().for_each(|node| node.crawls(value));
+        }
+        let pulled = self.pulls.values().filter_map(|value| self.wanted.get(value));
+        let repairs = pulled.filter(|wanted| wanted.purpose == Purpose::Repair);
+        if repairs.flat_map(|wanted| &wanted.pull).any(Pull::take_advance) {
+            host.node_mut().into_iter().for_each(Node::note_repair_progress);
         }
         for value in self.repairs.take_stalled(quiet_for) {
             if let Some(pull) = self.wanted.get_mut(&value).and_then(|wanted| wanted.pull.take()) {

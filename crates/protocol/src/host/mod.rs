@@ -16,7 +16,8 @@ use std::{
 pub use links::{SentMail, Traffic};
 
 use crate::{
-    Event, Flaw, Mismatch, Node, NodeId, Profile, Settings, Store, TicketId, Time, ValueId, View,
+    Event, Flaw, Mismatch, Node, NodeId, Profile, Settings, Store, TicketId, Time, Unrepaired,
+    ValueId, View,
     membership::{Membership, probes::Probes, reach::Reach},
     replication::{reopening::Reopening, wishes::Wishes},
     table::{Effect, OpId, OpResult, Proposer, ReadId, Table, ToLog},
@@ -144,6 +145,12 @@ impl Host {
     /// Like [`Node::no_room`]. It may be said for hours, so it does not count as activity.
     pub fn no_room_for_repair(&mut self, value: ValueId) {
         self.node.iter_mut().for_each(|node| node.no_room(value));
+    }
+
+    /// Whether the values could now spare any one host, as they must before the next is restarted. Ask
+    /// until it says, which it does once no repair that could advance is left.
+    pub fn await_backups(&mut self) -> Option<Result<(), Unrepaired>> {
+        self.node.as_mut()?.await_backups(self.reach.health())
     }
 
     /// Sets the time, and does what is due. Call it before and after each burst of inputs.

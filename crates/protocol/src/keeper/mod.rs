@@ -26,6 +26,7 @@ mod open_tickets;
 mod owner;
 mod repair;
 mod saves;
+mod shortage;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

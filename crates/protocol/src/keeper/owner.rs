@@ -266,6 +266,13 @@ impl Owner {
         self.followers.iter().filter(|follower| !follower.lacks.is_empty()).map(|f| f.node)
     }
 
+    /// At most how many values are lacked by this node or those backups. Each says so anew in each epoch.
+    pub fn values_in_doubt(&self, is_heard: impl Fn(&NodeId) -> bool) -> usize {
+        let backups = self.followers.iter().filter(|f| f.is_keeper && is_heard(&f.node));
+        let lacked = backups.map(|f| if f.has_inventory { f.lacks.len() } else { usize::MAX });
+        lacked.fold(self.inquiries.len(), usize::saturating_add)
+    }
+
     pub fn is_lacked_by_a_backup(&self, value: ValueId) -> bool {
         self.followers.iter().any(|follower| follower.is_keeper && follower.lacks.contains(&value))
     }

@@ -16,14 +16,15 @@ pub use inspect::{Census, Listing, Missing};
 pub use published::NODE_ITSELF;
 
 use crate::{
-    Change, Content, Event, Flaw, Handle, Health, Holder, Message, NodeId, Parcel, Settings, Store,
-    Time, ValueId, View, WorkerId,
+    Change, Content, Event, Flaw, Handle, Health, Holder, Message, NodeId, Parcel, Settings,
+    Shortage, Store, Time, Unrepaired, ValueId, View, WorkerId,
     context::{Context, Signal},
     holder::{HoldKind, Holdings},
     keeper::Keeper,
     mail::Mail,
     puts::Puts,
     replication::copies::Copies,
+    replication::readiness::Readiness,
     tickets::{calls::TicketCalls, held::HeldTickets, withdrawals::Withdrawals},
 };
 
@@ -38,6 +39,9 @@ pub struct Node {
     held_tickets: HeldTickets,
     ticket_calls: TicketCalls,
     withdrawals: Withdrawals,
+    readiness: Readiness,
+    /// How often the driver has said that repairs advance.
+    repair_progress: u64,
     last_worker: u32,
     /// Workers that have gone, and whose handles have yet to be released.
     departed: BTreeSet<u32>,
@@ -60,6 +64,8 @@ impl Node {
             withdrawals: Withdrawals::new(std::mem::take(&mut store.shares)),
             keeper: Keeper::from_store(store),
             held_tickets: HeldTickets::default(),
+            readiness: Readiness::default(),
+            repair_progress: 0,
             departed: BTreeSet::new(),
             last_worker: (random >> 44) as u32,
         }
@@ -212,6 +218,17 @@ impl Node {
         self.route_signals();
     }
 
+    /// A repair that the driver is pulling has had more bytes.
+    pub fn note_repair_progress(&mut self) {
+        self.repair_progress += 1;
+    }
+
+    pub(crate) fn await_backups(&mut self, health: &Health) -> Option<Result<(), Unrepaired>> {
+        let verdict = self.readiness.poll(&mut self.cx, &health.unheard);
+        self.route_signals();
+        verdict
+    }
+
     /// The driver has no room yet for a value that this node is to keep.
     pub fn no_room(&mut self, value: ValueId) {
         self.keeper.on_no_room(&mut self.cx, value);
@@ -330,6 +347,14 @@ impl Node {
             Message::Unexpect(value) => self.unexpect(value),
             Message::Lost(value) => self.copies.on_lost(cx, value),
             Message::ShutOff(is_shut_off) => self.note_shut_off(from, is_shut_off),
+            Message::AskShortage { round, silent } => {
+                let progress = self.repair_progress;
+                let shortage = Shortage { progress, ..self.keeper.shortage(cx, &silent) };
+                cx.tell(from, Message::Shortage { round, shortage });
+            }
+            Message::Shortage { round, shortage } => {
+                self.readiness.on_answer(cx, from, round, shortage)
+            }
             Message::Pulling => self.puts.on_pulling(cx, from),
             Message::NoRoom(value) => self.puts.on_no_room(cx, from, value),
             Message::FoundRoom(value) => self.puts.on_found_room(from, value),

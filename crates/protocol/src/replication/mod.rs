@@ -3,6 +3,7 @@
 pub mod copies;
 pub mod group_set;
 pub mod placement;
+pub mod readiness;
 pub mod reopening;
 pub mod view;
 pub mod wishes;

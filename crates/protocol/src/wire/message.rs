@@ -3,11 +3,11 @@
 //! Each handle in a `Parcel` is a handoff. Both ends number a link's
 //! handoffs by counting, so the numbers are not sent. Workers are named by their index on their node.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, CallId, GroupId, Handle, Handles, Holder, NodeId, TicketId, ValueId};
+use crate::{Body, CallId, GroupId, Handle, Handles, Holder, NodeId, Shortage, TicketId, ValueId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
@@ -137,6 +137,15 @@ pub enum Message {
 
     /// To every member: whether the sender is shut off, so that its copies don't count.
     ShutOff(bool),
+    /// From a node that has just started: what do you keep that is short of copies, without these members?
+    AskShortage {
+        round: u64,
+        silent: BTreeSet<NodeId>,
+    },
+    Shortage {
+        round: u64,
+        shortage: Shortage,
+    },
 
     // Hosts handle the rest, whatever their views, and their nodes never see them.
     /// It only gives the receiver something to acknowledge.

@@ -10,6 +10,7 @@ mod log;
 mod names;
 mod newcomers;
 mod recoveries;
+mod restarts;
 mod silent_backups;
 mod station;
 mod stranding;

@@ -67,12 +67,14 @@ struct Progress {
     heard_at: Instant,
     lap_began: Instant,
     lap_bytes: usize,
+    has_advanced: bool,
 }
 
 impl Progress {
     fn note(&mut self, heard_at: Instant, new_bytes: usize) {
         self.heard_at = heard_at;
         self.lap_bytes += new_bytes;
+        self.has_advanced |= new_bytes > 0;
         if self.lap_bytes >= LAP_BYTES {
             (self.lap_began, self.lap_bytes) = (heard_at, 0);
         }
@@ -106,6 +108,11 @@ impl Pull {
     /// Whether it has lately had few bytes or none. With lost packets a pull may never be quiet for long.
     pub fn is_crawling(&self) -> bool {
         lock(&self.progress).lap_began.elapsed() >= CRAWLING_LAP
+    }
+
+    /// Whether it has had bytes since this was last asked.
+    pub fn take_advance(&self) -> bool {
+        std::mem::take(&mut lock(&self.progress).has_advanced)
     }
 
     /// Replaces the sources. If the list differs, the wait between rounds is cut short.
@@ -143,8 +150,12 @@ impl Order {
         let (sender, updates) = watch::channel(sources);
         let offer = (self.place != Place::Alone).then(|| (self.shared.clone(), self.value));
         let now = Instant::now();
-        let progress =
-            Arc::new(Mutex::new(Progress { heard_at: now, lap_began: now, lap_bytes: 0 }));
+        let progress = Arc::new(Mutex::new(Progress {
+            heard_at: now,
+            lap_began: now,
+            lap_bytes: 0,
+            has_advanced: false,
+        }));
         let pull = Pull { id: self.id, sources: sender, progress: progress.clone(), offer };
 
         let _context = runtime.enter();

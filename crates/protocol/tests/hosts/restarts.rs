@@ -1,0 +1,93 @@
+//! When a node that has just started says that the next can be restarted.
+
+use moorings_protocol::Unrepaired;
+
+use super::*;
+
+/// Kills a host's process, and gives the index of the next. That proves the death only from seat 0.
+fn restart(hosts: &mut Hosts, old: usize, seat: u64) -> usize {
+    hosts.paused.insert(old);
+    hosts.start(Profile { address: profile(old).address, seat, ..profile(hosts.all.len()) })
+}
+
+fn verdict(hosts: &mut Hosts, new: usize, within: Duration) -> Option<Result<(), Unrepaired>> {
+    (0..within.as_millis() / STEP.as_millis()).find_map(|_| {
+        hosts.run(STEP);
+        hosts.all[new].host.await_backups()
+    })
+}
+
+fn copies(hosts: &Hosts, handle: Handle) -> usize {
+    let running = (0..hosts.all.len()).filter(|index| !hosts.paused.contains(index));
+    running.filter(|index| hosts.has_copy(*index, handle.value)).count()
+}
+
+#[test]
+fn each_successor_waits_for_the_backups_whether_or_not_it_proves_a_death() {
+    for (count, seat) in [(2, 0), (5, 0), (2, 1), (5, 1)] {
+        let mut hosts = Hosts::new(count);
+        let handles = Vec::from_iter((0..count).map(|index| hosts.put(index)));
+        (0..count).for_each(|index| _ = hosts.leave_in_ticket(index, &[handles[index]]));
+        for old in 0..count {
+            let new = restart(&mut hosts, old, seat);
+            assert_eq!(verdict(&mut hosts, new, seconds(10)), Some(Ok(())), "{count}, {seat}");
+            assert!(handles.iter().all(|it| copies(&hosts, *it) >= 2), "{count}, {seat}");
+        }
+    }
+}
+
+#[test]
+fn a_host_that_joins_a_sound_cluster_is_ready_at_once() {
+    let mut hosts = Hosts::new(3);
+    hosts.put(0);
+    let new = hosts.start(profile(3));
+    assert_eq!(verdict(&mut hosts, new, STEP * 5), Some(Ok(())));
+}
+
+#[test]
+fn a_repair_is_awaited_for_as_long_as_it_advances_and_no_longer() {
+    let mut hosts = Hosts::new(2);
+    hosts.put(0);
+    hosts.are_pulls_held = true;
+    let new = restart(&mut hosts, 1, 0);
+    for _ in 0..3 {
+        assert_eq!(verdict(&mut hosts, new, seconds(40)), None);
+        hosts.all[new].node_mut().note_repair_progress();
+    }
+    assert_eq!(verdict(&mut hosts, new, seconds(50)), Some(Err(Unrepaired::Stalled)));
+}
+
+#[test]
+fn a_new_keeper_that_lacks_a_value_is_no_backup_of_it() {
+    let mut hosts = Hosts::new(2);
+    let v = hosts.put(0);
+    hosts.are_pulls_held = true;
+    let new = restart(&mut hosts, 1, 0);
+    assert_eq!(verdict(&mut hosts, new, seconds(2)), None);
+    hosts.all[new].node_mut().stalled(v.value);
+    assert_eq!(verdict(&mut hosts, new, seconds(5)), None);
+    assert_eq!(hosts.group(v).keepers.len(), 2);
+    hosts.are_pulls_held = false;
+    assert_eq!(verdict(&mut hosts, new, seconds(1)), Some(Ok(())));
+}
+
+#[test]
+fn a_last_keeper_that_is_paused_is_awaited() {
+    let mut hosts = Hosts::new(2);
+    let v = hosts.put(0);
+    hosts.paused.insert(0);
+    let new = restart(&mut hosts, 1, 0);
+    assert_eq!(verdict(&mut hosts, new, seconds(20)), None);
+    hosts.paused.remove(&0);
+    assert_eq!((verdict(&mut hosts, new, seconds(5)), copies(&hosts, v)), (Some(Ok(())), 2));
+}
+
+#[test]
+fn a_successor_says_so_if_there_are_too_few_hosts() {
+    let mut hosts = Hosts::with(3, &Settings { copies: 3, ..Settings::default() });
+    let v = hosts.put(0);
+    hosts.all[2].host.leave();
+    let new = restart(&mut hosts, 1, 0);
+    assert_eq!(verdict(&mut hosts, new, seconds(2)), Some(Err(Unrepaired::NoHost(1))));
+    assert_eq!(copies(&hosts, v), 2);
+}

@@ -25,11 +25,7 @@ use crate::{
     listener::Listener,
     poller::{Poller, Source},
     startup,
-    store::{
-        allocator::{self, Allocator},
-        copies::Copies,
-        spills::Spills,
-    },
+    store::{copies::Copies, space, spills::Spills},
 };
 
 const MOST_EVENTS: usize = 256;
@@ -54,11 +50,13 @@ impl Daemon {
         let (poller, doorbell) = (Poller::of(&poll)?, Doorbell::new()?);
         poller.watch(&doorbell, Source::Bell)?;
 
-        let store = allocator::open_store(&config)?;
+        let store = space::open_store(&config)?;
         let for_store = inbox.clone();
         store.on_release(move || for_store.send(Input::RoomFreed));
         let (transport, profile, log) = startup::open_port(&config, &inbox)?;
-        let start_spills = |directory| Spills::start(directory, &config, &inbox);
+        let for_disk = inbox.clone();
+        let tell = move |event| for_disk.send(Input::Disk(event));
+        let start_spills = |directory| Spills::start(directory, &config, tell);
         let spills = config.spill_directory.as_deref().map(start_spills).transpose()?;
         let capacity = if spills.is_some() { u64::MAX } else { config.memory_bytes };
         // The store gives out whole pages.
@@ -77,7 +75,7 @@ impl Daemon {
         let dispatcher = Dispatcher::new(
             &config,
             host,
-            Copies::new(Allocator::new(store.clone()), spills, transport.clone()),
+            Copies::new(store.clone(), spills, transport.clone()),
             transport.clone(),
             log,
             poller,

@@ -184,7 +184,7 @@ pub fn refused(message: impl Into<String>) -> Failure {
 }
 
 pub fn store_full(len: u64, host: &Host, copies: &Copies, workers: &Workers) -> Failure {
-    let usage = copies.allocator.usage();
+    let usage = copies.usage();
     if len > usage.capacity {
         let (len, capacity) = (ByteSize(len), ByteSize(usage.capacity));
         let message = format!(

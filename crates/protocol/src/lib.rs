@@ -22,12 +22,14 @@
 //! | `withdrawals` | how an addressed ticket ends that its maker never got |
 //!
 //! [`published`] stands beside the node. It orders the steps of a change to a published name, some of
-//! which are in the log. [`table`] is what applying that log gives.
+//! which are in the log. [`table`] is what applying that log gives. [`admission`] stands beside it too, and
+//! says who gets room in the store.
 //!
 //! The bytes of values never pass through here. The protocol says when to pull or discard them.
 
 #![forbid(unsafe_code)]
 
+pub mod admission;
 mod collections;
 mod context;
 mod deadline;

@@ -7,11 +7,13 @@
 mod body;
 mod encoding;
 mod ids;
+mod room;
 mod slab;
 mod table;
 
 pub use body::{Body, Handles, STRIPPED};
 pub use encoding::append;
 pub use ids::*;
+pub use room::{Budget, Room};
 pub use slab::{Axis, Slab};
 pub use table::{Table, room_for};

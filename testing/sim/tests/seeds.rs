@@ -102,6 +102,14 @@ fn slow_hosts_whose_repairs_stall_harm_nobody() {
 }
 
 #[test]
+fn pulls_that_wait_for_room_get_it_in_the_end_and_give_it_all_back() {
+    let crowded = Options { actions: 1_000, crowded: true, ..Options::default() };
+    let options = |seed: u64| Options { ambush: seed % 2 == 1, aimed: seed % 4 >= 2, ..crowded };
+    let total = all_pass((0..200).map(|seed| (seed, options(seed))).collect());
+    assert!(total.waits_for_room > 10_000, "{total:?}");
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed_seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let trials = lines.filter_map(|line| line.split_once(':')).flat_map(|(how, seeds)| {
@@ -113,7 +121,8 @@ fn every_seed_that_ever_failed_passes() {
             Options { actions, ambush, plots, losses, steady, aimed, tight, ..Options::default() };
         let (damage, laggards) = (how.contains("damage"), how.contains("laggards"));
         let (slow, voters) = (how.contains("slow"), how.contains("voters"));
-        let options = Options { damage, laggards, slow, voters, ..options };
+        let crowded = how.contains("crowded");
+        let options = Options { crowded, damage, laggards, slow, voters, ..options };
         seeds.split_whitespace().map(move |seed| (seed.parse().unwrap(), options))
     });
     // The older seeds failed with the plain ending, and the newer ones with the other.

@@ -184,7 +184,7 @@ impl Survey<'_> {
     }
 
     fn status(&self, traffic: Traffic) -> HostStatus {
-        let (census, usage) = (self.part.census(), self.copies.allocator.usage());
+        let (census, usage) = (self.part.census(), self.copies.usage());
         let pinned: FxHashMap<_, _> =
             self.workers.pinned().map(|blob| (Arc::as_ptr(blob), blob.len())).collect();
         let counts = Counts {

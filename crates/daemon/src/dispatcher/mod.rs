@@ -19,7 +19,7 @@ use std::{
 };
 
 use mio::Events;
-use moorings_protocol::{Host, NodeId, Time, ValueId, View, WorkerId, table::ReadId};
+use moorings_protocol::{Host, NodeId, Time, View, WorkerId, admission::Eviction, table::ReadId};
 use moorings_shm::{Wake, awake_time, boottime};
 use moorings_transport::Transport;
 use tracing::warn;
@@ -148,13 +148,14 @@ impl Dispatcher {
         if has_work_left || self.links.has_backlog() || self.workers.have_work(wake) {
             return Time::ZERO;
         }
-        let is_waiting = self.copies.is_waiting()
+        let is_waiting = self.copies.admission.has_line()
             || self.start.awaits_backups()
             || self.copies.has_backups()
             || self.calls.need_chores()
             || self.workers.have_a_full_mailbox();
         let chores = if is_waiting { self.next_chores } else { self.workers.next_look() };
-        let repairs = self.copies.has_repairs().then(|| self.next_chores + REPAIR_INTERVAL);
+        let repairs =
+            self.copies.admission.has_repairs().then(|| self.next_chores + REPAIR_INTERVAL);
         let links = self.links.mend_at().map(|at| at.max(self.next_chores));
         let calls = self.calls.next_due().map(|at| at.max(self.next_chores));
         let chores = [repairs, links, calls].into_iter().flatten().fold(chores, Time::min);
@@ -253,13 +254,14 @@ impl Dispatcher {
         }
         // Saved values come first, since one death would lose those that are being repaired.
         self.start_repairs();
-        self.copies.allocator.precedence.forget_unless(|call| self.calls.is_open(call));
-        if self.calls.first_in_line().is_some() || self.copies.is_waiting() {
+        self.copies.admission.forget_puts_unless(|call| self.calls.is_open(call));
+        if self.calls.first_in_line().is_some() || self.copies.admission.has_line() {
             self.copies.note_arrivals(|| self.calls.arriving_bytes());
         }
         // Backups come before new puts, which would only want backups of their own.
-        let unsaved_bytes = if self.copies.is_waiting() { self.calls.unsaved_bytes() } else { 0 };
-        for value in self.copies.take_without_room() {
+        let unsaved_bytes =
+            if self.copies.admission.has_line() { self.calls.unsaved_bytes() } else { 0 };
+        for value in self.copies.admission.take_line() {
             self.step(Step::SeekRoom { value, unsaved_bytes });
         }
         self.step(Step::ReviewPulls);
@@ -293,8 +295,10 @@ impl Dispatcher {
     /// Makes the room that allocations have missed, from spares and then by spilling. It is apart from
     /// them because they happen in the middle of the protocol's events, when its state is ahead of ours.
     fn make_room(&mut self) {
-        let missed = self.copies.allocator.take_shortfall();
-        self.free_memory(missed, self.copies.headroom_missing(self.now));
+        if let Some(node) = self.host.node() {
+            let eviction = self.copies.make_room(node, self.now);
+            self.evict(eviction);
+        }
     }
 
     /// A repair takes the room that was made for it at once, or a fetch or a put would.
@@ -303,42 +307,20 @@ impl Dispatcher {
             return;
         }
         self.step(Step::StartRepairs);
-        if let Some(shortfall) = self.copies.take_shortfall_of_repairs(self.now) {
-            self.free_memory(0, shortfall);
+        for make_room in [Copies::make_room_for_repairs, Copies::make_room_for_a_group] {
+            let node = self.host.node();
+            let Some(eviction) = node.and_then(|node| make_room(&mut self.copies, node)) else {
+                return;
+            };
+            self.evict(eviction);
             self.step(Step::StartRepairs);
-            if let Some(node) = self.host.node()
-                && let Some((spares, bytes)) = self.copies.spares_that_keep_out_a_group(node)
-            {
-                self.evict(spares, bytes);
-                self.step(Step::StartRepairs);
-            }
         }
     }
 
-    /// Frees the larger of the two amounts. A spare that awaits its replacement may be the last good copy,
-    /// so it goes last, and only for what puts and fetches have `missed`.
-    fn free_memory(&mut self, missed: u64, wished: u64) {
-        let shortfall = missed.max(wished);
-        let Some(node) = self.host.node().filter(|_| shortfall > 0) else { return };
-        let (last, first) = node.spares().into_iter().partition(|v| node.awaits_replacement(*v));
-        let mut freed = self.evict(first, shortfall);
-        freed += self.evict(last, missed.saturating_sub(freed));
-        if let Some(node) = self.host.node().filter(|_| freed < shortfall) {
-            self.copies.spill(shortfall - freed, node, self.now);
+    fn evict(&mut self, Eviction { spares, bytes_to_spill }: Eviction) {
+        spares.into_iter().for_each(|value| self.step(Step::Evict(value)));
+        if let Some(node) = self.host.node().filter(|_| bytes_to_spill > 0) {
+            self.copies.spill(bytes_to_spill, node, self.now);
         }
-    }
-
-    /// Stops at `enough` bytes, and says how many it has freed.
-    fn evict(&mut self, spares: Vec<ValueId>, enough: u64) -> u64 {
-        let mut freed = 0;
-        for value in spares {
-            if freed < enough
-                && let Some(bytes) = self.copies.unused_bytes(value)
-            {
-                freed += bytes;
-                self.step(Step::Evict(value));
-            }
-        }
-        freed
     }
 }

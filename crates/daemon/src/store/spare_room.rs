@@ -74,7 +74,7 @@ impl SpareRoom {
     pub fn of(part: Description, copies: &Copies) -> Self {
         let (node, spills) = (part.node, copies.spills());
         let small_bytes = node.small_bytes();
-        let Usage { mut used, capacity, .. } = copies.allocator.usage();
+        let Usage { mut used, capacity, .. } = copies.usage();
         let (mut evictable, mut at_hand) = (FxHashSet::default(), BTreeMap::<_, Amounts>::new());
         for value in node.spares() {
             if let Some(size) = copies.unused_bytes(value) {

@@ -27,7 +27,6 @@ use tracing::{info, warn};
 
 use crate::{
     Config,
-    inbox::{Inbox, Input},
     store::{
         reading::Reading,
         spill_order::{Rank, SpillOrder},
@@ -88,10 +87,13 @@ pub struct Spills {
 }
 
 impl Spills {
-    pub fn start(directory: &Path, config: &Config, inbox: &Inbox) -> io::Result<Self> {
+    pub fn start(
+        directory: &Path,
+        config: &Config,
+        tell: impl Fn(DiskEvent) + Clone + Send + Sync + 'static,
+    ) -> io::Result<Self> {
         let (small_bytes, bad_block_after) = (config.carry_limit, config.settings.expel_after);
-        let tell = |inbox: Inbox| move |event| inbox.send(Input::Disk(event));
-        let [on_damage, on_written, on_read] = [(); 3].map(|()| tell(inbox.clone()));
+        let [on_damage, on_written, on_read] = [(); 3].map(|()| tell.clone());
         let disk = Disk::open(directory, bad_block_after, move |value| {
             on_damage(DiskEvent::Unread(value))
         });

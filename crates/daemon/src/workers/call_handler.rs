@@ -5,13 +5,14 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use moorings_ipc::{Call, Failure, Notice, Outcome, Pin};
 use moorings_protocol::{
     self as protocol, Handle, Host, Misuse, Reason, Slab, Time, ValueId, View, WorkerId,
+    admission::PutRequest,
 };
 use moorings_shm::Blob;
 
 use crate::{
     control::names::Names,
     failures, peers,
-    store::{allocator::RoomRequest, copies::Copies},
+    store::copies::Copies,
     workers::{
         Workers,
         calls::{CallKey, Calls, NextPut, ROOM_WAIT, Waiting},
@@ -164,7 +165,7 @@ impl CallHandler<'_> {
         }
         match self.calls.waiting(key) {
             Some(&mut Waiting::Room { len, since, purpose, is_for_a_body, .. }) => {
-                self.find_room(RoomRequest { call: key, len, since }, purpose, is_for_a_body)
+                self.find_room(PutRequest { call: key, len, since, is_for_a_body }, purpose)
             }
             Some(Waiting::Part { handle, part, .. }) => {
                 let (handle, part) = (*handle, part.clone());
@@ -264,7 +265,7 @@ impl CallHandler<'_> {
     }
 
     pub fn wait(&mut self, key: CallKey, waiting: Waiting) {
-        self.calls.wait(key, waiting, self.now, self.copies.wanted_bytes());
+        self.calls.wait(key, waiting, self.now, self.copies.admission.wanted_bytes());
     }
 
     fn wait_for_view(&mut self, key: CallKey, waiting: Waiting) {
@@ -342,20 +343,17 @@ impl CallHandler<'_> {
         }
     }
 
-    fn find_room(&mut self, request: RoomRequest, mut purpose: PinUse, is_for_a_body: bool) {
-        let RoomRequest { call: key, len, since } = request;
+    fn find_room(&mut self, request: PutRequest, mut purpose: PinUse) {
+        let PutRequest { call: key, len, since, .. } = request;
         if let PinUse::Put { waited_for_room } = &mut purpose {
             *waited_for_room = self.now.saturating_sub(since);
         }
-        if len > self.copies.allocator.capacity() {
+        if len > self.copies.usage().capacity {
             return self.answer(key, Err(self.store_full(len)));
         }
-        let allocator = &mut self.copies.allocator;
-        let room = allocator.grant(request, self.now, |k| self.calls.is_open(k));
-        let blob = room.map(|room| Arc::new(room.lend()));
-        if let Some(blob) =
-            blob.or_else(|| is_for_a_body.then(|| allocator.lend_from_reserve(len))?)
-            && let Some(pin) = self.workers.pin(key.0, blob, purpose)
+        self.copies.admission.forget_puts_unless(|call| self.calls.is_open(call));
+        if let Some(room) = self.copies.admission.room_for_put(request, self.now)
+            && let Some(pin) = self.workers.pin(key.0, Arc::new(room.lend()), purpose)
         {
             self.answer(key, Ok(Outcome::Pinned(pin)));
         }

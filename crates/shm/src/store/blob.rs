@@ -4,7 +4,7 @@ use std::{
     fmt,
     ops::Range,
     sync::{
-        Arc, OnceLock,
+        Arc, OnceLock, Weak,
         atomic::{
             AtomicBool, AtomicU64,
             Ordering::{Acquire, Relaxed, Release},
@@ -91,6 +91,15 @@ pub struct Prefix {
 /// allocated, or it could make free pages resident behind the store's back.
 pub struct Prefaulter(Arc<Lease>);
 
+/// Tells whether a stretch has gone back, without keeping it.
+pub struct WeakBlob(Weak<Lease>);
+
+impl WeakBlob {
+    pub fn is_in_use(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+}
+
 macro_rules! stretch {
     ($($name:ident)*) => {$(
         impl $name {
@@ -135,6 +144,10 @@ impl BlobMut {
         // SAFETY: the lease keeps the stretch mapped and overlaps no other. It has one `BlobMut`
         // and as yet no `Blob`, and a `Prefaulter` neither reads nor writes.
         unsafe { &mut *self.0.pointer() }
+    }
+
+    pub fn downgrade(&self) -> WeakBlob {
+        WeakBlob(Arc::downgrade(&self.0))
     }
 
     pub fn prefaulter(&self) -> Prefaulter {

@@ -21,9 +21,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-pub use blob::{Blob, BlobMut, Fence, Filling, Prefaulter, Prefix};
+pub use blob::{Blob, BlobMut, Fence, Filling, Prefaulter, Prefix, WeakBlob};
 use ceilings::Ceilings;
 use file::{Allowance, MappedFile};
+pub use moorings_types::{Budget, Room};
 use space_map::SpaceMap;
 
 use crate::{
@@ -39,24 +40,6 @@ const LEAST_BYTES_TO_LOOK: u64 = 8 << 20;
 const GREATEST_CAPACITY: u64 = 2 << 40;
 const POISONED: &str = "the store's space map is broken";
 const PUNCHABLE: &str = "a memfd that is not write-sealed can be punched";
-
-/// Which limit an allocation must respect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Room {
-    /// A keeper's copy, which must fit within the capacity.
-    Saved,
-    /// The same, but it may go this many bytes beyond. Only one that starts within the capacity may
-    /// go beyond it by over a quarter, and that excess does not count against a reader's copy.
-    Overdrawn(u64),
-    /// A reader's copy. One of any size up to the capacity is admitted unless the store is already
-    /// over a quarter beyond it. So a full host can fetch, and resident memory never passes 2.25
-    /// times the capacity.
-    Fetched,
-    /// The same, as if the store had so many bytes fewer.
-    FetchedBesides(u64),
-    /// Admitted however full the store is. The caller keeps the total of these small.
-    Reserved,
-}
 
 /// In bytes, counting whole pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -171,6 +154,10 @@ impl Store {
 
     pub fn usage(&self) -> Usage {
         self.shared().lock().space_map.usage()
+    }
+
+    pub fn budget(&self) -> Budget {
+        self.shared().lock().space_map.budget()
     }
 
     /// Gives the whole warm pool back to the system before it returns.

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use super::{Room, Usage, ages::Ages, ceilings::Ceilings, stretches::Stretches};
+use super::{Budget, Room, Usage, ages::Ages, ceilings::Ceilings, stretches::Stretches};
 
 /// Values of at most half a page share pages, cut into slots of 64, 128 ... 2048 bytes.
 const SLOT_SIZES: usize = 6;
@@ -18,13 +18,10 @@ const HUGE_PAGE_BYTES: u64 = crate::mapping::HUGE_PAGE_BYTES as u64;
 const LEAST_CAPACITY_TO_WARM: u64 = 256 << 20;
 
 pub(super) struct SpaceMap {
-    capacity: u64,
+    budget: Budget,
     /// The system's page: the unit in which memory comes and goes.
     page_bytes: u64,
     ceilings: Ceilings,
-    used: u64,
-    /// How far a backup has taken `used` beyond the overdraft limit, and it has not come back since.
-    excused: u64,
     free: Stretches,
     /// The part of `free` that may be resident.
     warm: Stretches,
@@ -49,11 +46,9 @@ impl SpaceMap {
         let mut free = Stretches::default();
         free.insert(0..ceilings.span_bytes());
         Self {
-            capacity,
+            budget: Budget::new(capacity),
             page_bytes,
             ceilings,
-            used: 0,
-            excused: 0,
             free,
             warm: Stretches::default(),
             reserve: 0,
@@ -72,8 +67,16 @@ impl SpaceMap {
         self.add_to_pool(0..bytes, 0);
     }
 
+    pub fn budget(&self) -> Budget {
+        self.budget
+    }
+
     pub fn usage(&self) -> Usage {
-        Usage { used: self.used, warm: self.warm.bytes() + self.set_aside, capacity: self.capacity }
+        Usage {
+            used: self.budget.used(),
+            warm: self.warm.bytes() + self.set_aside,
+            capacity: self.budget.capacity(),
+        }
     }
 
     /// Finds an offset for `len` bytes, which must not be 0.
@@ -82,7 +85,7 @@ impl SpaceMap {
             return self.take_pages(len.checked_next_multiple_of(self.page_bytes)?, room);
         };
         let (page, vacant) = match self.vacancies[slots.index].first_key_value() {
-            Some((&page, &vacant)) => self.admits(0, room).then_some((page, vacant))?,
+            Some((&page, &vacant)) => self.budget.admits(0, room).then_some((page, vacant))?,
             None => (self.take_pages(self.page_bytes, room)?, slots.all(self.page_bytes)),
         };
         match vacant & (vacant - 1) {
@@ -113,44 +116,21 @@ impl SpaceMap {
             .then(|| offset..offset + len.next_multiple_of(self.page_bytes))
     }
 
-    fn admits(&self, bytes: u64, room: Room) -> bool {
-        bytes <= self.capacity
-            && match room {
-                Room::Saved => self.used + bytes <= self.capacity,
-                Room::Overdrawn(by) => {
-                    let by = if self.used > self.capacity { by.min(self.capacity / 4) } else { by };
-                    self.used + bytes <= self.capacity.saturating_add(by)
-                }
-                Room::Fetched => self.used <= self.overdraft_limit() + self.excused,
-                Room::FetchedBesides(bytes) => {
-                    self.used <= self.overdraft_limit() + self.excused + bytes
-                }
-                Room::Reserved => true,
-            }
-    }
-
-    fn overdraft_limit(&self) -> u64 {
-        self.capacity + self.capacity / 4
-    }
-
     fn take_pages(&mut self, bytes: u64, room: Room) -> Option<u64> {
-        if !self.admits(bytes, room) {
+        if !self.budget.admits(bytes, room) {
             return None;
         }
         let start = self.place(bytes)?;
         let pages = start..start + bytes;
         // Freeing can outrun punching, and then only waiting keeps the bound on resident memory.
-        let resident = self.used + self.usage().warm + bytes - self.warm.overlap(&pages);
-        if resident > self.overdraft_limit() + self.capacity {
+        let resident = self.budget.used() + self.usage().warm + bytes - self.warm.overlap(&pages);
+        if resident > self.budget.overdraft_limit() + self.budget.capacity() {
             return None;
         }
         self.remove_from_free(&pages);
-        self.used += bytes;
-        if matches!(room, Room::Overdrawn(_)) {
-            self.excused = self.used.saturating_sub(self.overdraft_limit());
-        }
+        self.budget.take(bytes, room);
         self.wants_warming |= (self.page_bytes + 1..=HUGE_PAGE_BYTES).contains(&bytes)
-            && self.capacity >= LEAST_CAPACITY_TO_WARM
+            && self.budget.capacity() >= LEAST_CAPACITY_TO_WARM
             && self.warm.shortest_of_at_least(HUGE_PAGE_BYTES).is_none();
         Some(start)
     }
@@ -180,8 +160,7 @@ impl SpaceMap {
 
     /// The first half of a release, for pages that the system has taken back.
     pub fn stop_counting(&mut self, pages: &Range<u64>) {
-        self.used -= pages.end - pages.start;
-        self.excused = self.excused.min(self.used.saturating_sub(self.overdraft_limit()));
+        self.budget.give_back(pages.end - pages.start);
     }
 
     /// The second half. They may have been written to in between, so they count as warm.
@@ -210,8 +189,8 @@ impl SpaceMap {
     /// Whether some of the pool must go at once. It may fill the room that no value has, and a
     /// store that is full needs some too.
     pub fn has_excess(&self) -> bool {
-        let is_too_large =
-            self.used + self.warm.bytes() > self.capacity && self.ages.bytes() > self.capacity / 10;
+        let is_too_large = self.budget.used() + self.warm.bytes() > self.budget.capacity()
+            && self.ages.bytes() > self.budget.capacity() / 10;
         is_too_large || (self.is_memory_short && self.surplus() > 0)
     }
 
@@ -247,7 +226,7 @@ impl SpaceMap {
         let whole = start..start + HUGE_PAGE_BYTES;
         let is_all_free = start >= self.reserve && self.free.overlap(&whole) == HUGE_PAGE_BYTES;
         // It counts as resident meanwhile, which a tiny store can't afford.
-        let is_widened = is_all_free && self.capacity >= 16 * HUGE_PAGE_BYTES;
+        let is_widened = is_all_free && self.budget.capacity() >= 16 * HUGE_PAGE_BYTES;
         Some(self.set_aside(if is_widened { whole } else { pages }))
     }
 
@@ -278,8 +257,9 @@ impl SpaceMap {
         let start = self.free.shortest_of_at_least(2 * HUGE_PAGE_BYTES)?.start;
         let start = start.next_multiple_of(HUGE_PAGE_BYTES);
         // Small values that live long must not be scattered over all the addresses.
-        let is_low = start < 2 * self.capacity;
-        let has_room = self.used + self.usage().warm + HUGE_PAGE_BYTES <= self.capacity;
+        let is_low = start < 2 * self.budget.capacity();
+        let has_room =
+            self.budget.used() + self.usage().warm + HUGE_PAGE_BYTES <= self.budget.capacity();
         (is_low && has_room).then(|| self.set_aside(start..start + HUGE_PAGE_BYTES))
     }
 

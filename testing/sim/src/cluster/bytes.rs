@@ -28,7 +28,7 @@ pub(super) struct Pull {
     purpose: Purpose,
     attempts: usize,
     /// Bytes arrive until then, which may be still to come.
-    heard_until: Time,
+    pub heard_until: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -91,6 +91,7 @@ impl Cluster {
     pub(super) fn discard(&mut self, machine: usize, value: ValueId) {
         let process = self.process(machine);
         process.pulls.remove(&value);
+        process.rooms.iter_mut().for_each(|rooms| rooms.discard(value));
         let notice = match process.withheld.remove(&value) {
             true => Notice::WithheldDiscarded { machine, value },
             false => Notice::Discarded { machine, value },
@@ -181,6 +182,7 @@ impl Cluster {
             Answer::Bytes(bytes) => {
                 process.pulls.remove(&value);
                 process.store.insert(value, bytes);
+                process.rooms.iter_mut().for_each(|rooms| rooms.on_pulled(value));
                 node.pulled(value);
                 return self.notices.push_back(Notice::Stored { machine, value });
             }
@@ -206,6 +208,8 @@ impl Cluster {
             |node: &Node, room| capacity == u64::MAX || node.census(&[]).copy_bytes + more <= room;
         match purpose {
             Purpose::Fetch => true,
+            // It had its room before it began.
+            _ if self.has_admission => true,
             _ if *full_until > now => false,
             Purpose::Backup => true,
             Purpose::Prefetch => fits(node, capacity.saturating_add(capacity / 4)),

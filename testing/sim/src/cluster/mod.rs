@@ -2,6 +2,7 @@
 //!
 //! It judges nothing. Whoever runs it makes the workers' calls, and reads the [`Notice`]s.
 
+mod admission;
 mod agenda;
 mod bytes;
 mod log;
@@ -107,6 +108,10 @@ pub struct Cluster {
     pub notices: VecDeque<Notice>,
     /// Copies may be damaged, so the driver reports each source that lacks a value.
     pub has_disks: bool,
+    /// Whether the processes that boot get their room from the protocol's `admission`.
+    pub has_admission: bool,
+    /// How often that has had a pull wait.
+    pub waits_for_room: u64,
     /// Whether a node is told of a repair that gets no bytes.
     pub reports_stalls: bool,
     /// How often a driver has said that it has no room. Unlike the daemon, it does at every try.
@@ -159,6 +164,7 @@ pub struct Process {
     drafts: FxHashMap<(WorkerId, CallId), Tag>,
     pulls: FxHashMap<ValueId, bytes::Pull>,
     peers: FxHashMap<NodeId, network::Peer>,
+    rooms: Option<admission::Rooms>,
 }
 
 #[derive(Default)]
@@ -182,6 +188,7 @@ enum Input {
     Log(FromLog),
     Pull(bytes::Request, bytes::Answer),
     LookAtPull(ValueId, u64),
+    SeekRoom,
 }
 
 impl Cluster {
@@ -195,6 +202,8 @@ impl Cluster {
             network: Network::default(),
             notices: VecDeque::new(),
             has_disks: false,
+            has_admission: false,
+            waits_for_room: 0,
             reports_stalls: false,
             refusals: 0,
             refused: FxHashSet::default(),
@@ -303,6 +312,7 @@ impl Cluster {
             let Some(node) = host.node() else { continue };
             let (id, census) = (node.id(), node.census(&[]));
             ensure!(store.is_empty() && pulls.is_empty(), Reclaimed, "{id} still has {store:?}");
+            process.rooms.iter().try_for_each(|rooms| rooms.check_empty(id))?;
             let listed = node.described_values(&[]).find_map(|(value, _)| node.listing(value, &[]));
             ensure!(listed.is_none(), Reclaimed, "{id} still has {listed:?}");
             ensure!(census.entries == 0, Reclaimed, "{id} still has {census:?}");
@@ -412,6 +422,7 @@ impl Cluster {
             drafts: FxHashMap::default(),
             pulls: FxHashMap::default(),
             peers: FxHashMap::default(),
+            rooms: self.has_admission.then(admission::Rooms::new),
         });
         self.plan(machine, Duration::ZERO, Input::Tick);
         self.plan(machine, self.settings.beat(), Input::Beat);
@@ -438,6 +449,7 @@ impl Cluster {
             Input::Reset(connection) => self.on_reset(machine, &connection),
             Input::Log(input) => self.process(machine).host.on_log(input),
             Input::Pull(request, answer) => self.on_pull_answered(request, answer),
+            Input::SeekRoom => self.seek_room_again(machine),
             Input::LookAtPull(value, pull) => self.look_at_pull(machine, value, pull),
         }
         self.settle(machine);
@@ -467,6 +479,7 @@ impl Cluster {
     fn settle(&mut self, machine: usize) {
         self.take_events(machine);
         self.tick(machine);
+        self.make_room(machine);
         while let Some(peer) = self.process(machine).host.poll_transmit() {
             self.write(machine, peer);
         }
@@ -503,6 +516,7 @@ impl Cluster {
                     process.hearts.clear();
                     process.drafts.clear();
                     process.pulls.clear();
+                    process.rooms.iter_mut().for_each(admission::Rooms::stop_pulling);
                     process.peers.clear();
                     let ended = process.node.take().map(Notice::Ended);
                     self.notices.extend(ended);
@@ -520,12 +534,16 @@ impl Cluster {
     fn on_node_event(&mut self, machine: usize, event: Event) {
         match event {
             Event::Adopt { worker, call, value } => self.adopt(machine, worker, call, value),
+            Event::Pull { value, size, sources, purpose } if self.has_admission => {
+                self.want(machine, value, size, sources, purpose);
+            }
             Event::Pull { value, size, sources, purpose } => {
                 self.start_pull(machine, value, size, sources, purpose);
             }
             Event::Discard(value) => self.discard(machine, value),
             Event::Withhold(value) => {
                 self.process(machine).pulls.remove(&value);
+                self.process(machine).rooms.iter_mut().for_each(|it| it.stop_wanting(value));
                 self.process(machine).withheld.insert(value);
                 self.notices.push_back(Notice::Withheld { machine, value });
             }

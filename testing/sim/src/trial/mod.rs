@@ -46,6 +46,7 @@ pub struct Options {
     // others gain was not measured in that way. They are off so that older seeds draw what they
     // did, and since some exclude each other. Turn one on after a change to the rules that it
     // strikes. See journal/simulation.md, and also journal/aimed-puts.md for `aimed` and `tight`,
+    // journal/admission.md for `crowded`,
     // journal/unreadable-copies.md for `damage`, journal/bug-003-step-from-a-later-view.md for
     // `laggards`, and journal/bug-403-a-slow-keeper-as-its-own-newcomer.md for `slow`.
     /// Add faults that strike just after the view changes, while nodes are still recovering.
@@ -66,6 +67,9 @@ pub struct Options {
     /// Give each host room for only a few of the largest values.
     #[arg(long)]
     pub tight: bool,
+    /// Give room as a daemon does, by the protocol's `admission`, and fill stores with arrays.
+    #[arg(long, conflicts_with_all = ["steady", "tight", "damage", "slow"])]
+    pub crowded: bool,
     /// Damage copies, as a disk might. A host with a disk has no fixed room.
     #[arg(long, conflicts_with_all = ["steady", "tight"])]
     pub damage: bool,
@@ -106,6 +110,7 @@ impl Default for Options {
             steady: false,
             aimed: false,
             tight: false,
+            crowded: false,
             damage: false,
             laggards: false,
             voters: false,
@@ -132,6 +137,7 @@ pub struct Report {
     pub copies_damaged: u64,
     pub owners_changed: u64,
     pub aimed_groups: u64,
+    pub waits_for_room: u64,
     /// The longest that a group needed a steadily silent host, if it could do without.
     pub slowest_repair: Duration,
     /// Trials that lost most of their voters, and so say nothing of progress.
@@ -151,6 +157,7 @@ impl std::ops::AddAssign for Report {
         self.copies_damaged += other.copies_damaged;
         self.owners_changed += other.owners_changed;
         self.aimed_groups += other.aimed_groups;
+        self.waits_for_room += other.waits_for_room;
         self.slowest_repair = self.slowest_repair.max(other.slowest_repair);
         self.cut_short += other.cut_short;
         self.simulated += other.simulated;
@@ -166,6 +173,7 @@ pub fn run(seed: u64, options: Options) -> Result<Report, Violation> {
         if is_stuck && trial.cluster.needs_recovery() {
             (verdict, trial.report.cut_short) = (Ok(()), 1);
         }
+        trial.report.waits_for_room = trial.cluster.waits_for_room;
         let simulated = trial.cluster.now;
         verdict.map(|()| Report { simulated, ..trial.report }).map_err(|violation| Violation {
             detail: format!("at {simulated:.3?}, {}", violation.detail),
@@ -222,6 +230,9 @@ impl Trial {
         if options.tight {
             shape.tighten(&mut rng);
         }
+        if options.crowded {
+            shape.faults.push((faults::Fault::Full, 20.0));
+        }
         if options.damage {
             shape.suit_to_damage(&mut rng);
         }
@@ -238,6 +249,7 @@ impl Trial {
         }
         let mut cluster = Cluster::new(rng.u64(..), shape.machines, shape.settings.clone(), voters);
         cluster.has_disks = options.damage || options.slow;
+        cluster.has_admission = options.crowded;
         cluster.reports_stalls = options.slow;
         #[cfg(debug_assertions)]
         {

@@ -14,8 +14,9 @@ use std::{
     time::Duration,
 };
 
-use moorings_protocol::{GroupId, NodeId, Time, ValueId};
 use rustc_hash::FxHashMap;
+
+use crate::{GroupId, NodeId, Time, ValueId};
 
 const RUNNING_PER_QUEUE: usize = 2;
 

@@ -1,0 +1,69 @@
+//! The shared memory from which the protocol's `admission` gives room.
+
+use std::{io, time::Duration};
+
+use moorings_protocol::{Budget, admission};
+use moorings_shm::{
+    BlobMut, Room, Store, page_bytes,
+    store::{Usage, Warmth, WeakBlob},
+};
+
+use crate::{Config, store::memory::Limits};
+
+/// Memory must be back 15 s after the last drop. Learning of that takes a few windows, and warm pages
+/// may have the rest of this. What is left is for a busy host, and for links that must open again.
+const BACK_WITHIN: Duration = Duration::from_secs(10);
+const WINDOWS_TO_FREE: u32 = 4;
+
+pub fn open_store(config: &Config) -> io::Result<Store> {
+    let limits = Limits::of_this_process();
+    let warmth = Warmth {
+        reserve_bytes: config.reserve_bytes,
+        lasts: BACK_WITHIN.saturating_sub(config.settings.window * WINDOWS_TO_FREE),
+        is_memory_short: Box::new(move || limits.is_memory_short()),
+    };
+    Store::with_warmth(config.memory_bytes, warmth)
+}
+
+pub struct Space {
+    store: Store,
+    /// What was given as [`Room::Reserved`], each with its size in whole pages.
+    reserved: Vec<(WeakBlob, u64)>,
+}
+
+impl Space {
+    pub fn new(store: Store) -> Self {
+        Self { store, reserved: Vec::new() }
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.store.usage()
+    }
+
+    pub fn give_free_memory_back(&self) {
+        self.store.empty_pool();
+    }
+}
+
+impl admission::Space for Space {
+    type Stretch = BlobMut;
+
+    fn budget(&self) -> Budget {
+        self.store.budget()
+    }
+
+    fn allocate(&mut self, len: u64, limit: Room) -> Option<BlobMut> {
+        let blob = self.store.allocate(len, limit)?;
+        self.reserved.extend((limit == Room::Reserved).then(|| (blob.downgrade(), in_pages(len))));
+        Some(blob)
+    }
+
+    fn reserved_with(&mut self, len: u64) -> u64 {
+        self.reserved.retain(|(blob, _)| blob.is_in_use());
+        self.reserved.iter().map(|(_, bytes)| bytes).sum::<u64>() + in_pages(len)
+    }
+}
+
+fn in_pages(len: u64) -> u64 {
+    len.next_multiple_of(page_bytes() as u64)
+}

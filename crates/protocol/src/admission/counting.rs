@@ -1,0 +1,60 @@
+//! A store that has no bytes, for the simulator and for tests.
+
+use std::{cell::RefCell, rc::Rc};
+
+use super::Space;
+use crate::{Budget, Room};
+
+/// Its budget, and how much of that is [`Room::Reserved`].
+pub struct CountingSpace(Rc<RefCell<(Budget, u64)>>);
+
+pub struct Counted {
+    space: CountingSpace,
+    bytes: u64,
+    reserved_bytes: u64,
+}
+
+impl CountingSpace {
+    pub fn new(capacity: u64) -> Self {
+        Self(Rc::new((Budget::new(capacity), 0).into()))
+    }
+
+    /// Whether or not the limit admits it.
+    pub fn take(&self, bytes: u64, limit: Room) -> Counted {
+        let reserved_bytes = if limit == Room::Reserved { bytes } else { 0 };
+        let (budget, reserved) = &mut *self.0.borrow_mut();
+        budget.take(bytes, limit);
+        *reserved += reserved_bytes;
+        Counted { space: Self(self.0.clone()), bytes, reserved_bytes }
+    }
+}
+
+impl Space for CountingSpace {
+    type Stretch = Counted;
+
+    fn budget(&self) -> Budget {
+        self.0.borrow().0
+    }
+
+    fn allocate(&mut self, len: u64, limit: Room) -> Option<Counted> {
+        self.budget().admits(len, limit).then(|| self.take(len, limit))
+    }
+
+    fn reserved_with(&mut self, len: u64) -> u64 {
+        self.0.borrow().1 + len
+    }
+}
+
+impl Counted {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        let (budget, reserved) = &mut *self.space.0.borrow_mut();
+        budget.give_back(self.bytes);
+        *reserved -= self.reserved_bytes;
+    }
+}

@@ -1,0 +1,70 @@
+//! The rules for puts' room, on a store that only counts. The simulator runs those for pulls.
+
+use moorings_protocol::{
+    CallId, NodeId, Room, Time, WorkerId,
+    admission::{Admission, CountingSpace, Disk, PutRequest, Space},
+};
+
+const CAPACITY: u64 = 1000;
+const BODY_RESERVE: u64 = 100;
+
+fn admission(disk: Disk) -> Admission<CountingSpace> {
+    Admission::new(CountingSpace::new(CAPACITY), disk, BODY_RESERVE)
+}
+
+fn put(call: u64, len: u64, since: Time) -> PutRequest {
+    let call = (WorkerId { node: NodeId(1), index: 1 }, CallId(call));
+    PutRequest { call, len, since, is_for_a_body: false }
+}
+
+#[test]
+fn small_puts_do_not_starve_a_large_one_while_room_keeps_coming_free() {
+    let mut admission = admission(Disk::Absent);
+    let mut held = Vec::from_iter((0..100).map(|_| admission.space().take(10, Room::Saved)));
+    let got_room = (1..200).any(|turn| {
+        let now = Time::from_millis(20 * turn);
+        held.pop();
+        let large = admission.room_for_put(put(0, 600, Time::ZERO), now);
+        for call in [2 * turn, 2 * turn + 1] {
+            held.extend(admission.room_for_put(put(call, 10, now), now));
+        }
+        large.is_some()
+    });
+    assert!(got_room);
+}
+
+#[test]
+fn a_large_put_that_gets_no_nearer_holds_small_ones_back_for_only_seconds() {
+    let (mut admission, start) = (admission(Disk::Absent), Time::ZERO);
+    let (_kept, freed) = [900, 100].map(|len| admission.space().take(len, Room::Saved)).into();
+    assert!(admission.room_for_put(put(0, 600, start), start).is_none());
+    assert!(admission.room_for_put(put(1, 10, start), start).is_none());
+    drop(freed);
+    assert!(admission.room_for_put(put(1, 10, start), Time::from_secs(1)).is_none());
+    assert!(admission.room_for_put(put(1, 10, start), Time::from_secs(5)).is_some());
+}
+
+#[test]
+fn bodies_have_a_small_reserve_that_keeps_no_fetch_out() {
+    let (mut admission, now) = (admission(Disk::Absent), Time::ZERO);
+    let _full = admission.space().take(admission.space().budget().overdraft_limit(), Room::Fetched);
+    let body = |call| PutRequest { is_for_a_body: true, ..put(call, 60, now) };
+    let first = admission.room_for_put(body(1), now).unwrap();
+    assert!(admission.room_for_put(body(2), now).is_none());
+    assert!(admission.room_to_read(500).is_some());
+    drop(first);
+    assert!(admission.room_for_put(body(2), now).is_some());
+}
+
+#[test]
+fn a_put_that_has_waited_overtakes_bytes_still_to_come_only_if_a_disk_works() {
+    for (disk, waited_s, overtakes) in
+        [(Disk::Working, 2, true), (Disk::Working, 1, false), (Disk::Failing, 2, false)]
+    {
+        let mut admission = admission(disk);
+        let _arriving = admission.room_to_read(CAPACITY).unwrap();
+        admission.note_arrivals(|| CAPACITY);
+        let room = admission.room_for_put(put(1, 100, Time::ZERO), Time::from_secs(waited_s));
+        assert_eq!(room.is_some(), overtakes);
+    }
+}

@@ -1,0 +1,190 @@
+//! Drives the protocol's [`Admission`] as a daemon does, with stores that only count.
+//!
+//! A store has room for all the values of a trial. While its machine is full, workers' arrays take
+//! all of it but a little, or all that fetches may have too. This driver's puts take no room.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use moorings_protocol::{
+    NodeId, Purpose, Room, ValueId,
+    admission::{Admission, Counted, CountingSpace, Disk, Eviction, Holdings, Space, State},
+};
+use rustc_hash::FxHashMap;
+
+use super::{Cluster, Input, Process};
+use crate::oracle::{Verdict, ensure};
+
+const CAPACITY: u64 = 1 << 50;
+const SEEK_ROOM_EVERY: Duration = Duration::from_millis(50);
+
+pub(super) struct Rooms {
+    admission: Admission<CountingSpace>,
+    arriving: FxHashMap<ValueId, Counted>,
+    here: FxHashMap<ValueId, Counted>,
+    arrays: Option<Counted>,
+    has_planned_to_seek: bool,
+}
+
+struct Here<'a>(&'a FxHashMap<ValueId, Counted>, &'a BTreeSet<ValueId>);
+
+impl Holdings for Here<'_> {
+    fn unused_bytes(&self, value: ValueId) -> Option<u64> {
+        self.0.get(&value).map(Counted::bytes)
+    }
+
+    fn withheld(&self) -> &BTreeSet<ValueId> {
+        self.1
+    }
+}
+
+impl Rooms {
+    pub fn new() -> Self {
+        let (arriving, here, arrays, has_planned_to_seek) = Default::default();
+        let admission = Admission::new(CountingSpace::new(CAPACITY), Disk::Absent, 0);
+        Self { admission, arriving, here, arrays, has_planned_to_seek }
+    }
+
+    pub fn on_pulled(&mut self, value: ValueId) {
+        let stretch = self.arriving.remove(&value).expect("nothing is pulled without room");
+        self.here.insert(value, stretch);
+        self.admission.forget(value);
+    }
+
+    pub fn stop_wanting(&mut self, value: ValueId) {
+        self.arriving.remove(&value);
+        self.admission.forget(value);
+    }
+
+    pub fn discard(&mut self, value: ValueId) {
+        self.stop_wanting(value);
+        self.here.remove(&value);
+    }
+
+    pub fn stop_pulling(&mut self) {
+        self.arriving.clear();
+        self.admission.forget_all();
+    }
+
+    pub fn check_empty(&self, node: NodeId) -> Verdict {
+        let used =
+            self.admission.space().budget().used() - self.arrays.as_ref().map_or(0, Counted::bytes);
+        let wanted = self.admission.wanted_bytes();
+        ensure!(used + wanted == 0, Reclaimed, "{node} uses {used} bytes, and wants {wanted}");
+        Ok(())
+    }
+}
+
+impl Cluster {
+    pub(super) fn want(
+        &mut self,
+        machine: usize,
+        value: ValueId,
+        size: u64,
+        sources: Vec<NodeId>,
+        purpose: Purpose,
+    ) {
+        let now = self.now;
+        let rooms = self.rooms(machine);
+        rooms.admission.want(value, size, sources, purpose, now);
+        match rooms.arriving.remove(&value) {
+            Some(stretch) => self.pull_into(machine, value, stretch),
+            None => self.seek_room(machine, value),
+        }
+    }
+
+    /// Follows every input, once its events have been handled.
+    pub(super) fn make_room(&mut self, machine: usize) {
+        if !self.has_admission {
+            return;
+        }
+        let now = self.now;
+        self.move_arrays(machine);
+        self.start_repairs(machine);
+        let Process { host, rooms, withheld, .. } = self.process(machine);
+        let (Some(node), Some(rooms)) = (host.node(), rooms) else { return };
+        let here = Here(&rooms.here, withheld);
+        let for_others = rooms.admission.make_room(0, node, &here);
+        let for_repairs = rooms.admission.make_room_for_repairs(node, &here, now);
+        for Eviction { spares, .. } in for_repairs.into_iter().chain([for_others]) {
+            for spare in spares {
+                host.node_mut().into_iter().for_each(|node| node.evict(spare));
+            }
+        }
+        self.take_events(machine);
+        let Rooms { admission, has_planned_to_seek, .. } = self.rooms(machine);
+        if (admission.has_line() || admission.has_repairs()) && !*has_planned_to_seek {
+            *has_planned_to_seek = true;
+            self.plan(machine, SEEK_ROOM_EVERY, Input::SeekRoom);
+        }
+    }
+
+    pub(super) fn seek_room_again(&mut self, machine: usize) {
+        self.rooms(machine).has_planned_to_seek = false;
+        for value in self.rooms(machine).admission.take_line() {
+            self.seek_room(machine, value);
+            self.take_events(machine);
+        }
+        let now = self.now;
+        let Process { rooms: Some(rooms), pulls, .. } = self.process(machine) else { return };
+        let quiet_for = |value| now.saturating_sub(pulls[&value].heard_until);
+        for value in rooms.admission.take_stalled_repairs(quiet_for) {
+            pulls.remove(&value);
+            rooms.arriving.remove(&value);
+        }
+        for value in rooms.admission.stuck_repairs(now) {
+            self.process(machine).host.no_room_for_repair(value);
+            self.note_refusal(value);
+        }
+    }
+
+    fn seek_room(&mut self, machine: usize, value: ValueId) {
+        let now = self.now;
+        let Process { host, rooms, .. } = self.process(machine);
+        let (Some(node), Some(rooms)) = (host.node_mut(), rooms) else { return };
+        if let Some(stretch) = rooms.admission.seek(value, 0, node, now) {
+            self.pull_into(machine, value, stretch);
+        } else if let Some(State::Waiting(_)) = rooms.admission.state_of(value) {
+            self.waits_for_room += 1;
+            self.note_refusal(value);
+        }
+    }
+
+    fn note_refusal(&mut self, value: ValueId) {
+        self.refusals += 1;
+        self.refused.insert(value);
+    }
+
+    fn start_repairs(&mut self, machine: usize) {
+        let now = self.now;
+        let Process { rooms: Some(rooms), withheld, .. } = self.process(machine) else { return };
+        for (value, stretch) in rooms.admission.start_repairs(&Here(&rooms.here, withheld), now) {
+            self.pull_into(machine, value, stretch);
+        }
+    }
+
+    fn pull_into(&mut self, machine: usize, value: ValueId, stretch: Counted) {
+        let Rooms { admission, arriving, .. } = self.rooms(machine);
+        assert_eq!(admission.state_of(value), Some(State::Admitted));
+        assert!(arriving.insert(value, stretch).is_none(), "{value} was admitted twice");
+        let (purpose, size) = admission.wanted(value).expect("it has a state");
+        let sources = admission.sources_of(value).to_vec();
+        self.start_pull(machine, value, size, sources, purpose);
+    }
+
+    fn move_arrays(&mut self, machine: usize) {
+        if self.machines[machine].full_until <= self.now {
+            self.rooms(machine).arrays = None;
+        } else if self.rooms(machine).arrays.is_none() {
+            let budget = self.rooms(machine).admission.space().budget();
+            let limit = if self.rng.bool() { CAPACITY } else { budget.overdraft_limit() };
+            let left = crate::log_uniform(&mut self.rng, 1.0, 1e8) as u64;
+            let rooms = self.rooms(machine);
+            rooms.arrays =
+                Some(rooms.admission.space().take(limit - budget.used() - left, Room::Fetched));
+        }
+    }
+
+    fn rooms(&mut self, machine: usize) -> &mut Rooms {
+        self.process(machine).rooms.as_mut().expect("the cluster has admission")
+    }
+}

@@ -15,7 +15,7 @@ use crate::{
     error::{nonsense, refused},
     label::{Label, Tail},
     packing::write_carried,
-    session::{Loan, Pending},
+    session::{Loan, Pending, allowance::Share},
 };
 
 /// From this size the copy takes long enough to hide the backup's getting ready.
@@ -42,6 +42,12 @@ impl<'a> Value<'a> {
     pub fn new(parts: &'a [&'a [u8]]) -> Self {
         Self { parts, ..Self::default() }
     }
+}
+
+/// What a put must keep until it is answered, by where its bytes went.
+pub(crate) enum Place {
+    Store { _room: Room },
+    Ring { _share: Share },
 }
 
 /// The handles that a new value is put with.
@@ -132,16 +138,20 @@ impl Worker {
     }
 
     /// Also gives the call that saves the copy.
-    pub(crate) fn copy_first(&self, value: Value, wait: Wait) -> Result<(Room, Call)> {
-        let mut room = self.allocate(total_len(value.parts), wait)?;
+    pub(crate) fn copy_first(&self, value: Value, wait: Wait) -> Result<(Place, Call)> {
+        let (len, site, to) = (total_len(value.parts), value.site.into(), self.hosts_of(value.to));
+        if let Some(_share) = self.session().allowance.take(len) {
+            let bytes = value.parts.concat().into();
+            return Ok((Place::Ring { _share }, Call::PutBytes { bytes, site, to }));
+        }
+        let mut room = self.allocate(len, wait)?;
         allow_in_clear_if_array(room.pin(), value.meta);
         copy_in(&mut room, value.parts, wait, None)?;
-        let (site, to) = (value.site.into(), self.hosts_of(value.to));
         let call = Call::Put { pin: room.pin().id(), site, to };
-        Ok((room, call))
+        Ok((Place::Store { _room: room }, call))
     }
 
-    fn copy_while_saving(&self, value: Value, wait: Wait) -> Result<(Room, Pending<'_>)> {
+    fn copy_while_saving(&self, value: Value, wait: Wait) -> Result<(Place, Pending<'_>)> {
         let (session, len, site) = (self.session(), total_len(value.parts), value.site.into());
         let to = self.hosts_of(value.to);
         let [allocating, saving] =
@@ -151,7 +161,7 @@ impl Worker {
         let tell = |len, sums| session.tell(&Request::Written { pin, len: len as u64, sums }, true);
         allow_in_clear_if_array(room.pin(), value.meta);
         copy_in(&mut room, value.parts, wait, Some(&tell))?;
-        Ok((room, saving.spin(len)))
+        Ok((Place::Store { _room: room }, saving.spin(len)))
     }
 
     /// Makes a long body, which the caller must drop. It has no backup.

@@ -6,7 +6,7 @@ use moorings_ipc::{Call, MAX_CARRIED_BYTES};
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Handle, Result, Value, Wait, Worker, copy::Room, packing::carried_bytes, session::Pending,
+    Handle, Result, Value, Wait, Worker, packing::carried_bytes, put::Place, session::Pending,
 };
 
 /// Enough to keep the backups busy. Far more would queue for so long that each was tried elsewhere too.
@@ -75,7 +75,7 @@ impl Worker {
         }
     }
 
-    fn start_again(&self, handle: &Handle, wait: Wait) -> Result<(Option<Room>, Pending<'_>)> {
+    fn start_again(&self, handle: &Handle, wait: Wait) -> Result<(Option<Place>, Pending<'_>)> {
         let (room, call) = match handle.listed()? {
             Some(listed) => (None, Call::Resave(listed)),
             None => {

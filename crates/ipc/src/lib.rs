@@ -15,7 +15,7 @@ mod paths;
 use std::{ops::Range, time::Duration};
 
 use moorings_types::{
-    CallId, ClusterId, Handle, Handles, NodeId, Slab, Ticket, TicketId, WorkerId,
+    Body, CallId, ClusterId, Handle, Handles, NodeId, Slab, Ticket, TicketId, WorkerId,
 };
 pub use paths::{default_socket, path_as_typed};
 use serde::{Deserialize, Serialize};
@@ -243,6 +243,9 @@ pub enum Call {
     Leave,
     /// Anything about a published name.
     Published(PublishedCall),
+    /// A `Put` that brings its bytes, of which there may be [`MAX_INLINE_BODY`]. The node finds the room,
+    /// and keeps them in its own memory until then. Gives `Handle`.
+    PutBytes { bytes: Body, site: String, to: Vec<NodeId> },
 }
 
 /// A name that [`check_published_name`] refuses is garbage.

@@ -5,6 +5,7 @@
 //! Locks are taken in the order inbox, notices, the postponement of forks, outbox, pins.
 //! None is held while waiting.
 
+pub(crate) mod allowance;
 mod aside;
 mod background;
 mod call;
@@ -67,6 +68,7 @@ pub(crate) struct Session {
     pub shared: Arc<WorkerSession>,
     connection: Arc<Connection>,
     pub next_serial: AtomicU64,
+    pub allowance: allowance::Allowance,
     /// A thread is waiting for the node to confirm that the worker has left.
     leaving: AtomicBool,
     disconnected: AtomicBool,
@@ -108,6 +110,7 @@ impl Session {
                 shared: ends.session,
                 connection,
                 next_serial: AtomicU64::new(1),
+                allowance: Default::default(),
                 leaving: AtomicBool::new(false),
                 disconnected: AtomicBool::new(false),
                 inherited: AtomicBool::new(false),

@@ -2,12 +2,12 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use moorings_ipc::{Call, Failure, Notice, Outcome, Pin};
+use moorings_ipc::{Call, Failure, MAX_INLINE_BODY, Notice, Outcome, Pin};
 use moorings_protocol::{
     self as protocol, Handle, Host, Misuse, Reason, Slab, Time, ValueId, View, WorkerId,
     admission::PutRequest,
 };
-use moorings_shm::Blob;
+use moorings_shm::{Blob, BlobMut};
 
 use crate::{
     control::names::Names,
@@ -15,7 +15,7 @@ use crate::{
     store::copies::Copies,
     workers::{
         Workers,
-        calls::{CallKey, Calls, NextPut, ROOM_WAIT, Waiting},
+        calls::{CallKey, Calls, NextPut, ROOM_WAIT, UseOfRoom, Waiting},
         session::PinUse,
     },
 };
@@ -42,6 +42,7 @@ impl CallHandler<'_> {
                 | Call::AllocateBody { .. }
                 | Call::Create { .. }
                 | Call::AllocateAndPut { .. }
+                | Call::PutBytes { .. }
         ) {
             // Room may have come free this very moment, and those that wait have first choice.
             // That can begin a put, so only afterwards is it known whether this call's id is free.
@@ -69,10 +70,18 @@ impl CallHandler<'_> {
                 return Ok(());
             }
             Call::Published(call) => return self.on_published_call(key, call),
-            Call::Allocate { len } | Call::AllocateBody { len } => room(len, for_put, None),
-            Call::Create { len } => room(len, PinUse::Array, None),
+            Call::Allocate { len } | Call::AllocateBody { len } => {
+                room(len, for_put, UseOfRoom::Lend)
+            }
+            Call::Create { len } => room(len, PinUse::Array, UseOfRoom::Lend),
             Call::AllocateAndPut { len, put, site, to } => {
-                room(len, for_put, Some(NextPut { id: put, site, to }))
+                room(len, for_put, UseOfRoom::LendAndPut(NextPut { id: put, site, to }))
+            }
+            Call::PutBytes { ref bytes, .. } if bytes.len() > MAX_INLINE_BODY => {
+                return Err(Misuse);
+            }
+            Call::PutBytes { ref bytes, .. } => {
+                room(bytes.len() as u64, for_put, UseOfRoom::Fill(call))
             }
             Call::Put { pin, ref site, ref to } => {
                 let blob = self.workers.blob_to_save(worker, pin).ok_or(Misuse)?;
@@ -291,10 +300,14 @@ impl CallHandler<'_> {
             (Some(Waiting::Part { handle, .. }), Some(node), _) => {
                 _ = node.drop_handle(worker, handle)
             }
-            (Some(Waiting::Room { then: Some(put), .. }), _, Ok(Outcome::Pinned(pin))) => {
+            (
+                Some(Waiting::Room { then: UseOfRoom::LendAndPut(put), .. }),
+                _,
+                Ok(Outcome::Pinned(pin)),
+            ) => {
                 self.begin_put(worker, put, *pin);
             }
-            (Some(Waiting::Room { then: Some(put), .. }), _, Err(failure)) => {
+            (Some(Waiting::Room { then: UseOfRoom::LendAndPut(put), .. }), _, Err(failure)) => {
                 self.workers.notify(worker, &Notice::Done(put.id, Err(failure.clone())));
             }
             _ => {}
@@ -352,10 +365,27 @@ impl CallHandler<'_> {
             return self.answer(key, Err(self.store_full(len)));
         }
         self.copies.admission.forget_puts_unless(|call| self.calls.is_open(call));
-        if let Some(room) = self.copies.admission.room_for_put(request, self.now)
-            && let Some(pin) = self.workers.pin(key.0, Arc::new(room.lend()), purpose)
-        {
+        let Some(room) = self.copies.admission.room_for_put(request, self.now) else { return };
+        if let Some(Waiting::Room { then: UseOfRoom::Fill(_), .. }) = self.calls.waiting(key) {
+            self.fill_and_save(key, room);
+        } else if let Some(pin) = self.workers.pin(key.0, Arc::new(room.lend()), purpose) {
             self.answer(key, Ok(Outcome::Pinned(pin)));
+        }
+    }
+
+    fn fill_and_save(&mut self, key @ (worker, id): CallKey, mut room: BlobMut) {
+        if let Some(Waiting::Room { then: UseOfRoom::Fill(call), since, len, .. }) =
+            self.calls.close(key)
+            && let Call::PutBytes { bytes, site, to } = &call
+            && let Some(node) = self.host.node_mut()
+            && node.put_to(worker, id, len, to).is_ok()
+        {
+            room.as_mut_slice().copy_from_slice(bytes);
+            let (blob, site) = (Arc::new(room.freeze()), site.as_str().into());
+            let retry = Some((node.view().number, call));
+            self.wait(key, Waiting::Saving { blob, site, room_by: since + ROOM_WAIT, retry });
+        } else {
+            self.answer(key, Err(failures::dropped_meanwhile()));
         }
     }
 

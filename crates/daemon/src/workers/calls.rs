@@ -80,7 +80,7 @@ pub enum Waiting {
     Room {
         len: u64,
         since: Time,
-        then: Option<NextPut>,
+        then: UseOfRoom,
         purpose: PinUse,
         is_for_a_body: bool,
     },
@@ -148,6 +148,14 @@ impl Waiting {
         let (pull, lacking, reading) = Default::default();
         Self::Part { handle, part, pull, lacking, reading, patience: FIRST_TURN }
     }
+}
+
+pub enum UseOfRoom {
+    /// The worker is lent it.
+    Lend,
+    LendAndPut(NextPut),
+    /// The node writes the bytes of this [`Call::PutBytes`] there, and saves them.
+    Fill(Call),
 }
 
 /// The put that begins once an allocation has its room.

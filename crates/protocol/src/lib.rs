@@ -25,7 +25,7 @@
 //! which are in the log. [`table`] is what applying that log gives. [`admission`] stands beside it too, and
 //! says who gets room in the store.
 //!
-//! The bytes of values never pass through here. The protocol says when to pull or discard them.
+//! The protocol says when to pull or discard the bytes of values, and never looks at them.
 
 #![forbid(unsafe_code)]
 

@@ -131,6 +131,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Shortage { round: n, shortage: Default::default() },
         Message::Aside(n.to_le_bytes().into()),
         Message::Probe,
+        Message::Ahead(value(n), n.to_le_bytes()[..].into()),
     ];
     messages.get(kind % (messages.len() + 1)).cloned()
 }

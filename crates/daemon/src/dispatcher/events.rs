@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use moorings_ipc::{Delivery, Notice};
-use moorings_protocol::{Event, HostEvent, NODE_ITSELF, NodeId, Outcome, View, WorkerId};
+use moorings_protocol::{Event, Handle, HostEvent, NODE_ITSELF, NodeId, Outcome, View, WorkerId};
 use moorings_transport::Peer;
 use tracing::{info, warn};
 
@@ -44,6 +44,7 @@ impl Dispatcher {
             HostEvent::Aside(from, bytes) => {
                 peers::dial_as_asked(&self.host, &self.transport, from, &bytes)
             }
+            HostEvent::Ahead(value, bytes) => self.copies.note_ahead(value, bytes),
             HostEvent::Effect(_)
             | HostEvent::Result(..)
             | HostEvent::Read(_)
@@ -67,6 +68,12 @@ impl Dispatcher {
             Event::Done { worker, call, result } => {
                 let saved = if let Ok(Outcome::Handle(h)) = result { Some(h.value) } else { None };
                 self.steering.on_done((worker, call), saved);
+                if let Ok(Outcome::Handle(handle @ Handle { is_body: false, .. })) = result {
+                    let group = self.view.as_ref().and_then(|view| view.group_of(handle.value));
+                    for backup in group.into_iter().flat_map(|group| group.followers()) {
+                        self.short_values.note_kept(backup, handle.size, self.now);
+                    }
+                }
                 self.call_handler().on_done((worker, call), result);
             }
             Event::Adopt { worker, call, value } => {
@@ -74,10 +81,17 @@ impl Dispatcher {
                 // They are about to be told to keep it, and would then have to ask for it.
                 let group = self.view.as_ref().and_then(|view| view.group_of(value));
                 let followers = || group.into_iter().flat_map(|group| group.followers());
+                let blob = self.copies.blob(value);
+                let size = blob.as_ref().map_or(0, |blob| blob.len());
                 for follower in followers() {
-                    self.transport.send_ahead(value, follower);
+                    if self.short_values.goes_on_link(size, follower, &self.host, self.now)
+                        && let Some(blob) = blob.as_ref().filter(|blob| blob.is_whole())
+                    {
+                        self.host.send_ahead(follower, value, blob.as_slice());
+                    } else {
+                        self.transport.send_ahead(value, follower);
+                    }
                 }
-                let size = self.copies.blob(value).map_or(0, |blob| blob.len());
                 self.steering.on_attempt((worker, call), value, size, followers());
             }
             Event::Pull { value, size, sources, purpose } => {
@@ -120,6 +134,7 @@ impl Dispatcher {
             info!("{node} has left or been expelled");
             self.transport.forget(node);
             self.links.forget(node);
+            self.short_values.forget(node);
             for worker in self.names.watches.watched_on(node) {
                 self.on_gone(worker);
             }

@@ -2,6 +2,7 @@
 
 pub mod dial_backs;
 pub mod links;
+pub mod short_values;
 pub mod slow_peers;
 
 use moorings_protocol::{Host, NodeId};

@@ -13,7 +13,7 @@ use std::{
 
 use moorings_ipc::MAX_CARRIED_BYTES;
 use moorings_protocol::{
-    Host, LONG_PUT_BYTES, Node, NodeId, Purpose, Slab, Table, Time, ValueId,
+    Body, Host, LONG_PUT_BYTES, Node, NodeId, Purpose, Slab, Table, Time, ValueId,
     admission::{Admission, Disk, Eviction, Holdings},
 };
 use moorings_shm::{Blob, BlobMut, Store, Usage, awake_time, store::Prefix};
@@ -56,6 +56,8 @@ pub struct Copies {
     /// One for each value that has been admitted.
     pulls: FxHashMap<ValueId, Pull>,
     pulled_by: FxHashMap<PullId, ValueId>,
+    /// The last bytes that came ahead of their pull.
+    ahead: Option<(ValueId, Body)>,
     /// Being pulled for other hosts' puts, or lately so, each with when that began.
     backups: Vec<(ValueId, Instant)>,
     /// The largest in memory, as of the first time in this turn that anyone asked.
@@ -98,6 +100,7 @@ impl Copies {
             origins: Table::default(),
             pulls: FxHashMap::default(),
             pulled_by: FxHashMap::default(),
+            ahead: None,
             backups: Vec::new(),
             largest: OnceCell::new(),
             mends: Mends::default(),
@@ -254,9 +257,20 @@ impl Copies {
     /// Pulls a wanted value, if it is admitted. See [`Admission::seek`].
     pub fn seek(&mut self, value: ValueId, unsaved_bytes: u64, host: &mut Host) {
         let seek = |node| self.admission.seek(value, unsaved_bytes, node, awake_time());
-        if let Some(room) = host.node_mut().and_then(seek) {
+        let Some(mut room) = host.node_mut().and_then(seek) else { return };
+        if let Some((_, bytes)) = self.ahead.take_if(|(ahead, _)| *ahead == value)
+            && self.admission.wanted(value) == Some((Purpose::Backup, bytes.len() as u64))
+        {
+            room.as_mut_slice().copy_from_slice(&bytes);
+            self.on_pulled(value, room.freeze(), host);
+        } else {
             self.start_pull(value, room, host);
         }
+    }
+
+    /// See [`Host::send_ahead`]. A backup that must wait for a view or for room is pulled after all.
+    pub fn note_ahead(&mut self, value: ValueId, bytes: Body) {
+        self.ahead = Some((value, bytes));
     }
 
     /// See [`Admission::start_repairs`].
@@ -314,7 +328,7 @@ impl Copies {
     }
 
     pub fn stop_pulling(&mut self) {
-        (self.pulls, self.pulled_by) = Default::default();
+        (self.pulls, self.pulled_by, self.ahead) = Default::default();
         self.admission.forget_all();
     }
 

@@ -2,7 +2,7 @@
 
 use super::{Host, HostEvent, TURNS};
 use crate::{
-    Event, Flaw, LinkError, Message, NodeId,
+    Event, Flaw, LinkError, Message, NodeId, ValueId,
     context::QUEUE_KEPT,
     membership::reach::LOOK_EVERY,
     wire::{
@@ -11,7 +11,7 @@ use crate::{
     },
 };
 
-/// Every frame that is not a worker's parcel, bare acknowledgements included.
+/// Every frame that is not a worker's parcel or value, bare acknowledgements included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Traffic {
     pub messages: u64,
@@ -36,6 +36,14 @@ impl Host {
     pub fn send_aside(&mut self, to: NodeId, bytes: Vec<u8>) {
         if self.node.as_ref().is_some_and(|node| node.id() != to && !node.view().has_expelled(to)) {
             self.transmit(to, 0, Some(Message::Aside(bytes)));
+        }
+    }
+
+    /// In answer to an [`Event::Adopt`], sends the value's bytes to the driver of one of its backups.
+    /// They arrive just before the [`Event::Pull`] there, and may stand for that pull's.
+    pub fn send_ahead(&mut self, backup: NodeId, value: ValueId, bytes: &[u8]) {
+        if self.node.as_ref().is_some_and(|node| node.view().members.contains_key(&backup)) {
+            self.tell_host(backup, Message::Ahead(value, bytes.into()));
         }
     }
 
@@ -164,10 +172,10 @@ impl Host {
     }
 
     fn transmit(&mut self, to: NodeId, view: u64, message: Option<Message>) {
-        let is_parcel = matches!(message, Some(Message::Parcel(_)));
+        let is_cargo = matches!(message, Some(Message::Parcel(_) | Message::Ahead(..)));
         let link = self.links.entry(to).or_default();
         let length = link.push(view, message);
-        if !is_parcel {
+        if !is_cargo {
             self.bookkeeping.messages += 1;
             self.bookkeeping.bytes += length as u64;
         }
@@ -199,11 +207,14 @@ impl Host {
     /// These go ahead of the messages that are waiting for a view.
     fn handle_host_message(&mut self, from: NodeId) {
         let Some(link) = self.links.get_mut(&from) else { return };
-        let is_for_host =
-            matches!(link.incoming.back(), Some((_, Message::Probe | Message::Aside(_))));
-        if is_for_host && let Some((_, Message::Aside(bytes))) = link.incoming.pop_back() {
-            self.events.push_back(HostEvent::Aside(from, bytes));
-        }
+        let is_for_host = |(_, message): &mut (u64, Message)| {
+            matches!(message, Message::Probe | Message::Aside(_) | Message::Ahead(..))
+        };
+        self.events.extend(match link.incoming.pop_back_if(is_for_host) {
+            Some((_, Message::Aside(bytes))) => Some(HostEvent::Aside(from, bytes)),
+            Some((_, Message::Ahead(value, bytes))) => Some(HostEvent::Ahead(value, bytes)),
+            _ => None,
+        });
     }
 
     pub(super) fn take_turn(&mut self) {

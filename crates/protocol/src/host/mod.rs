@@ -44,6 +44,8 @@ pub enum HostEvent {
     Seek(Arc<View>, Vec<NodeId>),
     /// What that node's driver gave to [`Host::send_aside`].
     Aside(NodeId, Vec<u8>),
+    /// See [`Host::send_ahead`].
+    Ahead(crate::ValueId, crate::Body),
     /// The host has stopped for good, as if it had been expelled.
     Mismatch(Mismatch),
     /// What an entry has changed in the table. It comes after that entry's view.

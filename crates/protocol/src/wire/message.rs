@@ -152,6 +152,8 @@ pub enum Message {
     Probe,
     /// For the driver, which alone knows what it means.
     Aside(Vec<u8>),
+    /// For the driver too: the bytes of a short value that it is about to be told to pull.
+    Ahead(ValueId, Body),
 }
 
 impl Message {

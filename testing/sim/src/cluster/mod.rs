@@ -522,7 +522,10 @@ impl Cluster {
                     self.notices.extend(ended);
                 }
                 HostEvent::Seek(_, members) => self.seek(machine, members),
-                HostEvent::Aside(..) | HostEvent::Effect(_) | HostEvent::Result(..) => {
+                HostEvent::Aside(..)
+                | HostEvent::Ahead(..)
+                | HostEvent::Effect(_)
+                | HostEvent::Result(..) => {
                     unreachable!("the simulator sends nothing aside, and has no names")
                 }
                 HostEvent::Read(_) | HostEvent::Snapshot => {}

@@ -40,6 +40,23 @@ def test_a_draft_in_warm_pages_is_all_zeros(start, connect):
     assert not worker.create(SIZE - 5, np.uint8).array.any()
 
 
+def test_a_draft_that_is_sealed_into_warm_pages_has_its_bytes_and_takes_its_room_once(
+    start, connect
+):
+    worker = connect(start(1, memory=4 * SIZE, copies=1).nodes[0])
+    for size in (SIZE, SIZE - 5, SIZE // 2):
+        worker.put(np.full(SIZE, 255, np.uint8)).drop()
+        eventually(lambda: worker.stats()["used_bytes"] == 0)
+        draft, expected = worker.create(size, np.uint8), noise(size)
+        draft.array[:] = expected
+        with draft.seal() as handle:
+            assert np.array_equal(handle.fetch(), expected) and np.array_equal(
+                draft.array, expected
+            )
+            assert size <= worker.stats()["used_bytes"] < size + MB
+        del draft
+
+
 def test_a_large_draft_cannot_be_changed_once_it_is_sealed(start, connect):
     worker = connect(start(1, memory=2 * SIZE, copies=1).nodes[0])
     draft, expected = worker.create(SIZE, np.uint8), noise(SIZE)

@@ -5,7 +5,7 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use moorings_ipc::{Call, Outcome, Pin, Request};
+use moorings_ipc::{Call, LEAST_COLD_DRAFT_BYTES, Outcome, Pin, Request};
 use moorings_shm::{Window, page_bytes};
 use moorings_types as protocol;
 
@@ -15,7 +15,7 @@ use crate::{
     error::{nonsense, refused},
     label::{Label, Tail},
     packing::write_carried,
-    session::{Loan, Pending, allowance::Share},
+    session::{Loan, Pending, Session, allowance::Share},
 };
 
 /// From this size the copy takes long enough to hide the backup's getting ready.
@@ -119,8 +119,16 @@ impl Worker {
         let creating = self.session().start(|| Ok(Call::Create { len: padded_len as u64 }))?;
         let room = self.await_room(creating, padded_len as u64, wait)?;
         room.pin().take()?;
+        let first_pin = room.pin().id();
         let window = room.into_window().map_err(no_memory)?;
-        Ok(Draft { window, padded_len, worker: self.clone(), len, sealed: AtomicBool::new(false) })
+        Ok(Draft {
+            window,
+            first_pin,
+            padded_len,
+            worker: self.clone(),
+            len,
+            sealed: AtomicBool::new(false),
+        })
     }
 
     fn hold_inner(&self, value: Value, wait: Wait) -> Result<Inner> {
@@ -145,7 +153,7 @@ impl Worker {
             return Ok((Place::Ring { _share }, Call::PutBytes { bytes, site, to }));
         }
         let mut room = self.allocate(len, wait)?;
-        allow_in_clear_if_array(room.pin(), value.meta);
+        allow_in_clear_if_array(self.session(), room.pin().id(), value.meta);
         copy_in(&mut room, value.parts, wait, None)?;
         let call = Call::Put { pin: room.pin().id(), site, to };
         Ok((Place::Store { _room: room }, call))
@@ -159,7 +167,7 @@ impl Worker {
         let mut room = self.await_room(allocating.spin(len), len, wait)?;
         let pin = room.pin().id();
         let tell = |len, sums| session.tell(&Request::Written { pin, len: len as u64, sums }, true);
-        allow_in_clear_if_array(room.pin(), value.meta);
+        allow_in_clear_if_array(self.session(), room.pin().id(), value.meta);
         copy_in(&mut room, value.parts, wait, Some(&tell))?;
         Ok((Place::Store { _room: room }, saving.spin(len)))
     }
@@ -187,9 +195,9 @@ impl Worker {
 }
 
 /// Anything else may be unpickled one day, even plain bytes, so it is always encrypted.
-fn allow_in_clear_if_array(room: &Loan, meta: &[u8]) {
+fn allow_in_clear_if_array(session: &Session, pin: u64, meta: &[u8]) {
     if let Ok(Description::Array { .. }) = Description::from_meta(meta) {
-        room.session.tell(&Request::AllowInClear(room.id()), false);
+        session.tell(&Request::AllowInClear(pin), false);
     }
 }
 
@@ -217,6 +225,7 @@ fn new_label(tail: Tail, meta: &[u8]) -> Label<'_> {
 /// A value that is being written in place. Its memory stays valid for as long as this lives.
 pub struct Draft {
     window: Window<Loan>,
+    first_pin: u64,
     padded_len: usize,
     worker: Worker,
     len: usize,
@@ -250,15 +259,28 @@ impl Draft {
         if self.sealed.swap(true, Relaxed) {
             return Err(refused("this draft has been sealed already; create another"));
         }
+        let pin = self.move_to_warm_room(wait)?.unwrap_or(self.first_pin);
         self.window.seal().map_err(no_memory)?;
-        allow_in_clear_if_array(self.window.pin(), meta);
-        let call = Call::Put {
-            pin: self.window.pin().id(),
-            site: site.into(),
-            to: self.worker.hosts_of(to),
-        };
+        allow_in_clear_if_array(self.worker.session(), pin, meta);
+        let call = Call::Put { pin, site: site.into(), to: self.worker.hosts_of(to) };
         let outcome = await_saved(self.worker.session().start(|| Ok(call))?, had_lease, wait)?;
         let tail = Tail::padding(self.padded_len - self.len);
         Handle::from_outcome(&self.worker, outcome, &new_label(tail, meta))
+    }
+
+    /// Warm pages fill several times as fast. Gives the new pin, if the node has any.
+    fn move_to_warm_room(&self, wait: Wait) -> Result<Option<u64>> {
+        let (session, len) = (self.worker.session(), self.padded_len as u64);
+        if len < LEAST_COLD_DRAFT_BYTES {
+            return Ok(None);
+        }
+        let Outcome::Pinned(pin) = session.call(Call::CreateWarm { len }, WHAT, wait)? else {
+            return Ok(None);
+        };
+        let room =
+            session.lend_room(pin)?.truncate(len).ok_or_else(|| nonsense("a value's size"))?;
+        room.pin().take()?;
+        self.window.exchange_room(room);
+        Ok(Some(pin.id))
     }
 }

@@ -26,6 +26,9 @@ pub const VERSION: u32 = 24;
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
 
+/// A draft of this size leaves the warm pages in the store's pool, until [`Call::CreateWarm`].
+pub const LEAST_COLD_DRAFT_BYTES: u64 = 1 << 20;
+
 /// A worker's fetches make it carry no more than this, and no body takes more.
 pub const MAX_CARRIED_BYTES: u64 = 1 << 20;
 
@@ -246,6 +249,9 @@ pub enum Call {
     /// A `Put` that brings its bytes, of which there may be [`MAX_INLINE_BODY`]. The node finds the room,
     /// and keeps them in its own memory until then. Gives `Handle`.
     PutBytes { bytes: Body, site: String, to: Vec<NodeId> },
+    /// For a draft that is about to be sealed. Gives `Pinned` as `Create` does if warm pages are free
+    /// at once, and otherwise `Nothing`.
+    CreateWarm { len: u64 },
 }
 
 /// A name that [`check_published_name`] refuses is garbage.

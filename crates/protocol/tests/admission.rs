@@ -2,7 +2,7 @@
 
 use moorings_protocol::{
     CallId, NodeId, Room, Time, WorkerId,
-    admission::{Admission, CountingSpace, Disk, PutRequest, Space},
+    admission::{Admission, CountingSpace, Disk, PutKind, PutRequest, Space},
 };
 
 const CAPACITY: u64 = 1000;
@@ -14,7 +14,7 @@ fn admission(disk: Disk) -> Admission<CountingSpace> {
 
 fn put(call: u64, len: u64, since: Time) -> PutRequest {
     let call = (WorkerId { node: NodeId(1), index: 1 }, CallId(call));
-    PutRequest { call, len, since, is_for_a_body: false }
+    PutRequest { call, len, since, kind: PutKind::Value }
 }
 
 #[test]
@@ -48,7 +48,7 @@ fn a_large_put_that_gets_no_nearer_holds_small_ones_back_for_only_seconds() {
 fn bodies_have_a_small_reserve_that_keeps_no_fetch_out() {
     let (mut admission, now) = (admission(Disk::Absent), Time::ZERO);
     let _full = admission.space().take(admission.space().budget().overdraft_limit(), Room::Fetched);
-    let body = |call| PutRequest { is_for_a_body: true, ..put(call, 60, now) };
+    let body = |call| PutRequest { kind: PutKind::Body, ..put(call, 60, now) };
     let first = admission.room_for_put(body(1), now).unwrap();
     assert!(admission.room_for_put(body(2), now).is_none());
     assert!(admission.room_to_read(500).is_some());

@@ -57,9 +57,10 @@ use std::{
     os::fd::{AsFd, OwnedFd},
     slice,
     sync::{
-        Arc,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
+    thread,
 };
 
 use rustix::{
@@ -79,8 +80,10 @@ use crate::{
 /// A write can be followed in steps of this size, each still in the cache when it is shown.
 const STEP_BYTES: usize = 256 << 10;
 
-/// A window is moved into the arena in parts of this size, and no more of it is ever in both places.
-const BYTES_MOVED_AT_ONCE: usize = 4 << 20;
+/// A window is moved into the arena in parts of this size, and only those under way are in both places.
+const BYTES_MOVED_AT_ONCE: usize = 2 << 20;
+const BYTES_FOR_A_MOVER: usize = 8 << 20;
+const MOST_MOVERS: usize = 4;
 
 /// A shorter write costs as little through a mapping of its own.
 const LEAST_BYTES_TO_OPEN: usize = 64 << 10;
@@ -244,7 +247,7 @@ impl<P> Writable<P> {
         let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         let _ = fallocate(arena.file.fd()?, mode, *offset, *len as u64);
         let mapping = Mapping::zeros(*offset, *len)?;
-        Ok(Window { mapping, room: self.0, is_sealed: AtomicBool::new(false) })
+        Ok(Window { mapping, room: self.0.into(), is_sealed: AtomicBool::new(false) })
     }
 }
 
@@ -334,13 +337,23 @@ impl<'a> Piece<'a> {
 pub struct Window<P> {
     // Declared before `room`, so that it is unmapped before the node may reuse the pages.
     mapping: Mapping,
-    room: Stretch<P>,
+    room: Mutex<Stretch<P>>,
     is_sealed: AtomicBool,
 }
 
 impl<P> Window<P> {
-    pub fn pin(&self) -> &P {
-        &self.room.pin
+    fn room(&self) -> MutexGuard<'_, Stretch<P>> {
+        self.room.lock().expect("nothing panics under this lock")
+    }
+
+    /// Gives up its room for another of the same length.
+    ///
+    /// # Panics
+    /// If it is sealed, or the length differs.
+    pub fn exchange_room(&self, Writable(other): Writable<P>) {
+        let mut room = self.room();
+        assert!(!self.is_sealed.load(SeqCst) && other.len == room.len);
+        *room = other;
     }
 
     pub fn start(&self) -> *mut u8 {
@@ -359,19 +372,30 @@ impl<P> Window<P> {
     /// The second time.
     pub fn seal(&self) -> io::Result<()> {
         assert!(!self.is_sealed.swap(true, SeqCst), "a window is sealed only once");
-        let Stretch { arena, offset, len, .. } = &self.room;
-        Piece { arena, offset: *offset, len: *len }.split(BYTES_MOVED_AT_ONCE).try_for_each(
-            |piece| {
+        let room = self.room();
+        let (arena, offset, len) = (&*room.arena, room.offset, room.len);
+        let pieces = Mutex::new(Piece { arena, offset, len }.split(BYTES_MOVED_AT_ONCE));
+        let (mapping, next) = (&self.mapping, || pieces.lock().ok()?.next());
+        let move_pieces = || {
+            std::iter::from_fn(next).try_for_each(|piece| {
                 let (place, start) = (piece.offset, (piece.offset - offset) as usize);
                 let part = start..start + piece.len;
                 // SAFETY: the part is in the mapping, and while this borrow lasts `bytes_mut` can't be called.
                 piece.write_uncached(&[unsafe {
-                    slice::from_raw_parts(self.start().add(start), part.len())
+                    slice::from_raw_parts(mapping.start().add(start), part.len())
                 }])?;
                 // SAFETY: the file now has the same bytes there, and keeps them while the room has its pin.
-                unsafe { self.mapping.replace(part, arena.file.fd()?, place) }
-            },
-        )
+                unsafe { mapping.replace(part, arena.file.fd()?, place) }
+            })
+        };
+        thread::scope(|scope| {
+            // A thread that can't be started just leaves more for the others.
+            let start = |_| thread::Builder::new().spawn_scoped(scope, move_pieces).ok();
+            let others =
+                Vec::from_iter((1..MOST_MOVERS.min(len / BYTES_FOR_A_MOVER)).filter_map(start));
+            move_pieces()?;
+            others.into_iter().try_for_each(|other| other.join().expect("moving does not panic"))
+        })
     }
 }
 

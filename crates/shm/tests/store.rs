@@ -334,3 +334,17 @@ fn no_slice_reaches_the_part_of_lent_room_that_may_still_be_written() {
         assert_eq!(lens(), expected);
     }
 }
+
+#[test]
+fn a_draft_leaves_the_warm_pages_until_its_seal_and_its_own_never_pass_for_warm() {
+    let (store, len) = (Store::new(64 << 20).unwrap(), 3 << 20);
+    assert!(store.allocate(len, Room::Warm).is_none());
+    let mut first = store.allocate(len, Room::Saved).unwrap();
+    first.as_mut_slice().fill(1);
+    let warm_offset = first.freeze().offset();
+    let cold = store.allocate(len, Room::Cold).unwrap();
+    let warm = store.allocate(len, Room::Warm).unwrap();
+    assert_eq!(warm.offset(), warm_offset);
+    drop(cold);
+    assert_eq!((store.usage().used, store.usage().warm), (len, 0));
+}

@@ -8,7 +8,11 @@
 pub enum Room {
     /// A keeper's copy, which must fit within the capacity.
     Saved,
-    /// The same, but it may go this many bytes beyond. Only one that starts within the capacity may
+    /// The same, for a draft, whose bytes lie elsewhere until it is sealed. It leaves warm pages to others.
+    Cold,
+    /// The same, and only in pages that are mostly warm.
+    Warm,
+    /// A keeper's copy that may go this many bytes beyond. Only one that starts within the capacity may
     /// go beyond it by over a quarter, and that excess does not count against a reader's copy.
     Overdrawn(u64),
     /// A reader's copy. One of any size up to the capacity is admitted unless the store is already
@@ -54,7 +58,7 @@ impl Budget {
     pub fn admits(&self, bytes: u64, room: Room) -> bool {
         bytes <= self.capacity
             && match room {
-                Room::Saved => self.excess_with(bytes) == 0,
+                Room::Saved | Room::Cold | Room::Warm => self.excess_with(bytes) == 0,
                 Room::Overdrawn(by) if self.used > self.capacity => {
                     self.excess_with(bytes) <= by.min(self.capacity / 4)
                 }

@@ -2,10 +2,10 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use moorings_ipc::{Call, Failure, MAX_INLINE_BODY, Notice, Outcome, Pin};
+use moorings_ipc::{Call, Failure, LEAST_COLD_DRAFT_BYTES, MAX_INLINE_BODY, Notice, Outcome, Pin};
 use moorings_protocol::{
     self as protocol, Handle, Host, Misuse, Reason, Slab, Time, ValueId, View, WorkerId,
-    admission::PutRequest,
+    admission::{PutKind, PutRequest},
 };
 use moorings_shm::{Blob, BlobMut};
 
@@ -50,14 +50,12 @@ impl CallHandler<'_> {
         }
         let node = self.host.node_mut().filter(|_| !self.calls.is_open(key)).ok_or(Misuse)?;
         let view = node.view().number;
-        let is_for_a_body = matches!(call, Call::AllocateBody { .. });
-        let room = |len, purpose, then| Waiting::Room {
-            len,
-            since: self.now,
-            then,
-            purpose,
-            is_for_a_body,
+        let kind = match call {
+            Call::AllocateBody { .. } => PutKind::Body,
+            Call::Create { len } if len >= LEAST_COLD_DRAFT_BYTES => PutKind::Draft,
+            _ => PutKind::Value,
         };
+        let room = |len, purpose, then| Waiting::Room { len, since: self.now, then, purpose, kind };
         let (for_put, room_by) =
             (PinUse::Put { waited_for_room: Duration::ZERO }, self.now + ROOM_WAIT);
         let waiting = match call {
@@ -74,6 +72,12 @@ impl CallHandler<'_> {
                 room(len, for_put, UseOfRoom::Lend)
             }
             Call::Create { len } => room(len, PinUse::Array, UseOfRoom::Lend),
+            Call::CreateWarm { len } => {
+                let blob = self.copies.admission.warm_room(len).map(|room| Arc::new(room.lend()));
+                let pin = blob.and_then(|blob| self.workers.pin(worker, blob, PinUse::Array));
+                self.answer(key, Ok(pin.map_or(Outcome::Nothing, Outcome::Pinned)));
+                return Ok(());
+            }
             Call::AllocateAndPut { len, put, site, to } => {
                 room(len, for_put, UseOfRoom::LendAndPut(NextPut { id: put, site, to }))
             }
@@ -173,8 +177,8 @@ impl CallHandler<'_> {
             self.wait(key, saving);
         }
         match self.calls.waiting(key) {
-            Some(&mut Waiting::Room { len, since, purpose, is_for_a_body, .. }) => {
-                self.find_room(PutRequest { call: key, len, since, is_for_a_body }, purpose)
+            Some(&mut Waiting::Room { len, since, purpose, kind, .. }) => {
+                self.find_room(PutRequest { call: key, len, since, kind }, purpose)
             }
             Some(Waiting::Part { handle, part, .. }) => {
                 let (handle, part) = (*handle, part.clone());

@@ -9,7 +9,8 @@ use std::{
 
 use moorings_ipc::Call;
 use moorings_protocol::{
-    CallId, Handle, NodeId, Slab, Time, WorkerId, published::ChangeId, table::ReadId,
+    CallId, Handle, NodeId, Slab, Time, WorkerId, admission::PutKind, published::ChangeId,
+    table::ReadId,
 };
 use moorings_shm::Blob;
 use moorings_transport::{Pull, PullId};
@@ -82,7 +83,7 @@ pub enum Waiting {
         since: Time,
         then: UseOfRoom,
         purpose: PinUse,
-        is_for_a_body: bool,
+        kind: PutKind,
     },
     Saving {
         blob: Arc<Blob>,

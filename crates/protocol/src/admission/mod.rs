@@ -67,7 +67,14 @@ pub struct PutRequest {
     pub call: (WorkerId, CallId),
     pub len: u64,
     pub since: Time,
-    pub is_for_a_body: bool,
+    pub kind: PutKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PutKind {
+    Value,
+    Draft,
+    Body,
 }
 
 pub struct Admission<S> {
@@ -127,12 +134,19 @@ impl<S: Space> Admission<S> {
     }
 
     pub fn room_for_put(&mut self, request: PutRequest, now: Time) -> Option<S::Stretch> {
-        let PutRequest { call, len, since, is_for_a_body } = request;
+        let PutRequest { call, len, since, kind } = request;
         let request = Request { by: Asker::Put(call), len, since };
-        self.allocate_in_turn(request, Room::Saved, now).ok().or_else(|| {
-            let fits = is_for_a_body && self.space.reserved_with(len) <= self.body_reserve_bytes;
+        let limit = if kind == PutKind::Draft { Room::Cold } else { Room::Saved };
+        self.allocate_in_turn(request, limit, now).ok().or_else(|| {
+            let fits =
+                kind == PutKind::Body && self.space.reserved_with(len) <= self.body_reserve_bytes;
             fits.then(|| self.space.allocate(len, Room::Reserved))?
         })
+    }
+
+    /// In exchange for a draft's room, which is about to go back. So it waits for nobody, and evicts nothing.
+    pub fn warm_room(&mut self, len: u64) -> Option<S::Stretch> {
+        self.space.allocate(len, Room::Warm)
     }
 
     /// For bytes that someone here is to read, and that need no place in line.

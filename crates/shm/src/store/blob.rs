@@ -13,13 +13,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::Store;
+use super::{Room, Store};
 use crate::sums::CHUNK_BYTES;
 
 struct Lease {
     store: Store,
     offset: u64,
     len: u64,
+    is_draft: bool,
     /// No slice of a [`Blob`] reaches beyond this. It is short of `len` only for room that was lent.
     readable: AtomicU64,
     sums: OnceLock<Box<[u64]>>,
@@ -37,6 +38,8 @@ impl Drop for Lease {
     fn drop(&mut self) {
         if let Some(fence) = self.fence.take() {
             self.store.shared().clear_soon(fence);
+        } else if self.len > 0 && self.is_draft {
+            self.store.shared().release_draft(self.offset, self.len);
         } else if self.len > 0 {
             self.store.shared().release(self.offset, self.len);
         }
@@ -128,9 +131,10 @@ macro_rules! stretch {
 stretch!(BlobMut Blob);
 
 impl BlobMut {
-    pub(super) fn new(store: Store, offset: u64, len: u64) -> Self {
+    pub(super) fn new(store: Store, offset: u64, len: u64, room: Room) -> Self {
         Self(Arc::new(Lease {
             store,
+            is_draft: room == Room::Cold,
             offset,
             len,
             readable: len.into(),

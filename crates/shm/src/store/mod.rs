@@ -141,7 +141,7 @@ impl Store {
     /// page long, and otherwise on a multiple of 64 bytes.
     pub fn allocate(&self, len: u64, room: Room) -> Option<BlobMut> {
         if len == 0 {
-            return Some(BlobMut::new(self.clone(), 0, 0));
+            return Some(BlobMut::new(self.clone(), 0, 0, room));
         }
         let mut state = self.shared().lock();
         let offset = state.space_map.allocate(len, room);
@@ -149,7 +149,7 @@ impl Store {
         if state.space_map.wants_warming() || state.space_map.has_excess() {
             self.shared().wake_reclaimer.notify_one();
         }
-        Some(BlobMut::new(self.clone(), offset?, len))
+        Some(BlobMut::new(self.clone(), offset?, len, room))
     }
 
     pub fn usage(&self) -> Usage {
@@ -203,6 +203,17 @@ impl Shared {
         let mut state = self.lock();
         state.space_map.release(offset, len);
         self.on_pool_grown(state);
+    }
+
+    /// A draft's room that was never written must not pass for warm.
+    fn release_draft(&self, offset: u64, len: u64) {
+        let pages = self.lock().space_map.own_pages(offset, len);
+        let Some(pages) = pages.filter(|pages| !self.file.has_memory_in(pages)) else {
+            return self.release(offset, len);
+        };
+        let mut state = self.lock();
+        state.space_map.release_cold(pages);
+        announce_room(state);
     }
 
     fn unfence(&self, pages: Range<u64>) {

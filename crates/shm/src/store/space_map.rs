@@ -120,8 +120,12 @@ impl SpaceMap {
         if !self.budget.admits(bytes, room) {
             return None;
         }
-        let start = self.place(bytes)?;
+        let cold = (room == Room::Cold).then(|| self.cold_place(bytes)).flatten();
+        let start = cold.or_else(|| self.place(bytes))?;
         let pages = start..start + bytes;
+        if room == Room::Warm && self.warm.overlap(&pages) < bytes / 2 {
+            return None;
+        }
         // Freeing can outrun punching, and then only waiting keeps the bound on resident memory.
         let resident = self.budget.used() + self.usage().warm + bytes - self.warm.overlap(&pages);
         if resident > self.budget.overdraft_limit() + self.budget.capacity() {
@@ -151,6 +155,20 @@ impl SpaceMap {
         let fits =
             || aligned <= last_start && self.free.overlap(&(aligned..aligned + bytes)) == bytes;
         Some(if bytes > 8 * HUGE_PAGE_BYTES && fits() { aligned } else { start })
+    }
+
+    /// Above all that is used or warm, if the ceiling allows.
+    fn cold_place(&self, bytes: u64) -> Option<u64> {
+        let free = self.free.last_starting_before(u64::MAX)?;
+        let warm_end = self.warm.last_starting_before(u64::MAX).map_or(0, |warm| warm.end);
+        let start = free.start.max(warm_end).next_multiple_of(HUGE_PAGE_BYTES);
+        (start + bytes <= free.end.min(self.ceilings.of(bytes))).then_some(start)
+    }
+
+    /// Like [`Self::release`], for whole pages that have no memory behind them.
+    pub fn release_cold(&mut self, pages: Range<u64>) {
+        self.stop_counting(&pages);
+        self.free.insert(pages);
     }
 
     fn return_pages(&mut self, pages: Range<u64>) {

@@ -327,6 +327,20 @@ fn withstands_senseless_requests(creates: bool) {
     });
 }
 
+#[test]
+fn in_a_put_that_brings_more_bytes_than_a_short_value_has() {
+    let cluster = Cluster::start(1, &[("--no-backups", "")]);
+    let mut vandal = Vandal::attach(&cluster.address(0));
+    let bytes = vec![0; moorings_ipc::MAX_INLINE_BODY + 1].into();
+    vandal.ask(&[
+        Request::Call(CallId(1), Call::CreateWarm { len: u64::MAX }),
+        Request::Call(CallId(2), Call::PutBytes { bytes, site: String::new(), to: Vec::new() }),
+    ]);
+    let_windows_pass();
+    assert_holds(&put(&cluster.worker(0, "honest"), b"tide"), b"tide");
+    assert_shut_out(vandal);
+}
+
 /// The new call lets the older one have its room, and that begins a put under the new call's id.
 #[test]
 fn in_a_call_that_has_the_id_of_a_put_that_waits_for_room() {

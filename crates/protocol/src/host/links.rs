@@ -207,10 +207,12 @@ impl Host {
     /// These go ahead of the messages that are waiting for a view.
     fn handle_host_message(&mut self, from: NodeId) {
         let Some(link) = self.links.get_mut(&from) else { return };
-        let is_for_host = |(_, message): &mut (u64, Message)| {
-            matches!(message, Message::Probe | Message::Aside(_) | Message::Ahead(..))
+        let Some((_, Message::Probe | Message::Aside(_) | Message::Ahead(..))) =
+            link.incoming.back()
+        else {
+            return;
         };
-        self.events.extend(match link.incoming.pop_back_if(is_for_host) {
+        self.events.extend(match link.incoming.pop_back() {
             Some((_, Message::Aside(bytes))) => Some(HostEvent::Aside(from, bytes)),
             Some((_, Message::Ahead(value, bytes))) => Some(HostEvent::Ahead(value, bytes)),
             _ => None,

@@ -1,0 +1,37 @@
+"""A short value goes through its worker's ring, and to its backup on the link."""
+
+import numpy as np
+import pytest
+
+import moorings
+from support import MB, await_empty, noise
+
+LONGEST = 32 << 10
+
+
+def test_short_values_of_every_size_survive_their_owner(start, connect):
+    owner, *others = start(3).nodes
+    producer, consumer = connect(owner), connect(others[0])
+    arrays = [noise(size) for size in 10 * (LONGEST + 1, LONGEST, 9001, 4096, 1000, 1, 0)]
+    handles = [producer.put(array) for array in arrays]
+    handles += [future.result(60) for future in [producer.put_async(array) for array in arrays]]
+    producer.send(consumer.id, handles)
+    held = consumer.recv(timeout=60).body
+    owner.kill()
+    for handle, array in zip(held, 2 * arrays, strict=True):
+        assert np.array_equal(handle.fetch(timeout=60), array)
+
+
+def test_a_full_store_holds_back_short_puts_that_do_not_wait_and_loses_none(start, connect):
+    worker = connect(start(1, memory=8 * MB, copies=1).nodes[0])
+    all_the_room = worker.create(8 * MB, np.uint8)
+    arrays, futures = [noise(LONGEST) for _ in range(32)], []
+    with pytest.raises(moorings.StoreFull):
+        for array in arrays:
+            futures.append(worker.put_async(array, timeout=0.2))
+    assert 0 < len(futures) <= 4 and not any(future.done() for future in futures)
+    del all_the_room
+    for future, array in zip(futures, arrays, strict=False):
+        with future.result(60) as handle:
+            assert np.array_equal(handle.fetch(), array)
+    await_empty(worker)

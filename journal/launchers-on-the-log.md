@@ -36,7 +36,6 @@ our own load, and then found that the machine was also losing up to 87% of its t
   after 6 s, and `ls` left out its values. The checker lists at the very moment of its first cut. The question is now asked again when the
   path changes. The test is `test_an_operators_question_goes_round_a_cut_that_falls_before_its_answer`.
 
-## Open: a wait of over 5 s when the leader is lost
+## A wait of over 5 s when the leader is lost
 
-The check `leaders-lost`, with five voters, failed in one run of three on a quiet machine. A load of a reusable ticket took 6.4 s, where the judge allows 5.
-Nothing was lost. `leaders-paused` had shown a publish of 6.9 s. The likely cause, not traced, is that a repair waits for the election first. The test is unchanged.
+The check `leaders-lost`, with five voters, failed in two runs of four. [The cause was the round trips of a repair](repairs-in-few-round-trips.md).

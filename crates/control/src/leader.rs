@@ -46,7 +46,8 @@ impl Leader {
         Self {
             term: voter.term(),
             staffing: Staffing::new(voter),
-            sequencer: Sequencer::new(cx.now, &cx.config.settings, table),
+            sequencer: Sequencer::new(cx.now, &cx.config.settings, table)
+                .succeeding(table, voter.silent_predecessor()),
             is_asked_to_accept: false,
             new_reads: Vec::new(),
             last_round: 0,

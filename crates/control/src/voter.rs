@@ -117,6 +117,12 @@ impl Voter {
         raft.apply_to_current_term().then_some(Lead { leader, term: raft.term, hops: 0 })
     }
 
+    /// The store of the last other leader, if this node has run for an election's time without hearing it.
+    pub fn silent_predecessor(&self) -> Option<u64> {
+        let is_silent = |peer: &&Peer| self.ticks >= peer.heard_tick + ELECTION_TICKS as u64;
+        self.peers.get(&self.last_leader).filter(is_silent).map(|peer| peer.store)
+    }
+
     pub fn route_to_leader(&self, cx: &Context) -> Option<Route> {
         self.route_to(cx, self.raw.raft.leader_id)
     }

@@ -63,6 +63,7 @@ pub use crate::{
     link::LinkStream,
     pace::{Stopwatch, paces::Pace},
     peers::Lane,
+    pull::bundle::Bundle,
     pull::{Pull, PullId},
     question::Answerer,
 };
@@ -97,6 +98,10 @@ pub struct Peer {
 /// What the transport tells its node, from the transport's own threads.
 #[derive(Debug)]
 pub enum Event {
+    /// Its bundle has failed. The pull is over, and its room has been dropped.
+    GivenBack {
+        pull: PullId,
+    },
     /// A control link is up.
     Link {
         me: NodeId,
@@ -377,10 +382,32 @@ impl Transport {
     ) -> Pull {
         let id = PullId(self.next_pull.fetch_add(1, Ordering::Relaxed));
         let lane = slab.as_ref().map_or(Lane::for_len(into.len()), slab::lane_for);
-        let runtime = self.shared.runtime(lane);
         let (shared, slab) = (self.shared.clone(), slab.as_ref().map(slab::encode));
         let order = pull::Order { shared, id, value, offset, slab, lane, place };
-        order.start(runtime, into, sources)
+        let (pull, begun) = order.begin(sources);
+        begun.race(into);
+        pull
+    }
+
+    /// Like [`Self::pull`], for a whole value. A short one shares its round trip with the rest of the
+    /// bundle, and may end with [`Event::GivenBack`].
+    pub fn pull_in(
+        &self,
+        bundle: &mut Bundle,
+        value: ValueId,
+        into: BlobMut,
+        sources: Vec<Peer>,
+    ) -> Pull {
+        let lane = Lane::for_len(into.len());
+        if lane == Lane::Long || sources.is_empty() {
+            return self.pull(value, 0, into, sources);
+        }
+        let id = PullId(self.next_pull.fetch_add(1, Ordering::Relaxed));
+        let (shared, place) = (self.shared.clone(), Place::Alone);
+        let order = pull::Order { shared, id, value, offset: 0, slab: None, lane, place };
+        let (pull, begun) = order.begin(sources);
+        bundle.add(begun, into);
+        pull
     }
 
     /// Opens a bulk connection, unless there is one, so that the first pull needs no handshake.

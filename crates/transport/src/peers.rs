@@ -189,6 +189,11 @@ impl Connection {
         self.pool.received_bytes.fetch_add(bytes, Relaxed);
     }
 
+    /// For a request that went together with the last one.
+    pub async fn reply_to(&mut self, request: &Request) -> io::Result<Reply> {
+        reply_to(&mut self.channel, request).await
+    }
+
     /// For a connection whose last reply has been read to its end.
     pub fn recycle(self) {
         let mut state = lock(&self.pool.state);
@@ -237,6 +242,20 @@ impl Pool {
         (request, slab): (Request, Option<&[u8]>),
         lane: Lane,
     ) -> io::Result<(Connection, Reply)> {
+        self.request_many(shared, membership, peer, (&[request], slab), lane).await
+    }
+
+    /// The same for requests that go together. It reads the start of the first one's reply.
+    pub async fn request_many(
+        self: Arc<Self>,
+        shared: &Shared,
+        membership: &Membership,
+        peer: &Peer,
+        (requests, slab): (&[Request], Option<&[u8]>),
+        lane: Lane,
+    ) -> io::Result<(Connection, Reply)> {
+        let (request, (last, earlier)) =
+            (requests[0], requests.split_last().expect("there is a request"));
         let turns = &self.turns[lane as usize];
         let count = if self.path.through().is_some() { TURNS_ON_A_DETOUR } else { 1 };
         let mut needs_dial = request.needs_new_connection();
@@ -260,19 +279,14 @@ impl Pool {
             };
             let (asked_at, path) = (Instant::now(), self.path.take());
             let exchange = async {
+                earlier.iter().for_each(|request| channel.queue(request));
                 if let Some(slab) = slab {
-                    channel.queue(&request);
+                    channel.queue(last);
                     channel.send_piece(slab, Cover::Encrypted).await?;
                 } else {
-                    channel.send(&request).await?;
+                    channel.send(last).await?;
                 }
-                match channel.receive().await? {
-                    Reply::Ahead(value, len) if !request.is_for_all_of(value, len) => {
-                        skip_value(&mut channel, len).await?;
-                        channel.receive().await
-                    }
-                    reply => Ok(reply),
-                }
+                reply_to(&mut channel, &request).await
             };
             let Some(outcome) = path.guard(within(STALL_LIMIT, exchange)).await else { continue };
             match outcome.inspect_err(|error| shared.complaints.make_if_garbled(peer.node, error)) {
@@ -326,6 +340,16 @@ impl Pool {
 
     pub fn is_suspected(&self) -> bool {
         lock(&self.state).let_down_at.is_some_and(|at| at.elapsed() < SUSPICION)
+    }
+}
+
+async fn reply_to(channel: &mut Channel, request: &Request) -> io::Result<Reply> {
+    match channel.receive().await? {
+        Reply::Ahead(value, len) if !request.is_for_all_of(value, len) => {
+            skip_value(channel, len).await?;
+            channel.receive().await
+        }
+        reply => Ok(reply),
     }
 }
 

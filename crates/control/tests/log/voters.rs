@@ -50,6 +50,22 @@ fn names_work_on_every_host_within_three_seconds_of_the_leaders_death() {
 }
 
 #[test]
+fn a_new_leaders_first_beat_does_not_wait_for_the_dead_one() {
+    let wait = |seed| {
+        let mut world = World::with_voters(seed, 8);
+        world.run(millis(seed * 13 % 500));
+        let old = leader(&world);
+        world.kill(old);
+        let is_elected = |it: &World| it.processes.keys().any(|m| it.leader(*m) == Some(*m));
+        world.until(seconds(9), is_elected);
+        let new = leader(&world);
+        let last = world.table(new).liveness.beat;
+        world.until(seconds(9), |world| world.table(new).liveness.beat > last)
+    };
+    assert!(spread("wait", (0..50).map(wait).collect()) < millis(600));
+}
+
+#[test]
 fn two_voters_that_die_at_once_are_replaced() {
     let repair = |seed| {
         let mut world = World::with_voters(seed, 8);

@@ -124,6 +124,10 @@ impl Dispatcher {
             self.host.node_mut().into_iter().for_each(|node| self.copies.declare_files(node));
         }
         self.transport.set_view(view.number);
+        tracing::debug!("view {} changes {:?}", view.number, {
+            let changed = view.groups.iter().filter(|(_, group)| group.epoch == view.number);
+            Vec::from_iter(changed.map(|(id, it)| (id, it.owner, &it.keepers, it.newcomer)))
+        });
         let was_member = |node: &NodeId| old.as_ref().is_some_and(|o| o.members.contains_key(node));
         let joined: Vec<_> = view.members.keys().copied().filter(|n| !was_member(n)).collect();
         for peer in peers::among(&joined, &self.host).into_iter().filter(|peer| peer.node != me) {

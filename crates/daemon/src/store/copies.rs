@@ -17,7 +17,7 @@ use moorings_protocol::{
     admission::{Admission, Disk, Eviction, Holdings},
 };
 use moorings_shm::{Blob, BlobMut, Store, Usage, awake_time, store::Prefix};
-use moorings_transport::{Peer, Pull, PullId, Transport};
+use moorings_transport::{Bundle, Peer, Pull, PullId, Transport};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
@@ -264,7 +264,7 @@ impl Copies {
             room.as_mut_slice().copy_from_slice(&bytes);
             self.on_pulled(value, room.freeze(), host);
         } else {
-            self.start_pull(value, room, host);
+            self.start_pull(value, room, None, host);
         }
     }
 
@@ -275,9 +275,19 @@ impl Copies {
 
     /// See [`Admission::start_repairs`].
     pub fn start_repairs(&mut self, now: Time, host: &Host) {
-        for (value, room) in self.admission.start_repairs(&self.here, now) {
-            self.start_pull(value, room, host);
+        let mut bundles = FxHashMap::<Vec<NodeId>, Bundle>::default();
+        for (value, room, is_bundled) in self.admission.start_repairs(&self.here, now) {
+            let sources = is_bundled.then(|| self.admission.sources_of(value).to_vec());
+            self.start_pull(value, room, sources.map(|it| bundles.entry(it).or_default()), host);
         }
+    }
+
+    /// Its bundle has failed.
+    pub fn on_given_back(&mut self, pull: PullId, host: &mut Host) {
+        let Some(value) = self.value_of(pull) else { return };
+        self.stop_pull(value);
+        self.admission.give_back(value);
+        self.seek(value, 0, host);
     }
 
     /// For what allocations have missed, and for the headroom that a pressed disk keeps.
@@ -361,13 +371,22 @@ impl Copies {
         }
     }
 
-    fn start_pull(&mut self, value: ValueId, room: BlobMut, host: &Host) {
+    fn start_pull(
+        &mut self,
+        value: ValueId,
+        room: BlobMut,
+        bundle: Option<&mut Bundle>,
+        host: &Host,
+    ) {
         let (purpose, size) = self.admission.wanted(value).expect("it has just been admitted");
         let peers = peers::among(self.admission.sources_of(value), host);
         let pull = match purpose {
             Purpose::Fetch | Purpose::Prefetch => self.transport.pull_in_line(value, room, peers),
             Purpose::Backup => self.transport.pull_at_head(value, room, peers),
-            Purpose::Repair => self.transport.pull(value, 0, room, peers),
+            Purpose::Repair => match bundle {
+                Some(bundle) => self.transport.pull_in(bundle, value, room, peers),
+                None => self.transport.pull(value, 0, room, peers),
+            },
         };
         self.pulled_by.insert(pull.id(), value);
         self.pulls.insert(value, pull);

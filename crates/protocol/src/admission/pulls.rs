@@ -173,16 +173,17 @@ impl<S: Space> Admission<S> {
         }
     }
 
-    /// The repairs that have their turn and their room. Call it only when all the node's events have
-    /// been handled: a view changes the sources of a group's values one event at a time, and each
+    /// The repairs that have their turn, each with its room and whether it goes in a bundle.
+    /// Call it only when all the node's events have been
+    /// handled: a view changes the sources of a group's values one event at a time, and each
     /// would otherwise pass its turn to the next.
     pub fn start_repairs(
         &mut self,
         holdings: &impl Holdings,
         now: Time,
-    ) -> Vec<(ValueId, S::Stretch)> {
+    ) -> Vec<(ValueId, S::Stretch, bool)> {
         let mut started = Vec::new();
-        self.repairs.start_due(now, |value, sources| {
+        self.repairs.start_due(now, |value, sources, is_bundled| {
             let is_due = |wanted: &&mut Wanted| {
                 wanted.purpose == Purpose::Repair
                     && wanted.sources == sources
@@ -199,10 +200,17 @@ impl<S: Space> Admission<S> {
                 return Start::NoRoom;
             };
             wanted.state = State::Admitted;
-            started.push((value, stretch));
+            started.push((value, stretch, is_bundled));
             Start::Yes
         });
         started
+    }
+
+    /// Its bundle has failed, and its room has been dropped. Seek it again.
+    pub fn give_back(&mut self, value: ValueId) {
+        let Some(wanted) = self.wanted.get_mut(&value) else { return };
+        wanted.state = State::Asking;
+        self.repairs.give_back(value, wanted.size, &wanted.sources);
     }
 
     /// Takes their turns from the repairs that keep others waiting. The driver must stop their pulls.

@@ -25,6 +25,11 @@ const RUNNING_PER_QUEUE: usize = 2;
 const SMALL_RUNNING_PER_QUEUE: usize = 6;
 const FEW_BYTES: u64 = 4 << 20;
 
+/// Until a source has failed to deliver them, short values go in bundles of up to this much, each of
+/// which takes one connection and one round trip.
+const BUNDLED_BYTES: u64 = 16 << 20;
+const MOST_BUNDLED: usize = 256;
+
 /// A search for spares looks at every copy, and a store can stay full for hours.
 const MAKE_ROOM_EVERY: Duration = Duration::from_millis(500);
 
@@ -64,6 +69,8 @@ struct Queue {
     backlogs: Vec<Backlog>,
     /// Each with its size.
     running: Vec<(u64, ValueId)>,
+    /// A bundle has failed, so each value goes by itself.
+    is_wary: bool,
 }
 
 /// Those of one group that wait, each with its size.
@@ -125,7 +132,20 @@ fn has_a_turn(running: &[(u64, ValueId)]) -> bool {
     running.len() < if is_light { SMALL_RUNNING_PER_QUEUE } else { RUNNING_PER_QUEUE }
 }
 
+fn can_bundle_more(running: &[(u64, ValueId)]) -> bool {
+    let sizes = running.iter().map(|(size, _)| *size);
+    running.len() < MOST_BUNDLED
+        && sizes.clone().sum::<u64>() < BUNDLED_BYTES
+        && sizes.filter(|size| *size >= FEW_BYTES).count() < RUNNING_PER_QUEUE
+}
+
 impl Repairs {
+    /// For one that its bundle has not delivered. Enqueue it again.
+    pub fn give_back(&mut self, value: ValueId, size: u64, sources: &[NodeId]) {
+        self.forget(value, size, sources);
+        self.queues.entry(sources.to_vec()).or_default().is_wary = true;
+    }
+
     pub fn enqueue(&mut self, value: ValueId, size: u64, sources: &[NodeId]) {
         let queue = self.queues.entry(sources.to_vec()).or_default();
         queue.backlog(value.group()).due.push_back((size, value));
@@ -149,19 +169,25 @@ impl Repairs {
         queue.running.extract_if(.., |(_, running)| *running == value).count() > 0
     }
 
-    /// Offers `start` each one whose turn it is, with the sources that it was queued for.
-    pub fn start_due(&mut self, now: Time, mut start: impl FnMut(ValueId, &[NodeId]) -> Start) {
+    /// Offers `start` each one whose turn it is, with the sources that it was queued for, and whether
+    /// it is to go in one bundle with the others that have those.
+    pub fn start_due(
+        &mut self,
+        now: Time,
+        mut start: impl FnMut(ValueId, &[NodeId], bool) -> Start,
+    ) {
         self.queues.retain(|_, queue| queue.tidy());
         let mut is_refused = false;
-        for (sources, Queue { backlogs, running }) in &mut self.queues {
+        for (sources, Queue { backlogs, running, is_wary }) in &mut self.queues {
+            let is_bundling = !*is_wary && has_a_turn(running);
             for Backlog { due, without_room, taken_bytes, .. } in backlogs {
                 // If the smallest does not fit, none does.
                 let mut may_fit = true;
-                while has_a_turn(running) {
+                while has_a_turn(running) || is_bundling && can_bundle_more(running) {
                     let again = if may_fit { without_room.pop_first() } else { None };
                     self.bytes_without_room -= again.map_or(0, |(size, _)| size);
                     let Some((size, value)) = again.or_else(|| due.pop_front()) else { break };
-                    match start(value, sources) {
+                    match start(value, sources, is_bundling) {
                         Start::Yes => {
                             running.push((size, value));
                             *taken_bytes += size;
@@ -282,7 +308,7 @@ mod tests {
     fn turn(repairs: &mut Repairs, quiet_for: Duration) -> BTreeSet<u32> {
         repairs.take_stalled(|_| quiet_for);
         let mut started = BTreeSet::new();
-        repairs.start_due(Time::ZERO, |value, _| {
+        repairs.start_due(Time::ZERO, |value, _, _| {
             started.insert(value.group().0);
             Start::Yes
         });
@@ -309,7 +335,7 @@ mod tests {
                 let value = ValueId::new(GroupId(group), serial);
                 repairs.enqueue(value, FEW_BYTES, &[NodeId(group)]);
             }
-            repairs.start_due(Time::ZERO, |_, _| {
+            repairs.start_due(Time::ZERO, |_, _, _| {
                 room -= 1;
                 if room >= 0 { Start::Yes } else { Start::NoRoom }
             });

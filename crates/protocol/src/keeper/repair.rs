@@ -109,7 +109,7 @@ impl<'a> Repair<'a> {
     }
 
     /// A backup replaces a silent owner, which could not repair the group.
-    pub fn step_as_follower(&self, group: &Group) -> Option<Step> {
+    pub fn step_as_follower(&mut self, group: &Group) -> Option<Step> {
         let (view, me) = (self.cx.view(), self.cx.me());
         if !group.owner.is_some_and(|owner| self.health.silent.contains(&owner)) {
             return None;
@@ -120,7 +120,16 @@ impl<'a> Repair<'a> {
         }
         let can_be_replaced =
             view.members.keys().any(|n| !group.keepers.contains(n) && self.is_fit(*n));
-        can_be_replaced.then_some(Step::TakeOver(me))
+        if !can_be_replaced {
+            return None;
+        }
+        let unknown = Situation::default();
+        let is_short =
+            group.newcomer.is_none() && self.fit_keepers(group, &unknown).len() < view.copies;
+        Some(match is_short.then(|| self.candidate(group, &unknown)).flatten() {
+            Some(newcomer) => Step::Succeed { owner: me, newcomer },
+            None => Step::TakeOver(me),
+        })
     }
 
     pub fn step_as_owner(&mut self, group: &Group, situation: &Situation) -> Option<Step> {

@@ -403,6 +403,10 @@ impl Copies {
             Keeping::Awaited(_) if cx.view().owner_of(value) == Some(cx.me()) => {
                 cx.view().groups[&value.group()].followers().collect()
             }
+            // The owner has just sent the inventory, and another keeper's silence may be why.
+            Keeping::Awaited(Purpose::Repair) => {
+                cx.view().owner_of(value).into_iter().chain(keepers_to_ask(cx, value)).collect()
+            }
             _ => keepers_to_ask(cx, value),
         };
         let mut sources = Vec::new();

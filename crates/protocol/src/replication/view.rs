@@ -140,6 +140,8 @@ pub enum Step {
     TakeOver(NodeId),
     /// The group is empty, and nobody will put in it any more.
     Retire,
+    /// A take-over that names a newcomer too, which saves a repair one view.
+    Succeed { owner: NodeId, newcomer: NodeId },
 }
 
 impl View {
@@ -371,6 +373,12 @@ impl View {
             }),
             Step::Drop(node) => self.edit_group(id, |group| group.keepers.retain(|k| *k != node)),
             Step::TakeOver(keeper) => self.edit_group(id, |group| group.owner = Some(keeper)),
+            Step::Succeed { owner, newcomer } => {
+                self.take_step(id, Step::TakeOver(owner));
+                if self.groups[&id].owner == Some(owner) {
+                    self.take_step(id, Step::Recruit(Some(newcomer)));
+                }
+            }
             Step::Retire => _ = self.groups.remove(&id),
         }
     }

@@ -42,6 +42,19 @@ fn dropping_it_sooner_is_noticed() {
 }
 
 #[test]
+fn a_take_over_names_its_newcomer_in_the_same_view() {
+    let mut hosts = Hosts::new(4);
+    let v = hosts.put(0);
+    hosts.send(0, 3, &[v], Vec::new());
+    hosts.run(seconds(1));
+    hosts.are_pulls_held = true;
+    hosts.paused.insert(0);
+    hosts.run(seconds(10));
+    assert_eq!(hosts.group(v).owner, Some(node(1)));
+    assert_eq!(hosts.group(v).newcomer_since, hosts.group(v).owner_since);
+}
+
+#[test]
 fn a_keeper_that_answers_again_in_time_stays_and_the_newcomer_goes() {
     let mut hosts = Hosts::new(4);
     let v = hosts.put(0);

@@ -8,6 +8,7 @@
 //! One stream is as fast as one core. So a long value is cut into stripes, each of which is pulled in
 //! that way by itself, on its own connection.
 
+pub mod bundle;
 mod incoming;
 mod prefault;
 
@@ -22,7 +23,6 @@ use moorings_shm::store::{BlobMut, Filling, Prefaulter, Prefix};
 use moorings_types::{NodeId, ValueId};
 use serde::{Deserialize, Serialize};
 use tokio::{
-    runtime,
     sync::watch,
     time::{Instant, sleep_until},
 };
@@ -145,23 +145,21 @@ pub struct Order {
     pub place: Place,
 }
 
-impl Order {
-    pub fn start(self, runtime: &runtime::Handle, into: BlobMut, sources: Vec<Peer>) -> Pull {
-        let (sender, updates) = watch::channel(sources);
-        let offer = (self.place != Place::Alone).then(|| (self.shared.clone(), self.value));
-        let now = Instant::now();
-        let progress = Arc::new(Mutex::new(Progress {
-            heard_at: now,
-            lap_began: now,
-            lap_bytes: 0,
-            has_advanced: false,
-        }));
-        let pull = Pull { id: self.id, sources: sender, progress: progress.clone(), offer };
+/// The working end of a [`Pull`], before it has asked anyone.
+pub struct Begun {
+    order: Order,
+    updates: watch::Receiver<Vec<Peer>>,
+    progress: Arc<Mutex<Progress>>,
+}
 
+impl Begun {
+    pub fn race(self, into: BlobMut) {
+        let Self { order, updates, progress } = self;
+        let runtime = order.shared.runtime(order.lane).clone();
         let _context = runtime.enter();
         let (prefaulter, stripe_len) = (Arc::new(into.prefaulter()), stripe_len(into.len()));
         let mut races = into.fill(stripe_len).into_iter().map(|mut stripe| {
-            let race = self.race(&mut stripe, updates.borrow().clone(), progress.clone());
+            let race = order.race(&mut stripe, updates.borrow().clone(), progress.clone());
             race.run(stripe, prefaulter.clone(), updates.clone())
         });
         let first = races.next().expect("there is at least one stripe");
@@ -173,14 +171,33 @@ impl Order {
             for other in others {
                 stripes.push(other.await.ok()??.0);
             }
-            let blob = Filling::freeze(stripes);
-            if serve::SUMMED_BYTES.contains(&blob.len()) {
-                blob.set_sums(sums);
-            }
-            (self.shared.on_event)(Event::Pulled { pull: self.id, blob });
+            order.finish(stripes, sums);
             Some(())
         });
-        pull
+    }
+}
+
+impl Order {
+    pub fn begin(self, sources: Vec<Peer>) -> (Pull, Begun) {
+        let (sender, updates) = watch::channel(sources);
+        let offer = (self.place != Place::Alone).then(|| (self.shared.clone(), self.value));
+        let now = Instant::now();
+        let progress = Arc::new(Mutex::new(Progress {
+            heard_at: now,
+            lap_began: now,
+            lap_bytes: 0,
+            has_advanced: false,
+        }));
+        let pull = Pull { id: self.id, sources: sender, progress: progress.clone(), offer };
+        (pull, Begun { order: self, updates, progress })
+    }
+
+    fn finish(&self, stripes: Vec<Filling>, sums: Vec<u64>) {
+        let blob = Filling::freeze(stripes);
+        if serve::SUMMED_BYTES.contains(&blob.len()) {
+            blob.set_sums(sums);
+        }
+        (self.shared.on_event)(Event::Pulled { pull: self.id, blob });
     }
 
     fn race(

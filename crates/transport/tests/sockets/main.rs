@@ -1,6 +1,7 @@
 //! The transport on real sockets.
 
 mod ahead;
+mod bundles;
 mod connections;
 mod control;
 mod harness;

@@ -157,7 +157,8 @@ impl Cluster {
     fn start_repairs(&mut self, machine: usize) {
         let now = self.now;
         let Process { rooms: Some(rooms), withheld, .. } = self.process(machine) else { return };
-        for (value, stretch) in rooms.admission.start_repairs(&Here(&rooms.here, withheld), now) {
+        for (value, stretch, _) in rooms.admission.start_repairs(&Here(&rooms.here, withheld), now)
+        {
             self.pull_into(machine, value, stretch);
         }
     }

@@ -37,6 +37,8 @@ pub(super) struct Beats {
     ran_at: Time,
     /// Since then the leader has run without a break, and heard no member.
     lonely_since: Time,
+    /// The last leader. Most voters have missed it for a while, so the first beat does not wait for it.
+    pub deposed: Option<NodeId>,
 }
 
 /// What has come in for the next beat.
@@ -63,6 +65,7 @@ impl Beats {
             poll: Poll::default(),
             ran_at: now,
             lonely_since: now,
+            deposed: None,
         }
     }
 
@@ -136,7 +139,7 @@ impl Beats {
         let mut next = self.next.take()?;
         let (time, step) = self.time_and_step(now, table, &next);
         let (number, follows_gap) = (table.liveness.beat + 1, next.gathers_until.is_some());
-        self.last_at = now;
+        (self.last_at, self.deposed) = (now, None);
         self.calm = if follows_gap { Duration::ZERO } else { self.calm.saturating_add(step) };
         if follows_gap {
             self.unbroken_since = Some(number);
@@ -157,13 +160,18 @@ impl Beats {
     /// Renewals that have waited for a paused leader come oldest first. So it goes on gathering until
     /// their reports have caught up, unless no member has had a lease whose stop could be misjudged.
     fn has_gathered_all(&self, now: Time, table: &Table) -> bool {
-        let Some(next) = self.next.as_ref().filter(|it| it.heard.len() >= table.view.members.len())
+        let Some(next) =
+            self.next.as_ref().filter(|it| it.heard.len() + 1 >= table.view.members.len())
         else {
             return false;
         };
         let unlimited = table.liveness.time.saturating_add(now.saturating_sub(self.last_at));
         let are_new = || table.liveness.standings().all(|(_, standing)| standing.renewed.is_none());
-        table.view.members.keys().all(|node| next.heard.contains_key(node))
+        table
+            .view
+            .members
+            .keys()
+            .all(|node| next.heard.contains_key(node) || self.deposed == Some(*node))
             && (self.time_and_step(now, table, next).0 >= unlimited || are_new())
     }
 

@@ -40,6 +40,13 @@ impl Sequencer {
         }
     }
 
+    /// For one that was elected because the leader with this store fell silent.
+    pub fn succeeding(mut self, table: &Table, store: Option<u64>) -> Self {
+        let deposed = table.view.members.iter().find(|(_, it)| Some(it.profile.store) == store);
+        self.beats.deposed = deposed.map(|(node, _)| *node);
+        self
+    }
+
     pub fn on_request(&mut self, now: Time, table: &Table, request: Request) {
         self.beats.note_running(now);
         match request {

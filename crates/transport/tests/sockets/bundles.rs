@@ -1,0 +1,81 @@
+use std::{collections::HashMap, sync::atomic::Ordering::SeqCst};
+
+use moorings_shm::Room;
+use moorings_transport::{Bundle, Event, Peer, Pull, PullId};
+
+use crate::{
+    harness::*,
+    proxy::{FRAME_BYTES, Lane, Proxy},
+};
+
+const COUNT: usize = 40;
+
+type Open = HashMap<PullId, (Pull, Vec<u8>)>;
+
+/// The source lacks the value with that serial.
+fn pull_bundle(puller: &Host, source: &Host, through: &Peer, lacked: u64) -> Open {
+    let mut bundle = Bundle::default();
+    let pull = |serial| {
+        let (id, bytes) = value(serial, serial as usize * 997);
+        if serial != lacked {
+            source.publish(id, &bytes);
+        }
+        let into = puller.store.allocate(bytes.len() as u64, Room::Saved).unwrap();
+        let pull = puller.transport.pull_in(&mut bundle, id, into, vec![through.clone()]);
+        (pull.id(), (pull, bytes))
+    };
+    (0..COUNT as u64).map(pull).collect()
+}
+
+/// Until so few are left. Returns how many were given back.
+fn await_ends(puller: &Host, open: &mut Open, left: usize) -> usize {
+    let mut given_back = 0;
+    while open.len() > left {
+        match puller.event() {
+            Event::Pulled { pull, blob } => {
+                assert!(blob.as_slice() == open.remove(&pull).unwrap().1)
+            }
+            Event::GivenBack { pull } => given_back += open.remove(&pull).map(|_| 1).unwrap(),
+            Event::Lacking { .. } => {}
+            other => panic!("{other:?}"),
+        }
+    }
+    given_back
+}
+
+#[test]
+fn all_of_a_bundle_is_asked_for_before_any_reply_and_is_given_back_if_none_comes() {
+    let (puller, source) = (Host::new(1), Host::new(2));
+    let proxy = Proxy::on_replies(source.peer(), Lane::default());
+    let (id, bytes) = value(1000, 10);
+    source.publish(id, &bytes);
+    puller.fetch(id, &bytes, std::slice::from_ref(&proxy.peer));
+    let before = proxy.requests.bytes.load(SeqCst);
+    proxy.hold();
+
+    let mut open = pull_bundle(&puller, &source, &proxy.peer, u64::MAX);
+    assert_eq!(await_ends(&puller, &mut open, 0), COUNT);
+    eventually(|| proxy.requests.bytes.load(SeqCst) == before + COUNT * FRAME_BYTES);
+    assert_eq!(proxy.connections.load(SeqCst), 1);
+    eventually(|| puller.store.usage().used == 0);
+}
+
+#[test]
+fn a_value_that_the_source_lacks_holds_up_none_of_its_bundle_and_is_asked_for_again() {
+    let (puller, source) = (Host::new(1), Host::new(2));
+    let mut open = pull_bundle(&puller, &source, &source.peer(), 7);
+    assert_eq!(await_ends(&puller, &mut open, 1), 0);
+    let (id, bytes) = value(7, 7 * 997);
+    source.publish(id, &bytes);
+    assert_eq!(await_ends(&puller, &mut open, 0), 0);
+}
+
+#[test]
+fn a_bundle_that_is_damaged_on_the_way_gives_back_the_rest() {
+    let (puller, source) = (Host::new(1), Host::new(2));
+    let lane = Lane { flip_at: Some(200_000), ..Lane::default() };
+    let proxy = Proxy::on_replies(source.peer(), lane);
+    let mut open = pull_bundle(&puller, &source, &proxy.peer, u64::MAX);
+    assert!((1..COUNT).contains(&await_ends(&puller, &mut open, 0)));
+    eventually(|| puller.store.usage().used == 0);
+}

@@ -6,6 +6,8 @@ from math import inf
 
 import numpy as np
 
+from moorings_check.machine import STARVED_SHARE
+
 from . import crowd_checks, names
 from .client import TIMEOUT
 from .history import CARRIED, GRACE, RECLAIM, REPAIRED, History, grouped
@@ -354,6 +356,8 @@ class Judge:
         ]
         if self.of["tally"] and history.faults:
             lines.append(crowd_checks.achieved(history))
+        if starved := sum((sample.starved or 0) > STARVED_SHARE for sample in self.of["memory"]):
+            lines.append(f"  overloaded: for {starved} s, some node mostly waited for a core")
         if history.skew:
             lines.append(f"  each machine's clock was right to {history.skew * 1000:.1f} ms")
         for fault in history.faults if self.broken else []:

@@ -20,6 +20,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 from faults import paused
+from moorings_check.machine import Starvation
 from network import SWITCH, add_host, shell
 from support import MOORINGS, eventually, shared_bytes
 
@@ -226,15 +227,17 @@ class Stage:
 
     def weigh(self):
         """Also notes how late it woke, which shows whether the machine itself stalled."""
+        starvation = collections.defaultdict(Starvation)
         while not self.is_done.is_set():
             start = now()
             time.sleep(1)
-            late, used = now() - start - 1, {}
+            late, used, starved = now() - start - 1, {}, 0
             for host, node in list(self.nodes.items()):
                 with contextlib.suppress(OSError):
                     used[host] = shared_bytes(SimpleNamespace(pid=node.pid))
+                    starved = max(starved, starvation[host].share(node.pid))
             spilled = {host: shutil.disk_usage(self.disk(host)).used for host in self.nodes}
-            self.recorder.note("memory", used=used, spilled=spilled, late=late)
+            self.recorder.note("memory", used=used, spilled=spilled, late=late, starved=starved)
 
     def finish(self):
         """The clients let go of everything but stay, since closing would hide a leaked hold."""

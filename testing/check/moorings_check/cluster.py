@@ -171,11 +171,13 @@ class Cluster:
 
         return prepare
 
-    def await_node(self, host: int) -> None:
+    def await_node(self, host: int, in_turn: bool = False) -> None:
         output = self.nodes[host].stdout
         assert output
-        if not (select.select([output], [], [], START_WITHIN_S)[0] and output.readline()):
+        if not (select.select([output], [], [], START_WITHIN_S)[0] and (line := output.readline())):
             sys.exit(f"A node did not start. See {self.folder}/{name_of(host)}.log")
+        if in_turn and (warning := json.loads(line)["warning"]):
+            self.log("warned", host, warning)
         if host != ARBITER:
             self.log("up", host)
 
@@ -275,7 +277,7 @@ class Cluster:
             self.end_nodes(Fault(kind, 0, hosts=[host], in_turn=True))
             self.nodes[host].wait(START_WITHIN_S)
             self.launch_node(host, in_turn=True)
-            self.await_node(host)
+            self.await_node(host, in_turn=True)
             time.sleep(0.001)  # the record's times are rounded
 
     def lose_voters(self, fault: Fault) -> None:

@@ -15,7 +15,6 @@ from .plan import Plan
 from .record import Clock, Fault, Log
 
 SAMPLE_EVERY_S = 1.0
-OVERSLEPT_S = 0.1
 RESPAWN_AFTER_S = 2.0
 HUNG_AFTER_S = 20
 DRAIN_WITHIN_S = 60
@@ -110,20 +109,20 @@ class Host:
         log = Log(self.folder, self.clock, self.index)
         paths: list[str] = []
         pid, directory = None, self.plan.spill_directory
+        starvation = machine.Starvation()
         while True:
             try:
                 if not paths and (pid := machine.node_pid(self.address)):
                     paths = machine.arena_paths(pid)
                 if paths:
                     log("memory", machine.allocated_bytes(paths))
+                if pid and starvation.share(pid) > machine.STARVED_SHARE:
+                    log("starved")
                 if pid and directory:
                     log("disk", disk.used_bytes(pid, directory))
             except OSError:
                 paths = []
-            due = log.now() + SAMPLE_EVERY_S
             time.sleep(SAMPLE_EVERY_S)
-            if log.now() > due + OVERSLEPT_S:
-                log("overslept", log.now() - due)
 
     def watch_cluster(self) -> None:
         """The hosts take turns to list what is stored, so that some host always does."""

@@ -172,12 +172,10 @@ class Judge:
                     self.broken("cause", odd.at, f"a node ended: host {host}, status {status}")
             case ["drained", host, False]:
                 self.broken("cause", odd.at, f"drain failed: host {host}")
+            case ["warned", host, warning]:
+                self.broken("cause", odd.at, f"not ready: host {host}: {warning}")
             case ["not-recovered", why]:
                 self.broken("cause", odd.at, f"recover failed: {why}")
-            case ["overslept", seconds]:  # it excuses nothing, but tells an overloaded machine
-                if not self.causes.under("pause-host", odd.host, odd.at, odd.at):
-                    worst = self.verdict.figures.setdefault("the machine's longest stall", [0])
-                    worst[0] = max(worst[0], seconds)
 
     def judge_slow_call(
         self, worker: Worker, ended: float, call: str, took_s: float, timeout_s: float, subject=None
@@ -268,6 +266,7 @@ class Judge:
         aimed = {"aim": "aimed puts", "fetch-async": "background fetches", "full": "hosts filled"}
         named = {"change_made": "changes of published names", "looked_up": "lookups"}
         optional = aimed | named | {"broadcast": "broadcasts", "inherited": "heirlooms"}
+        optional["starved"] = "seconds in which a node mostly waited for a core"
         events.update({k: name for k, name in optional.items() if history.counts[k]})
         verdict.counts.update({name: history.counts[kind] for kind, name in events.items()})
         verdict.counts["changes of keepers"] = sum(

@@ -1,5 +1,6 @@
 """What the operating system says of a node, and child processes that never outlive the check."""
 
+import contextlib
 import ctypes
 import os
 import shutil
@@ -7,10 +8,12 @@ import signal
 import socket
 import struct
 import sys
+import time
 import traceback
 from collections.abc import Callable
 from pathlib import Path
 
+STARVED_SHARE = 0.5
 _PR_SET_PDEATHSIG = 1
 _libc = ctypes.CDLL(None)
 
@@ -44,6 +47,24 @@ def arena_paths(pid: int) -> list[str]:
 
 def allocated_bytes(paths: list[str]) -> int:
     return sum(os.stat(path).st_blocks * 512 for path in paths)
+
+
+class Starvation:
+    """Tells an overloaded machine from a fault of the store. It excuses nothing."""
+
+    def __init__(self) -> None:
+        self.waited_ns: dict[Path, int] = {}
+        self.read_ns = time.monotonic_ns()
+
+    def share(self, pid: int) -> float:
+        """Of the time since the last call, the most that one of its threads waited for a core."""
+        before, since_ns = self.waited_ns, self.read_ns
+        self.waited_ns, self.read_ns = {}, time.monotonic_ns()
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                self.waited_ns[thread] = int((thread / "schedstat").read_text().split()[1])
+        waits_ns = (ns - before.get(thread, ns) for thread, ns in self.waited_ns.items())
+        return round(min(1, max(waits_ns, default=0) / (self.read_ns - since_ns)), 2)
 
 
 def die_with_parent() -> None:

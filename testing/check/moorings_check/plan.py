@@ -10,6 +10,7 @@ from .record import Fault
 
 FINISH_S = 10  # after the load stops, for what is under way to arrive
 IDLE_S = 30  # then, for memory to come back and the nodes to fall idle
+HEIRLOOM_S = 0.3  # more, for each that a worker must first use
 WARM_UP_S = 8
 FILL_S = 3  # so short that a full host excuses no error and no wait
 FILL_EVERY_S = 10
@@ -43,7 +44,7 @@ class Plan:
 
     @property
     def end(self) -> float:
-        return self.stop + FINISH_S + IDLE_S
+        return self.stop + FINISH_S + HEIRLOOM_S * self.heirlooms + IDLE_S
 
     def postpone(self, seconds: float) -> None:
         self.begin += seconds

@@ -35,6 +35,8 @@ pub struct Settings {
     pub batch_limit: usize,
     /// The most entries of tickets in one message of an inventory.
     pub page_limit: usize,
+    /// The most values in one such message, or in one slice of a pass over a table.
+    pub slice_limit: usize,
     /// How long a put waits on a backup that makes no progress before it tries another too.
     pub hedge_after: Duration,
     // Off by default: `flaw` in crates/cli/src/node.rs says why, from journal/checking.md.
@@ -59,6 +61,7 @@ impl Default for Settings {
             early_flushes_per_s: 40,
             batch_limit: 128,
             page_limit: 16_384,
+            slice_limit: 2048,
             hedge_after: Duration::from_millis(100),
             #[cfg(debug_assertions)]
             flaw: None,

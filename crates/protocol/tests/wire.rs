@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use moorings_protocol::{
-    CallId, Content, GroupId, Handle, Holder, ListUpdate, Message, NodeId, Parcel, Term, TicketId,
-    TicketOp, TicketPage, ValueId, WorkerId,
+    CallId, Content, GroupId, Handle, Holder, ListUpdate, Message, NodeId, Parcel, Sequel, Term,
+    TicketId, TicketOp, TicketPage, ValueId, ValuePage, WorkerId,
     wire::{self, Frame, MAX_BODY_LEN, Malformed},
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
@@ -91,10 +91,22 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Tickets { after: (value(n), ticket), page: tickets.clone() },
         Message::Inventory {
             group,
-            values: handles.clone(),
             puts: vec![handle(n)],
-            lost: handles.clone(),
-            tickets,
+            page: ValuePage {
+                values: handles.clone(),
+                lost: handles.clone(),
+                sequel: Sequel::Tickets(tickets),
+            },
+        },
+        Message::NextValues(value(n)),
+        Message::Values {
+            after: value(n),
+            puts: vec![handle(n)],
+            page: ValuePage {
+                values: handles.clone(),
+                lost: Vec::new(),
+                sequel: Sequel::ValuesAfter(value(n)),
+            },
         },
         Message::Synced(group),
         Message::NoRoomForInventory(group),

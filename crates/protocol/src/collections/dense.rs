@@ -9,6 +9,7 @@ use std::{
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 
+use super::chunks::Chunks;
 use crate::room_for;
 
 /// From this many entries on, the index is in parts, and growing it moves only one part's keys.
@@ -19,7 +20,7 @@ const PARTS: usize = 64;
 /// positions, and the entries lie side by side. Otherwise it is like [`crate::Table`].
 #[derive(Clone, Debug)]
 pub(crate) struct DenseTable<K, V> {
-    entries: Vec<(K, V)>,
+    entries: Chunks<(K, V)>,
     index: Vec<HashTable<u32>>,
 }
 
@@ -53,9 +54,6 @@ impl<K: Copy + Ord + Hash, V> DenseTable<K, V> {
                 self.index = vec![HashTable::new(); PARTS];
                 (0..SPLIT_AT).for_each(|at| self.add_to_index(at));
             }
-            if self.entries.len() == self.entries.capacity() {
-                self.entries.reserve_exact(self.entries.len() / 4 + 1);
-            }
             self.entries.push((key, new()));
             self.add_to_index(self.entries.len() - 1);
             self.entries.len() - 1
@@ -80,9 +78,6 @@ impl<K: Copy + Ord + Hash, V> DenseTable<K, V> {
             let position = self.index[part].find_mut(hash(moved), |&at| at == last);
             *position.expect("every entry is in the index") = gap;
         }
-        if self.entries.capacity() > 64 && self.entries.len() * 4 < self.entries.capacity() {
-            self.entries.shrink_to(self.entries.len() * 2);
-        }
     }
 
     /// In an order that depends on history.
@@ -90,8 +85,13 @@ impl<K: Copy + Ord + Hash, V> DenseTable<K, V> {
         self.entries.iter().map(|(_, value)| value)
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (&K, &mut V)> {
-        self.entries.iter_mut().map(|(key, value)| (&*key, value))
+    /// One step of a pass, whose `left` begins as the table's length. The table may change between steps.
+    /// Entries move only towards the front, so each that was there from the start comes at least once.
+    pub fn next_in_pass(&mut self, left: &mut usize) -> Option<(K, &mut V)> {
+        *left = self.len().min(*left);
+        *left = left.checked_sub(1)?;
+        let (key, value) = &mut self.entries[*left];
+        Some((*key, value))
     }
 
     /// The keys whose entries pass the test, sorted.
@@ -128,7 +128,7 @@ impl<K: Copy + Ord + Hash, V> DenseTable<K, V> {
 
 impl<K, V> Default for DenseTable<K, V> {
     fn default() -> Self {
-        Self { entries: Vec::new(), index: vec![HashTable::new()] }
+        Self { entries: Chunks::new(), index: vec![HashTable::new()] }
     }
 }
 

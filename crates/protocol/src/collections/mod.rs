@@ -1,4 +1,5 @@
 //! Tables that are quick with millions of entries. They know nothing of the protocol.
 
 pub mod ahead;
+mod chunks;
 pub mod dense;

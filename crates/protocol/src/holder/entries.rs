@@ -173,6 +173,10 @@ impl Entries {
         self.0.iter().any(Entry::is_held)
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -11,6 +11,7 @@
 
 mod account;
 mod changed;
+mod departed;
 mod entries;
 mod numbered;
 
@@ -51,6 +52,7 @@ pub(crate) struct Holdings {
     full: BTreeSet<NodeId>,
     /// This node has bookkeeping for itself, which waits for no window.
     has_own_update: bool,
+    departed: departed::Departed,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -96,16 +98,6 @@ impl Holdings {
             return cx.signal(Signal::Release(smallvec![handle], holder, kind));
         }
         self.reduce(cx, handle.value, holder, |entries| entries.remove(holder, kind));
-    }
-
-    /// What the workers had sent stays held until it is covered.
-    pub fn release_handles_of(&mut self, cx: &mut Context, workers: &BTreeSet<u32>) {
-        for value in self.holds.keys_where(|_, h| h.entries.holders_among(workers).next().is_some())
-        {
-            for holder in self.holds[&value].entries.holders_among(workers).collect::<Vec<_>>() {
-                self.reduce(cx, value, holder, |entries| entries.remove_handles(holder));
-            }
-        }
     }
 
     /// Rule 2: the caller holds the handle in transit, and that is released when `to` covers it.
@@ -185,7 +177,7 @@ impl Holdings {
     fn note_change(&mut self, cx: &Context, value: ValueId, size: u64, was_changed: bool) {
         let Some(owner) = cx.view().owner_of(value) else { return };
         if !was_changed {
-            self.account(owner).changed.insert(value);
+            self.account(owner).changed.insert(value, cx.settings().slice_limit.div_ceil(4));
         }
         self.note_update(cx, owner, size >= cx.settings().large_size);
     }
@@ -231,7 +223,7 @@ impl Holdings {
     pub fn flush_own_update(&mut self, cx: &mut Context) -> bool {
         let has_own_update = take(&mut self.has_own_update);
         if has_own_update {
-            self.flush(cx, cx.me());
+            self.flush_everything(cx, cx.me());
         }
         has_own_update
     }
@@ -253,6 +245,9 @@ impl Holdings {
         for _ in 0..update.acknowledged {
             let Some((number, batch)) = self.account(from).take_acknowledged() else { break };
             self.on_acknowledged(cx, from, number, batch);
+        }
+        if update.acknowledged > 0 {
+            self.note_arrears(from);
         }
         let mut numbers = update.covered;
         for index in 1..numbers.len() {
@@ -282,23 +277,46 @@ impl Holdings {
         let (mut update, is_report) = (account.take_replies(), matches!(extent, Extent::Report(_)));
         match extent {
             Extent::Paced if !account.has_room_for_a_batch() => {}
-            Extent::Paced | Extent::Everything => self.fill_batch(to, &mut update, Vec::new()),
-            Extent::Report(stand_ins) => self.fill_batch(to, &mut update, stand_ins),
+            Extent::Paced => {
+                let changed = account.changed.take_oldest();
+                self.fill_batch(to, &mut update, &changed, Vec::new());
+            }
+            Extent::Everything | Extent::Report(_) => {
+                let changed = account.changed.take_all();
+                let stand_ins = if let Extent::Report(it) = extent { it } else { Vec::new() };
+                self.fill_batch(to, &mut update, &changed, stand_ins);
+            }
         }
+        self.note_arrears(to);
         update.hurried = is_hurried && !update.adds.is_empty();
         if is_report || update != ListUpdate::default() {
             cx.tell(to, Message::ListUpdate(update));
         }
     }
 
-    fn fill_batch(&mut self, to: NodeId, update: &mut ListUpdate, stand_ins: Vec<StandIn>) {
-        let account = self.account(to);
-        let (number, changed) = (account.next_batch_number(), account.changed.take_sorted());
+    /// Changes that were too many for one batch go as fast as the peer acknowledges them.
+    fn note_arrears(&mut self, peer: NodeId) {
+        let account = self.account(peer);
+        if account.changed.has_arrears() && account.has_room_for_a_batch() {
+            self.full.insert(peer);
+        }
+    }
+
+    fn fill_batch(
+        &mut self,
+        to: NodeId,
+        update: &mut ListUpdate,
+        changed: &[ValueId],
+        stand_ins: Vec<StandIn>,
+    ) {
+        let number = self.account(to).next_batch_number();
         update.stand_ins = stand_ins.iter().map(|s| (s.handle.value, s.receiver)).collect();
         let mut batch = Batch { listed: Vec::new(), stand_ins };
         for (index, &value) in changed.iter().enumerate() {
-            self.expect(run_at(&changed, index).iter().copied());
-            let hold = self.holds.get_mut(&value).expect("a value leaves `changed` with its hold");
+            self.expect(run_at(changed, index).iter().copied());
+            let Some(hold) = self.holds.get_mut(&value).filter(|hold| hold.is_changed) else {
+                continue;
+            };
             hold.is_changed = false;
             hold.entries.take_changes(|holder, is_add| {
                 if is_add { &mut update.adds } else { &mut update.deletes }.push((value, holder));

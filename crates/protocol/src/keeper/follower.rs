@@ -18,6 +18,9 @@ pub(super) struct Follower {
     group: GroupId,
     owner: NodeId,
     progress: Progress,
+    /// What the next page of the inventory's values begins after.
+    next_page: Option<ValueId>,
+    has_asked_for_page: bool,
     /// It has asked for another page of the inventory's tickets.
     awaits_tickets: bool,
     /// The values of puts whose bytes are on their way.
@@ -34,7 +37,7 @@ pub(super) struct Follower {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Progress {
     AwaitingInventory,
-    /// These of the inventory's values are not here yet. Empty only while tickets are awaited.
+    /// These of the inventory's values are not here yet. Empty only while pages are awaited.
     Filling {
         missing: BTreeSet<ValueId>,
     },
@@ -47,6 +50,8 @@ impl Follower {
             group,
             owner,
             progress: Progress::AwaitingInventory,
+            next_page: None,
+            has_asked_for_page: false,
             awaits_tickets: false,
             puts: BTreeSet::new(),
             lacked: BTreeSet::new(),
@@ -56,13 +61,20 @@ impl Follower {
         }
     }
 
-    /// The inventory has come, and these of its saved values are not here.
-    pub fn on_inventory(&mut self, cx: &mut Context, mut missing: BTreeSet<ValueId>) {
-        if cx.has(Flaw::ConfirmWithoutBytes) {
-            missing.clear();
+    /// A page of the inventory has come, and these of its saved values are not here. Another begins
+    /// after `end`, if there is one.
+    pub fn on_page(&mut self, cx: &mut Context, mut absent: Vec<ValueId>, end: Option<ValueId>) {
+        absent.retain(|value| !self.lacked.contains(value) && !cx.has(Flaw::ConfirmWithoutBytes));
+        match &mut self.progress {
+            Progress::Filling { missing } => missing.extend(absent),
+            progress => *progress = Progress::Filling { missing: absent.into_iter().collect() },
         }
-        self.progress = Progress::Filling { missing };
-        self.confirm_if_filled(cx);
+        (self.next_page, self.has_asked_for_page) = (end, false);
+        self.go_on(cx);
+    }
+
+    pub fn awaits_page_of(&self, value: ValueId) -> bool {
+        self.next_page.is_some_and(|after| after < value)
     }
 
     /// A page of its tickets has come, and this is where the next begins, if there is one.
@@ -70,7 +82,7 @@ impl Follower {
         self.awaits_tickets = end.is_some();
         match end {
             Some(end) => cx.tell(self.owner, Message::NextTickets(end)),
-            None => self.confirm_if_filled(cx),
+            None => self.go_on(cx),
         }
     }
 
@@ -143,6 +155,7 @@ impl Follower {
             && !std::mem::replace(&mut self.has_said_no_room, true)
         {
             cx.tell(self.owner, Message::NoRoomForInventory(self.group));
+            self.go_on(cx);
         }
     }
 
@@ -155,14 +168,20 @@ impl Follower {
     fn stop_missing(&mut self, cx: &mut Context, value: ValueId) {
         if let Progress::Filling { missing } = &mut self.progress {
             missing.remove(&value);
-            self.confirm_if_filled(cx);
+            self.go_on(cx);
         }
     }
 
-    fn confirm_if_filled(&mut self, cx: &mut Context) {
-        if matches!(&self.progress, Progress::Filling { missing } if missing.is_empty())
-            && !self.awaits_tickets
-        {
+    /// Pages come no faster than they are pulled, since each view has every pull looked at again. But room
+    /// may never come, and an owner that can't read a value must hear that this node lacks it too.
+    fn go_on(&mut self, cx: &mut Context) {
+        let Progress::Filling { missing } = &self.progress else { return };
+        if let Some(after) = self.next_page {
+            let is_due = missing.len() < cx.settings().slice_limit || self.has_said_no_room;
+            if is_due && !std::mem::replace(&mut self.has_asked_for_page, true) {
+                cx.tell(self.owner, Message::NextValues(after));
+            }
+        } else if missing.is_empty() && !self.awaits_tickets {
             self.confirm(cx);
         }
     }
@@ -183,7 +202,7 @@ mod tests {
     fn an_inventory_is_confirmed_once_each_value_has_arrived_or_been_freed() {
         let (mut follower, mut cx) = (Follower::new(GROUP, A), context(B));
         let values = [1, 2].map(|serial| handle(serial).value);
-        follower.on_inventory(&mut cx, values.into());
+        follower.on_page(&mut cx, values.into(), None);
         values.iter().for_each(|value| follower.on_no_room(&mut cx, *value));
         follower.on_arrived(&mut cx, values[0]);
         assert_eq!(cx.sent_to(A), [Message::NoRoomForInventory(GROUP)]);

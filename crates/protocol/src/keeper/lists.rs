@@ -32,6 +32,8 @@ struct GroupLists {
     is_incomplete: bool,
     /// None is empty.
     lists: DenseTable<ValueId, HolderList>,
+    /// How many of them may still have entries of expelled nodes that can be struck.
+    unstruck: usize,
 }
 
 impl Lists {
@@ -46,15 +48,18 @@ impl Lists {
                 owner_since: group.owner_since,
                 is_incomplete: !group.is_open && !cx.has(Flaw::FreeWhileRebuilding),
                 lists: DenseTable::default(),
+                unstruck: 0,
             });
         }
         if self.barrier < view.barrier {
             // A node that joins later can hold only what a member hands it, so it need not report.
             (self.barrier, self.unreported) =
                 (view.barrier, view.members.keys().copied().collect());
+            // It would now strike nodes that have yet to be reported on.
+            self.groups.values_mut().for_each(|group| group.unstruck = 0);
         }
         if cx.has(Flaw::NoBarrier) {
-            self.strike_expelled(cx);
+            self.begin_to_strike();
         }
     }
 
@@ -96,7 +101,7 @@ impl Lists {
 
     /// Any update that a member makes after a barrier is its report. Returns whether this was the
     /// last, so that any value may now be unlisted.
-    pub fn note_report(&mut self, cx: &Context, from: NodeId, view: u64) -> bool {
+    pub fn note_report(&mut self, from: NodeId, view: u64) -> bool {
         let Some(index) =
             self.unreported.binary_search(&from).ok().filter(|_| view >= self.barrier)
         else {
@@ -108,7 +113,7 @@ impl Lists {
         }
         // Every member has cut off the expelled nodes and listed what it had from them, so nothing
         // that they handed on is unaccounted for.
-        self.strike_expelled(cx);
+        self.begin_to_strike();
         self.groups.values_mut().for_each(|group| group.is_incomplete = false);
         true
     }
@@ -149,14 +154,26 @@ impl Lists {
         (group.owner_since <= view).then_some(&mut group.lists)
     }
 
-    fn strike_expelled(&mut self, cx: &Context) {
-        for GroupLists { lists, .. } in self.groups.values_mut() {
-            lists.iter_mut().for_each(|(_, list)| list.retain_nodes(|node| cx.is_member(node)));
-            lists
-                .keys_where(|_, list| list.is_empty())
-                .iter()
-                .for_each(|value| lists.remove(value));
+    /// Takes one slice of the striking that the last report began. Returns whether none is left.
+    pub fn strike_some_expelled(&mut self, cx: &Context) -> bool {
+        let mut left = cx.settings().slice_limit;
+        for GroupLists { lists, unstruck, .. } in self.groups.values_mut() {
+            while let Some((value, list)) = lists.next_in_pass(unstruck) {
+                left = left.saturating_sub(1 + list.len() / 8);
+                list.retain_nodes(|node| cx.is_member(node));
+                if list.is_empty() {
+                    lists.remove(&value);
+                }
+                if left == 0 {
+                    return false;
+                }
+            }
         }
+        true
+    }
+
+    fn begin_to_strike(&mut self) {
+        self.groups.values_mut().for_each(|group| group.unstruck = group.lists.len());
     }
 
     fn read_ahead(&self, changes: &[(ValueId, Holder)]) {
@@ -174,9 +191,9 @@ mod tests {
         let (mut lists, mut cx, value) = (Lists::default(), context(B), handle(1).value);
         cx.step(Step::TakeOver(B));
         lists.install(&cx);
-        assert!(![(A, 1), (B, 2), (C, 2), (D, 2)].iter().any(|r| lists.note_report(&cx, r.0, r.1)));
+        assert!(![(A, 1), (B, 2), (C, 2), (D, 2)].iter().any(|r| lists.note_report(r.0, r.1)));
         assert!(!lists.is_unlisted(value));
-        assert!(lists.note_report(&cx, A, 2) && lists.is_unlisted(value));
+        assert!(lists.note_report(A, 2) && lists.is_unlisted(value));
     }
 
     #[test]

@@ -12,7 +12,7 @@ use super::{
     saves::{Save, Saves},
 };
 use crate::{
-    Flaw, Group, GroupId, Handle, Message, NodeId, TicketId, TicketOp, TicketPage, ValueId,
+    Flaw, Group, GroupId, Handle, Message, NodeId, TicketId, TicketOp, ValueId, ValuePage,
     context::{Context, Signal},
 };
 
@@ -71,8 +71,8 @@ impl Owner {
         cx: &mut Context,
         id: GroupId,
         group: &Group,
-        [values, puts, lost]: [Vec<Handle>; 3],
-        tickets: TicketPage,
+        puts: Vec<Handle>,
+        page: ValuePage,
     ) -> Self {
         let is_awaited = |node: &NodeId| cx.is_member(*node) || !cx.has(Flaw::IgnoreAbsent);
         let followers = group.followers().filter(is_awaited).map(|node| Follower {
@@ -95,10 +95,7 @@ impl Owner {
             answers: BTreeMap::new(),
             losses_to_tell: BTreeSet::new(),
         };
-        owner.tell_followers(
-            cx,
-            &Message::Inventory { group: id, values, puts: puts.clone(), lost, tickets },
-        );
+        owner.tell_followers(cx, &Message::Inventory { group: id, puts: puts.clone(), page });
         puts.into_iter().for_each(|put| owner.await_put(cx, put.value));
         owner
     }
@@ -292,6 +289,15 @@ impl Owner {
         self.puts.contains_key(&value)
     }
 
+    pub fn puts(&self) -> impl Iterator<Item = ValueId> {
+        self.puts.keys().copied()
+    }
+
+    /// What any follower lacks.
+    pub fn lacked(&self) -> impl Iterator<Item = ValueId> {
+        self.followers.iter().flat_map(|follower| &follower.lacks).copied()
+    }
+
     pub fn unsaved_puts(&self) -> usize {
         self.puts.len()
     }
@@ -369,13 +375,14 @@ impl Owner {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Change, Step, fixture::*};
+    use crate::{Change, Sequel, Step, fixture::*};
 
     const YES: Message = Message::Answer { token: 1, are_there: true, lost: Vec::new() };
 
     fn owner(cx: &mut Context) -> Owner {
         let group = cx.group();
-        Owner::begin(cx, GROUP, &group, Default::default(), TicketPage::default())
+        let (values, lost, sequel) = (Vec::new(), Vec::new(), Sequel::Tickets(Default::default()));
+        Owner::begin(cx, GROUP, &group, Vec::new(), ValuePage { values, lost, sequel })
     }
 
     #[test]

@@ -49,7 +49,8 @@ impl Node {
         !self.departed.is_empty()
     }
 
-    /// Takes one pass over all that is held here, however many workers have been dismissed.
+    /// Begins one pass over all that is held here, however many workers have been dismissed. If that
+    /// is long, [`Self::advance`] takes the rest of it.
     pub fn release_departed(&mut self) {
         let departed = std::mem::take(&mut self.departed);
         if !departed.is_empty() && !self.cx.has(Flaw::DeadWorkerHolds) {

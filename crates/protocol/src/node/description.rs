@@ -27,17 +27,23 @@ impl Description<'_> {
         own.number <= self.view.number || !self.group_ids().any(has_given_up)
     }
 
-    /// Takes time in proportion to the values that are kept here, but not to those that are held.
+    /// Takes no look at a value that has all its copies.
     pub fn census(self) -> Census {
-        let is_short = |(value, _): &(ValueId, u64)| self.is_under_replicated(*value);
         let node = self.node;
+        let short_in = |id| match self.lacks_keepers(id) {
+            true => node.keeper.count_in(id).1,
+            false => {
+                node.keeper.lacked_in(id).iter().filter(|v| self.is_under_replicated(**v)).count()
+            }
+        };
+        let (copies, copy_bytes) = node.copies.totals();
         Census {
             workers: node.mail.worker_count(),
             handles: node.holdings.handles_of_workers() + node.copies.handles_of_workers(),
-            values: self.values().count(),
-            under_replicated: self.values().filter(is_short).count(),
-            copies: node.copies.sizes().count(),
-            copy_bytes: node.copies.sizes().sum(),
+            values: self.group_ids().map(|id| node.keeper.count_in(id).0).sum(),
+            under_replicated: self.group_ids().map(short_in).sum(),
+            copies,
+            copy_bytes,
             entries: node.entries(),
         }
     }
@@ -129,14 +135,17 @@ impl Description<'_> {
         self.members_keeping(group).filter(move |node| self.missing.iter().all(|m| m.node != *node))
     }
 
-    fn is_under_replicated(self, value: ValueId) -> bool {
-        let (view, keeper) = (self.view, &self.node.keeper);
+    fn lacks_keepers(self, group: GroupId) -> bool {
         let counts = |&node: &NodeId| {
             !self.missing.contains(&Missing { node, is_silent: true })
                 && !self.node.is_shut_off(node)
         };
-        let copies = self.members_keeping(&view.groups[&value.group()]).filter(counts).count();
+        self.members_keeping(&self.view.groups[&group]).filter(counts).count() < self.view.copies
+    }
+
+    fn is_under_replicated(self, value: ValueId) -> bool {
+        let keeper = &self.node.keeper;
         let is_lacked = keeper.is_unreadable(value) || keeper.is_lacked_by_a_backup(value);
-        !keeper.is_saving(value) && (copies < view.copies || is_lacked)
+        !keeper.is_saving(value) && (self.lacks_keepers(value.group()) || is_lacked)
     }
 }

@@ -169,12 +169,17 @@ impl Node {
             self.puts.advance(&mut self.cx, |value| self.keeper.awaited_for(value));
             self.keeper.advance(&mut self.cx);
             self.held_tickets.advance(&mut self.cx);
+            self.holdings.sweep(&mut self.cx);
+            self.keeper.sweep(&mut self.cx);
             self.route_signals();
         }
         is_due
     }
 
     pub fn next_timer(&self) -> Option<Time> {
+        if self.holdings.is_sweeping() || self.keeper.is_sweeping() {
+            return Some(self.cx.now());
+        }
         let timers =
             [self.puts.next_timer(), self.keeper.next_timer(), self.held_tickets.next_timer()];
         timers.into_iter().flatten().min()

@@ -20,6 +20,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem::{replace, take},
+    num::Wrapping,
 };
 
 use smallvec::smallvec;
@@ -35,6 +36,14 @@ use crate::{
 pub(crate) struct Copies {
     /// Boxed, since most of a table's buckets are empty.
     copies: Table<ValueId, Box<LocalCopy>>,
+    /// These four save a view, a survey or a worker's end a pass over every copy. The first has all
+    /// that are incomplete, and may have more.
+    sought: BTreeSet<ValueId>,
+    expected: BTreeSet<ValueId>,
+    bodies: BTreeSet<ValueId>,
+    unkept: BTreeSet<ValueId>,
+    /// It may wrap round, since the size of a copy that has yet to come is only its sender's word.
+    all_bytes: Wrapping<u64>,
     /// Each holds its handle in transit.
     fetches: BTreeMap<CallKey, Handle>,
     /// The size of all the copies that are [`Keeping::Kept`].
@@ -86,6 +95,10 @@ enum Keeping {
 }
 
 impl LocalCopy {
+    fn is_incomplete(&self) -> bool {
+        self.bytes != Bytes::Here || self.replacement.is_some()
+    }
+
     fn is_needed(&self) -> bool {
         self.keeping != Keeping::No || self.is_awaited_by_a_worker()
     }
@@ -142,6 +155,8 @@ impl Copies {
         let copy =
             LocalCopy { size: handle.size, bytes: Bytes::Here, keeping, ..LocalCopy::default() };
         assert!(self.copies.insert(handle.value, Box::new(copy)).is_none(), "an id was used twice");
+        self.all_bytes += handle.size;
+        self.unkept.extend(handle.is_body.then_some(handle.value));
         self.kept_bytes += if handle.is_body { 0 } else { handle.size };
     }
 
@@ -167,12 +182,15 @@ impl Copies {
 
     pub fn expect(&mut self, cx: &mut Context, handle: Handle, from: NodeId) {
         self.copy_of(handle).expected_from = Some(from);
+        self.expected.insert(handle.value);
         cx.signal(Signal::Review(handle.value));
     }
 
     /// The caller reviews the value.
     pub fn unexpect(&mut self, value: ValueId) {
-        self.copies.get_mut(&value).into_iter().for_each(|copy| copy.expected_from = None);
+        if self.copies.get_mut(&value).is_some_and(|copy| copy.expected_from.take().is_some()) {
+            self.expected.remove(&value);
+        }
     }
 
     /// The caller has acquired the handle in transit. The end of the fetch releases it.
@@ -198,6 +216,7 @@ impl Copies {
     pub fn acquire(&mut self, body: Handle, holder: Holder, kind: HoldKind) {
         debug_assert!(body.is_body);
         self.copy_of(body).holders.add(holder, kind);
+        self.bodies.insert(body.value);
     }
 
     pub fn release(&mut self, cx: &mut Context, handle: Handle, holder: Holder, kind: HoldKind) {
@@ -207,9 +226,9 @@ impl Copies {
     }
 
     pub fn release_handles_of(&mut self, cx: &mut Context, workers: &BTreeSet<u32>) {
-        for value in
-            self.copies.keys_where(|_, c| c.holders.holders_among(workers).next().is_some())
-        {
+        let is_theirs =
+            |v: &ValueId| self.copies[v].holders.holders_among(workers).next().is_some();
+        for value in Vec::from_iter(self.bodies.iter().copied().filter(is_theirs)) {
             let holders = &mut self.copies.get_mut(&value).expect("it was just seen").holders;
             for holder in holders.holders_among(workers).collect::<Vec<_>>() {
                 holders.remove_handles(holder);
@@ -231,6 +250,11 @@ impl Copies {
         let Some(copy) = self.copies.get_mut(&value) else { return };
         let size = copy.size;
         let kept = |keeping| if keeping == Keeping::Kept { size } else { 0 };
+        _ = if keeping == Keeping::Kept {
+            self.unkept.remove(&value)
+        } else {
+            self.unkept.insert(value)
+        };
         self.kept_bytes += kept(keeping);
         self.kept_bytes -= kept(replace(&mut copy.keeping, keeping));
     }
@@ -243,7 +267,12 @@ impl Copies {
     }
 
     fn copy_of(&mut self, handle: Handle) -> &mut LocalCopy {
-        let new = || Box::new(LocalCopy { size: handle.size, ..LocalCopy::default() });
+        let new = || {
+            self.all_bytes += handle.size;
+            self.sought.insert(handle.value);
+            self.unkept.insert(handle.value);
+            Box::new(LocalCopy { size: handle.size, ..LocalCopy::default() })
+        };
         self.copies.entry(handle.value).or_insert_with(new)
     }
 }
@@ -268,6 +297,7 @@ impl Copies {
                     copy.serve(cx, value);
                 }
                 self.set_bytes(value, Bytes::Here);
+                self.sought.remove(&value);
             }
             None => cx.emit(Event::Discard(value)),
         }
@@ -277,11 +307,12 @@ impl Copies {
     /// Any pull may have other sources in a new view, and an expelled node takes nothing back.
     pub fn install(&mut self, cx: &mut Context) {
         let has_gone = |node| !cx.is_member(node) && !cx.has(Flaw::ExpectFromExpelled);
-        let orphans = self.copies.keys_where(|_, copy| copy.expected_from.is_some_and(has_gone));
+        let is_orphan = |value: &ValueId| self.copies[value].expected_from.is_some_and(has_gone);
+        let orphans = Vec::from_iter(self.expected.iter().copied().filter(is_orphan));
         orphans.iter().for_each(|value| self.unexpect(*value));
-        let incomplete = self
-            .copies
-            .keys_where(|_, copy| copy.bytes != Bytes::Here || copy.replacement.is_some());
+        let incomplete =
+            Vec::from_iter(self.sought.iter().copied().filter(|v| self.copies[v].is_incomplete()));
+        debug_assert_eq!(incomplete, self.copies.keys_where(|_, copy| copy.is_incomplete()));
         orphans.into_iter().chain(incomplete).for_each(|value| cx.signal(Signal::Review(value)));
     }
 
@@ -394,6 +425,7 @@ impl Copies {
     }
 
     fn seek(&mut self, cx: &mut Context, value: ValueId) {
+        self.sought.insert(value);
         let copy = self.copies.get_mut(&value).expect("the caller has seen it");
         let keepers = match copy.keeping {
             // Only the owner is sure to have a value that is being put.
@@ -453,6 +485,10 @@ impl Copies {
     fn discard(&mut self, cx: &mut Context, value: ValueId) {
         let mut copy = self.copies.remove(&value).expect("the caller has seen it");
         assert!(!copy.is_needed(), "{value} is still needed");
+        self.all_bytes -= copy.size;
+        for index in [&mut self.sought, &mut self.expected, &mut self.bodies, &mut self.unkept] {
+            index.remove(&value);
+        }
         cx.emit(Event::Discard(value));
         copy.cover_arriving(cx);
     }
@@ -505,12 +541,16 @@ impl Copies {
     }
 
     pub fn spares(&self) -> Vec<ValueId> {
-        self.copies.keys_where(|_, copy| copy.is_spare())
+        self.unkept.iter().copied().filter(|value| self.copies[value].is_spare()).collect()
     }
 
-    /// The size of each whose bytes are here, in no order.
-    pub fn sizes(&self) -> impl Iterator<Item = u64> {
-        self.copies.values().filter(|copy| copy.bytes == Bytes::Here).map(|copy| copy.size)
+    /// How many have their bytes here, and the sum of their sizes.
+    pub fn totals(&self) -> (usize, u64) {
+        let sought = self.sought.iter().map(|value| &self.copies[value]);
+        let absent = sought.filter(|copy| copy.bytes != Bytes::Here);
+        absent.fold((self.copies.len(), self.all_bytes.0), |(n, sum), copy| {
+            (n - 1, sum.wrapping_sub(copy.size))
+        })
     }
 
     pub fn holders_of_body(&self, value: ValueId) -> impl Iterator<Item = LocalHold> {
@@ -518,7 +558,7 @@ impl Copies {
     }
 
     pub fn handles_of_workers(&self) -> u64 {
-        self.copies.values().map(|copy| copy.holders.handles_of_workers()).sum()
+        self.bodies.iter().map(|body| self.copies[body].holders.handles_of_workers()).sum()
     }
 
     /// Entries in every table that empties.

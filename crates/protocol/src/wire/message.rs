@@ -51,15 +51,20 @@ pub enum Message {
 
     ListUpdate(ListUpdate),
 
-    /// Owner to follower, first in each epoch: keep exactly this. Answered by `Synced` once the
-    /// `values`, but for any that it `Lacks`, and the last page of tickets are there. Each of the `puts` is answered as a `Keep` is.
+    /// Owner to follower, first in each epoch: keep exactly this. Answered by `Synced` once every page's
+    /// values, but for any that it `Lacks`, and tickets are there. Each of the `puts` is answered as a `Keep` is.
     Inventory {
         group: GroupId,
-        values: Vec<Handle>,
         puts: Vec<Handle>,
-        /// No keeper can read these. They are kept without bytes, for their holders and tickets.
-        lost: Vec<Handle>,
-        tickets: TicketPage,
+        page: ValuePage,
+    },
+    /// Follower to owner: send the page of values that begins after this one.
+    NextValues(ValueId),
+    /// The answer. The follower has been told of these `puts` already, and only must not forget them.
+    Values {
+        after: ValueId,
+        puts: Vec<Handle>,
+        page: ValuePage,
     },
     /// Follower to owner: send the page of tickets that begins after this entry.
     NextTickets(EntryKey),
@@ -173,6 +178,8 @@ impl Message {
             | Self::Forgone(value)
             | Self::NextTickets((value, _))
             | Self::Tickets { after: (value, _), .. }
+            | Self::NextValues(value)
+            | Self::Values { after: value, .. }
             | Self::Free(value)
             | Self::Missing { value, .. }
             | Self::MissingToo { value, .. }
@@ -182,6 +189,22 @@ impl Message {
             _ => None,
         }
     }
+}
+
+/// All of a group's saved values from some point on, in order, as far as a limit allows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ValuePage {
+    pub values: Vec<Handle>,
+    /// No keeper can read these. They are kept without bytes, for their holders and tickets.
+    pub lost: Vec<Handle>,
+    pub sequel: Sequel,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Sequel {
+    ValuesAfter(ValueId),
+    /// There are no more values, and this is the first page of tickets.
+    Tickets(TicketPage),
 }
 
 /// One value in one ticket that its keepers hold.

@@ -12,6 +12,7 @@ mod newcomers;
 mod recoveries;
 mod restarts;
 mod silent_backups;
+mod slices;
 mod station;
 mod stranding;
 mod time;

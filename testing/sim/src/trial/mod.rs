@@ -82,6 +82,11 @@ pub struct Options {
     /// Have nodes find some hosts slow, and give up waiting for repairs that stall.
     #[arg(long, conflicts_with_all = ["steady", "tight"])]
     pub slow: bool,
+    // Gains faults between the slices of a pass. Off, since older seeds would run differently. Turn it
+    // on after a change to such a pass. See journal/many-values.md.
+    /// Take inventories, batches and passes over tables a few values at a time.
+    #[arg(long)]
+    pub slices: bool,
     // Gains an exact replay of those seeds; there is nothing to measure. Off, since it checks less.
     // Turn it on only for them. See journal/test-changes.md.
     /// End without loading open tickets first, as trials did when the older failed seeds were found.
@@ -115,6 +120,7 @@ impl Default for Options {
             laggards: false,
             voters: false,
             slow: false,
+            slices: false,
             plain_ending: false,
             flaw: None,
             client_flaw: None,
@@ -238,6 +244,9 @@ impl Trial {
         }
         if options.laggards {
             shape.faults.extend(faults::Fault::OF_LAGGARDS);
+        }
+        if options.slices {
+            shape.settings.slice_limit = rng.usize(1..=8);
         }
         if options.slow {
             shape.slow = (0..shape.machines).filter(|_| rng.u8(..3) == 0).collect();

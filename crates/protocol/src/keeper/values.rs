@@ -1,0 +1,97 @@
+//! The records of one group's values, in order, so that a pass over them can stop and go on.
+//!
+//! Invariant: `amiss` has exactly those whose bytes are not [`Bytes::Here`].
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+};
+
+use crate::{Handle, ValueId};
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Values {
+    all: BTreeMap<ValueId, Stored>,
+    amiss: BTreeSet<ValueId>,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+pub(super) struct Stored {
+    pub size: u64,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Bytes {
+    /// They are yet to come, so this node has confirmed nothing about the value.
+    Awaited,
+    Here,
+    /// They were here, or their repair has stalled. The record counts, and they are being pulled.
+    Unreadable,
+    /// No keeper can read them.
+    Lost,
+}
+
+impl Values {
+    pub fn get(&self, value: &ValueId) -> Option<&Stored> {
+        self.all.get(value)
+    }
+
+    pub fn insert(&mut self, value: ValueId, stored: Stored) -> Option<Stored> {
+        self.note(value, stored.bytes);
+        self.all.insert(value, stored)
+    }
+
+    /// Returns whether there is such a value.
+    pub fn set_bytes(&mut self, value: ValueId, bytes: Bytes) -> bool {
+        let Some(stored) = self.all.get_mut(&value) else { return false };
+        stored.bytes = bytes;
+        self.note(value, bytes);
+        true
+    }
+
+    pub fn remove(&mut self, value: &ValueId) {
+        self.all.remove(value);
+        self.amiss.remove(value);
+    }
+
+    pub fn pop_first(&mut self) -> Option<ValueId> {
+        let (value, _) = self.all.pop_first()?;
+        self.amiss.remove(&value);
+        Some(value)
+    }
+
+    pub fn after(&self, after: Option<ValueId>) -> impl Iterator<Item = (Handle, Bytes)> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        self.all.range((start, Bound::Unbounded)).map(describe)
+    }
+
+    /// Those whose bytes are not here. It takes no look at the rest.
+    pub fn amiss(&self) -> impl Iterator<Item = (Handle, Bytes)> {
+        self.amiss.iter().map(|value| describe((value, &self.all[value])))
+    }
+
+    pub fn that_are(&self, bytes: Bytes) -> Vec<Handle> {
+        let chosen = |(handle, own)| (own == bytes).then_some(handle);
+        match bytes {
+            Bytes::Here => self.after(None).filter_map(chosen).collect(),
+            _ => self.amiss().filter_map(chosen).collect(),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    fn note(&mut self, value: ValueId, bytes: Bytes) {
+        _ = if bytes == Bytes::Here { self.amiss.remove(&value) } else { self.amiss.insert(value) };
+    }
+}
+
+fn describe((&value, stored): (&ValueId, &Stored)) -> (Handle, Bytes) {
+    (Handle { value, size: stored.size, is_body: false }, stored.bytes)
+}

@@ -6,9 +6,7 @@ import json
 import multiprocessing
 import random
 import time
-from collections import deque
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future
 from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 from typing import Any
@@ -17,7 +15,7 @@ import moorings
 
 HOSTS = 4
 VALUE_BYTES = 64
-IN_FLIGHT = 256
+PUTTERS = 12
 IN_A_MESSAGE = 1000
 CHECKED = 300
 WITHIN_S = 600
@@ -31,7 +29,7 @@ def release(values: int, holders: int) -> dict[str, float]:
         ids = [pipe.recv() for _, pipe in hoarders]
         for place, node in enumerate(cluster.nodes[:2]):
             with moorings.connect(node.address) as maker:
-                handles = _put(maker, range(place, values, 2))
+                handles = _put(maker, node.address, range(place, values, 2))
                 for first in range(0, len(handles), IN_A_MESSAGE):
                     for hoarder in ids:
                         maker.send(hoarder, handles[first : first + IN_A_MESSAGE])
@@ -56,10 +54,10 @@ def take_over(values: int) -> dict[str, float]:
 
 
 def close(values: int) -> dict[str, float]:
-    """The worker that put every value closes."""
+    """A worker that holds every value, on their owner's host, closes."""
     with _cluster() as cluster, moorings.connect(cluster.nodes[3].address) as observer:
         maker = moorings.connect(cluster.nodes[0].address)
-        handles = _put(maker, range(values))
+        handles = _put(maker, cluster.nodes[0].address, range(values))
         _await(observer, values=len(handles))
         with _watching(cluster.nodes) as found:
             maker.close()
@@ -70,7 +68,7 @@ def close(values: int) -> dict[str, float]:
 def _lose_a_host(values: int, is_owner: bool) -> dict[str, float]:
     with _cluster(2) as cluster, contextlib.ExitStack() as stack:
         maker, heir = (stack.enter_context(moorings.connect(n.address)) for n in cluster.nodes)
-        handles = _put(maker, range(values))
+        handles = _put(maker, cluster.nodes[0].address, range(values))
         holder, victim = (heir, cluster.nodes[0]) if is_owner else (maker, cluster.nodes[1])
         for first in range(0, values * is_owner, IN_A_MESSAGE):
             maker.send(heir.id, handles[first : first + IN_A_MESSAGE])
@@ -98,14 +96,23 @@ def _content(number: int) -> bytes:
     return number.to_bytes(8) * (VALUE_BYTES // 8)
 
 
-def _put(worker: moorings.Worker, numbers: range) -> list[moorings.Handle]:
-    handles: list[moorings.Handle] = []
-    pending: deque[Future[moorings.Handle]] = deque()
-    for number in numbers:
-        pending.append(worker.put_async(_content(number)))
-        if len(pending) == IN_FLIGHT:
-            handles.append(pending.popleft().result())
-    return handles + [future.result() for future in pending]
+def _put(worker: moorings.Worker, address: str, numbers: range) -> list[moorings.Handle]:
+    """Several others on the worker's host put them for it, which is quicker."""
+    found: dict[int, moorings.Handle] = {}
+    with contextlib.ExitStack() as stack:
+        for place in range(PUTTERS):
+            _spawn(stack, _put_share, address)[1].send((worker.id, numbers[place::PUTTERS]))
+        while len(found) < len(numbers):
+            found |= worker.recv(timeout=WITHIN_S).body
+    return [found[number] for number in numbers]
+
+
+def _put_share(address: str, pipe: Connection) -> None:
+    receiver, numbers = pipe.recv()
+    with moorings.connect(address) as worker:
+        for first in range(0, len(numbers), IN_A_MESSAGE):
+            some = numbers[first : first + IN_A_MESSAGE]
+            worker.send(receiver, {number: worker.put(_content(number)) for number in some})
 
 
 def _await(worker: moorings.Worker, **expected: int) -> None:

@@ -94,6 +94,14 @@ fn a_damaged_copy_is_mended_and_only_a_value_with_no_good_copy_is_lost() {
 }
 
 #[test]
+fn faults_between_the_slices_of_a_pass_harm_nobody() {
+    let sliced = Options { actions: 1_000, slices: true, ambush: true, ..Options::default() };
+    let options = |seed: u64| Options { damage: seed % 2 == 1, plots: seed % 4 < 2, ..sliced };
+    let total = all_pass((0..200).map(|seed| (seed, options(seed))).collect());
+    assert!(total.nodes_expelled > 200, "{total:?}");
+}
+
+#[test]
 fn slow_hosts_whose_repairs_stall_harm_nobody() {
     let slow = Options { actions: 1_000, slow: true, ambush: true, ..Options::default() };
     let options = |seed: u64| Options { damage: seed % 2 == 1, aimed: seed % 4 == 3, ..slow };

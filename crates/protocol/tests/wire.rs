@@ -66,6 +66,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         acknowledged: small,
         covered: list.to_vec(),
         hurried: true,
+        is_partial: true,
     };
     let published = Term::Published(n.to_string().into());
     let term = |n: u64| if n.is_multiple_of(2) { Term::Open(ttl) } else { published.clone() };

@@ -15,6 +15,9 @@ const BATCHES_IN_FLIGHT: usize = 8;
 pub(super) struct Account {
     /// Values that the peer owns, whose holders here may differ from what it has been told.
     pub changed: Changed,
+    /// More of them, by group: the rest of a long report on groups that the peer has taken over. It frees
+    /// nothing in those until it has had the last, so no question need wait for these.
+    pub unreported: Vec<Vec<ValueId>>,
     /// Handoffs to the peer, and their senders.
     pub uncovered: Numbered<(Handle, Holder)>,
     batches_acknowledged: u32,
@@ -70,6 +73,24 @@ impl Account {
         ListUpdate { acknowledged: take(&mut self.batches_owed), covered, ..ListUpdate::default() }
     }
 
+    pub fn forget_change(&mut self, value: ValueId) {
+        // Otherwise it may not be in `changed`. A mention too many does no harm.
+        if self.unreported.is_empty() {
+            self.changed.remove(value);
+        }
+    }
+
+    pub fn take_unreported(&mut self, most: usize) -> Vec<ValueId> {
+        match self.unreported.last_mut() {
+            Some(values) if values.len() > most => values.split_off(values.len() - most),
+            _ => self.unreported.pop().unwrap_or_default(),
+        }
+    }
+
+    pub fn has_arrears(&self) -> bool {
+        self.changed.has_arrears() || !self.unreported.is_empty()
+    }
+
     pub fn has_room_for_a_batch(&self) -> bool {
         self.in_flight.len() < BATCHES_IN_FLIGHT
     }
@@ -105,7 +126,7 @@ impl Account {
 
     /// Entries in every table.
     pub fn len(&self) -> usize {
-        let owed = self.batches_owed as usize + self.covered.len();
+        let owed = self.batches_owed as usize + self.covered.len() + self.unreported.len();
         self.changed.len() + self.uncovered.len() + self.in_flight.len() + owed
     }
 }

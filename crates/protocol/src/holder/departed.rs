@@ -19,15 +19,15 @@ impl Holdings {
     /// What the workers had sent stays held until it is covered.
     pub fn release_handles_of(&mut self, cx: &mut Context, workers: &BTreeSet<u32>) {
         self.departed.in_the_next.extend(workers);
-        self.sweep(cx);
+        self.release_some(cx);
     }
 
-    pub fn is_sweeping(&self) -> bool {
+    pub(super) fn is_releasing(&self) -> bool {
         self.departed.left > 0 || !self.departed.in_the_next.is_empty()
     }
 
-    pub fn sweep(&mut self, cx: &mut Context) {
-        if !self.is_sweeping() {
+    pub(super) fn release_some(&mut self, cx: &mut Context) {
+        if !self.is_releasing() {
             return;
         }
         let Departed { in_this_pass, in_the_next, left } = &mut self.departed;

@@ -14,6 +14,7 @@ mod changed;
 mod departed;
 mod entries;
 mod numbered;
+mod views;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,7 +27,7 @@ use self::account::{Account, Batch, StandIn};
 pub(crate) use self::entries::{Entries, HoldKind};
 pub use self::entries::{Holder, LocalHold};
 use crate::{
-    Flaw, GroupId, Handle, ListUpdate, Message, NodeId, Table, ValueId, View,
+    Flaw, Handle, ListUpdate, Message, NodeId, Table, ValueId,
     collections::{
         ahead::{RUN, read_ahead, run_at},
         dense::DenseTable,
@@ -75,6 +76,11 @@ enum Standing {
     Unlisted,
     Adding,
     Listed,
+}
+
+/// Fewer than a slice, since each value can have many holders.
+fn most_in_a_batch(cx: &Context) -> usize {
+    cx.settings().slice_limit.div_ceil(4)
 }
 
 /// Holding and handing on.
@@ -155,7 +161,7 @@ impl Holdings {
             // It came and went within a window, and the owner never hears of it.
             self.holds.remove(&value);
             let owner = cx.view().owner_of(value).filter(|_| was_changed);
-            owner.into_iter().for_each(|owner| self.account(owner).changed.remove(value));
+            owner.into_iter().for_each(|owner| self.account(owner).forget_change(value));
         } else {
             self.note_change(cx, value, size, was_changed);
         }
@@ -177,7 +183,7 @@ impl Holdings {
     fn note_change(&mut self, cx: &Context, value: ValueId, size: u64, was_changed: bool) {
         let Some(owner) = cx.view().owner_of(value) else { return };
         if !was_changed {
-            self.account(owner).changed.insert(value, cx.settings().slice_limit.div_ceil(4));
+            self.account(owner).changed.insert(value, most_in_a_batch(cx));
         }
         self.note_update(cx, owner, size >= cx.settings().large_size);
     }
@@ -228,6 +234,22 @@ impl Holdings {
         has_own_update
     }
 
+    pub fn is_sweeping(&self, cx: &Context) -> bool {
+        self.is_releasing() || self.owes_itself_a_report(cx)
+    }
+
+    /// Takes one more slice of each long pass.
+    pub fn sweep(&mut self, cx: &mut Context) {
+        self.release_some(cx);
+        if self.owes_itself_a_report(cx) {
+            self.flush(cx, cx.me());
+        }
+    }
+
+    fn owes_itself_a_report(&self, cx: &Context) -> bool {
+        self.accounts.get(&cx.me()).is_some_and(|own| !own.unreported.is_empty())
+    }
+
     pub fn next_hurried_peer(&mut self) -> Option<NodeId> {
         self.hurried.pop_first()
     }
@@ -247,7 +269,7 @@ impl Holdings {
             self.on_acknowledged(cx, from, number, batch);
         }
         if update.acknowledged > 0 {
-            self.note_arrears(from);
+            self.note_arrears(cx, from);
         }
         let mut numbers = update.covered;
         for index in 1..numbers.len() {
@@ -274,30 +296,33 @@ impl Holdings {
         let is_hurried = self.hurried.remove(&to);
         self.full.remove(&to);
         let Some(account) = self.accounts.get_mut(&to) else { return };
-        let (mut update, is_report) = (account.take_replies(), matches!(extent, Extent::Report(_)));
-        match extent {
-            Extent::Paced if !account.has_room_for_a_batch() => {}
+        let (mut update, was_partial) = (account.take_replies(), !account.unreported.is_empty());
+        let is_report = matches!(extent, Extent::Report(_));
+        let (changed, stand_ins) = match extent {
+            Extent::Paced if !account.has_room_for_a_batch() => Default::default(),
             Extent::Paced => {
-                let changed = account.changed.take_oldest();
-                self.fill_batch(to, &mut update, &changed, Vec::new());
+                let mut changed = account.changed.take_oldest();
+                let some = account.take_unreported(most_in_a_batch(cx));
+                changed.extend(some.into_iter().filter(|v| cx.view().owner_of(*v) == Some(to)));
+                (changed, Vec::new())
             }
-            Extent::Everything | Extent::Report(_) => {
-                let changed = account.changed.take_all();
-                let stand_ins = if let Extent::Report(it) = extent { it } else { Vec::new() };
-                self.fill_batch(to, &mut update, &changed, stand_ins);
-            }
-        }
-        self.note_arrears(to);
+            Extent::Everything => (account.changed.take_all(), Vec::new()),
+            Extent::Report(stand_ins) => (account.changed.take_all(), stand_ins),
+        };
+        update.is_partial = !account.unreported.is_empty();
+        self.fill_batch(to, &mut update, &changed, stand_ins);
+        self.note_arrears(cx, to);
         update.hurried = is_hurried && !update.adds.is_empty();
-        if is_report || update != ListUpdate::default() {
+        if is_report || update != (ListUpdate { is_partial: was_partial, ..ListUpdate::default() })
+        {
             cx.tell(to, Message::ListUpdate(update));
         }
     }
 
     /// Changes that were too many for one batch go as fast as the peer acknowledges them.
-    fn note_arrears(&mut self, peer: NodeId) {
+    fn note_arrears(&mut self, cx: &Context, peer: NodeId) {
         let account = self.account(peer);
-        if account.changed.has_arrears() && account.has_room_for_a_batch() {
+        if peer != cx.me() && account.has_arrears() && account.has_room_for_a_batch() {
             self.full.insert(peer);
         }
     }
@@ -352,88 +377,6 @@ impl Holdings {
     }
 }
 
-/// Views.
-impl Holdings {
-    /// Stands in for the expelled (rule 5), lists everything afresh with each new owner, and reports
-    /// to every member if there is a new barrier. A new member gets a report in any case.
-    pub fn install(&mut self, cx: &mut Context, old: &View) {
-        let view = cx.view().clone();
-        let is_barrier = view.barrier > old.barrier;
-        let stand_ins = self.replace_accounts(&view, is_barrier);
-
-        let since = |view: &View, id| view.groups.get(id).map(|group| group.owner_since);
-        let ids = old.groups.keys().chain(view.groups.keys());
-        let moved: BTreeSet<GroupId> =
-            ids.filter(|id| since(old, id) != since(&view, id)).copied().collect();
-        if !moved.is_empty() {
-            let has_moved = |value: &ValueId| moved.contains(&value.group());
-            self.accounts
-                .values_mut()
-                .for_each(|account| account.changed.retain(|v| !has_moved(v)));
-            self.holds
-                .keys_where(|v, _| has_moved(&v))
-                .into_iter()
-                .for_each(|v| self.relist(cx, v));
-        }
-
-        let mut by_owner: BTreeMap<NodeId, Vec<StandIn>> = BTreeMap::new();
-        for stand_in @ StandIn { handle, sender, .. } in stand_ins {
-            match view
-                .owner_of(handle.value)
-                .filter(|_| !handle.is_body && !cx.has(Flaw::NoStandIn))
-            {
-                Some(owner) => by_owner.entry(owner).or_default().push(stand_in),
-                None => self.release(cx, handle, sender, HoldKind::Transit),
-            }
-        }
-        for peer in view.members.keys().filter(|peer| is_barrier || !old.members.contains_key(peer))
-        {
-            self.send_update(cx, *peer, Extent::Report(by_owner.remove(peer).unwrap_or_default()));
-        }
-        assert!(by_owner.is_empty(), "an expulsion raised no barrier");
-    }
-
-    /// Makes the accounts match the members. Returns the stand-ins that the reports must have.
-    fn replace_accounts(&mut self, view: &View, is_barrier: bool) -> Vec<StandIn> {
-        let mut stand_ins = Vec::new();
-        if is_barrier {
-            // Any that are unacknowledged go again, since their owners may have changed.
-            stand_ins.extend(
-                self.accounts.values_mut().flat_map(Account::take_unacknowledged_stand_ins),
-            );
-        }
-        self.hurried.retain(|peer| !view.has_expelled(*peer));
-        self.accounts.retain(|&receiver, account| {
-            let is_expelled = view.has_expelled(receiver);
-            let uncovered = is_expelled.then(|| account.uncovered.iter()).into_iter().flatten();
-            stand_ins.extend(uncovered.map(|(_, &(handle, sender))| StandIn {
-                handle,
-                sender,
-                receiver,
-            }));
-            !is_expelled
-        });
-        view.members.keys().for_each(|member| _ = self.accounts.entry(*member).or_default());
-        stand_ins.sort_unstable();
-        stand_ins
-    }
-
-    /// The value's group has a new owner, or none, so its holders here start again as unlisted.
-    fn relist(&mut self, cx: &Context, value: ValueId) {
-        let hold = self.holds.get_mut(&value).expect("the caller has seen it");
-        hold.entries.forget_told();
-        (hold.standing, hold.batch, hold.is_changed) = (Standing::Unlisted, 0, true);
-        let size = hold.size;
-        if hold.entries.is_empty() {
-            self.holds.remove(&value);
-        } else if cx.view().owner_of(value).is_some() {
-            self.note_change(cx, value, size, false);
-        } else {
-            self.cover_awaiting(cx, value, size);
-        }
-    }
-}
-
 /// Questions.
 impl Holdings {
     pub fn has_handle(&self, holder: Holder, handle: Handle) -> bool {
@@ -481,7 +424,7 @@ impl Holdings {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Change, ClusterId, fixture::*};
+    use crate::{Change, ClusterId, View, fixture::*};
 
     fn holdings_on_c() -> (Holdings, Context) {
         let (mut holdings, mut cx) = (Holdings::default(), context(C));

@@ -50,7 +50,7 @@ impl Keeper {
         }
         let emptied = self.lists.apply(cx, from, view, update);
         emptied.into_iter().for_each(|value| self.free_if_unheld(cx, value));
-        if self.lists.note_report(from, view) {
+        if !update.is_partial && self.lists.note_report(from, view) {
             self.free_all_unheld(cx);
         }
     }

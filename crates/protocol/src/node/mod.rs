@@ -177,7 +177,7 @@ impl Node {
     }
 
     pub fn next_timer(&self) -> Option<Time> {
-        if self.holdings.is_sweeping() || self.keeper.is_sweeping() {
+        if self.holdings.is_sweeping(&self.cx) || self.keeper.is_sweeping() {
             return Some(self.cx.now());
         }
         let timers =

@@ -304,7 +304,7 @@ pub enum Content {
 
 /// All the bookkeeping that one node has for another, in one message a window.
 ///
-/// The first that a node sends in a view is its report for that view.
+/// The first that a node sends in a view is its report for that view, unless it `is_partial`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ListUpdate {
     /// With `deletes` and `stand_ins`, one batch of changes to lists that the receiver owns.
@@ -320,6 +320,8 @@ pub struct ListUpdate {
     pub covered: Vec<u64>,
     /// The batch concerns a large value, so its acknowledgement should not wait.
     pub hurried: bool,
+    /// The sender has yet to finish a long report, so this counts as none.
+    pub is_partial: bool,
 }
 
 /// Serials and workers count from a random start, so they are long, but neighbours share nearly all

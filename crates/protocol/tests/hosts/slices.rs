@@ -92,3 +92,22 @@ fn an_inventory_comes_as_fast_as_it_is_pulled_and_agrees_with_the_frees_meanwhil
     });
     assert_eq!((copies(&hosts, 2), hosts.group(handles[1]).keepers.len()), (kept.len(), 2));
 }
+
+#[test]
+fn a_new_owner_is_told_the_holders_in_slices_and_frees_nothing_before_the_last() {
+    for holder in [1, 2] {
+        let (mut hosts, handles) = hoard();
+        hosts.start(profile(2));
+        hosts.run(seconds(1));
+        hosts.all[2].node_mut().add_worker();
+        hosts.send(0, holder, &handles, Vec::new());
+        hosts.run(seconds(5));
+        hosts.all[0].host.leave();
+        let mut listed = 0;
+        hosts.run_watching(seconds(10), |hosts| {
+            let now = handles.iter().filter(|it| !hosts.holders(1, **it).is_empty()).count();
+            assert!(now - std::mem::replace(&mut listed, now) <= 4 * SLICE);
+        });
+        assert_eq!((listed, copies(&hosts, 1)), (VALUES, VALUES));
+    }
+}

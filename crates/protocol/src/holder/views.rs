@@ -1,0 +1,101 @@
+//! What a new view means for the holders here.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Account, Extent, HoldKind, Holdings, StandIn, Standing, most_in_a_batch};
+use crate::{Flaw, GroupId, NodeId, ValueId, View, context::Context};
+
+impl Holdings {
+    /// Stands in for the expelled (rule 5), lists everything afresh with each new owner, and reports
+    /// to every member if there is a new barrier. A new member gets a report in any case.
+    pub fn install(&mut self, cx: &mut Context, old: &View) {
+        let view = cx.view().clone();
+        let is_barrier = view.barrier > old.barrier;
+        let stand_ins = self.replace_accounts(&view, is_barrier);
+
+        let since = |view: &View, id| view.groups.get(id).map(|group| group.owner_since);
+        let ids = old.groups.keys().chain(view.groups.keys());
+        let moved: BTreeSet<GroupId> =
+            ids.filter(|id| since(old, id) != since(&view, id)).copied().collect();
+        if !moved.is_empty() {
+            let has_moved = |value: &ValueId| moved.contains(&value.group());
+            self.accounts
+                .values_mut()
+                .for_each(|account| account.changed.retain(|v| !has_moved(v)));
+            self.relist(cx, &moved);
+        }
+
+        let mut by_owner: BTreeMap<NodeId, Vec<StandIn>> = BTreeMap::new();
+        for stand_in @ StandIn { handle, sender, .. } in stand_ins {
+            match view
+                .owner_of(handle.value)
+                .filter(|_| !handle.is_body && !cx.has(Flaw::NoStandIn))
+            {
+                Some(owner) => by_owner.entry(owner).or_default().push(stand_in),
+                None => self.release(cx, handle, sender, HoldKind::Transit),
+            }
+        }
+        for peer in view.members.keys().filter(|peer| is_barrier || !old.members.contains_key(peer))
+        {
+            self.send_update(cx, *peer, Extent::Report(by_owner.remove(peer).unwrap_or_default()));
+        }
+        assert!(by_owner.is_empty(), "an expulsion raised no barrier");
+    }
+
+    /// Makes the accounts match the members. Returns the stand-ins that the reports must have.
+    fn replace_accounts(&mut self, view: &View, is_barrier: bool) -> Vec<StandIn> {
+        let mut stand_ins = Vec::new();
+        if is_barrier {
+            // Any that are unacknowledged go again, since their owners may have changed.
+            stand_ins.extend(
+                self.accounts.values_mut().flat_map(Account::take_unacknowledged_stand_ins),
+            );
+        }
+        self.hurried.retain(|peer| !view.has_expelled(*peer));
+        self.accounts.retain(|&receiver, account| {
+            let is_expelled = view.has_expelled(receiver);
+            let uncovered = is_expelled.then(|| account.uncovered.iter()).into_iter().flatten();
+            stand_ins.extend(uncovered.map(|(_, &(handle, sender))| StandIn {
+                handle,
+                sender,
+                receiver,
+            }));
+            !is_expelled
+        });
+        view.members.keys().for_each(|member| _ = self.accounts.entry(*member).or_default());
+        stand_ins.sort_unstable();
+        stand_ins
+    }
+
+    /// These groups have new owners, or none, so their holders here start again as unlisted.
+    fn relist(&mut self, cx: &Context, groups: &BTreeSet<GroupId>) {
+        let mut held = BTreeMap::from_iter(groups.iter().map(|id| (*id, Vec::new())));
+        let mut left = self.holds.len();
+        while let Some((value, hold)) = self.holds.next_in_pass(&mut left) {
+            let Some(values) = held.get_mut(&value.group()) else { continue };
+            hold.entries.forget_told();
+            (hold.standing, hold.batch, hold.is_changed) = (Standing::Unlisted, 0, true);
+            match hold.entries.is_empty() {
+                true => self.holds.remove(&value),
+                false => values.push(value),
+            }
+        }
+        for (id, values) in held {
+            let group = cx.view().groups.get(&id);
+            let owner = group.and_then(|group| group.owner);
+            let taker = owner.filter(|_| group.is_some_and(|group| !group.is_open));
+            if let Some(taker) = taker.filter(|_| values.len() > most_in_a_batch(cx)) {
+                self.account(taker).unreported.push(values);
+                continue;
+            }
+            // The pass can give one twice.
+            for value in BTreeSet::from_iter(values) {
+                let size = self.holds[&value].size;
+                match owner {
+                    Some(_) => self.note_change(cx, value, size, false),
+                    None => self.cover_awaiting(cx, value, size),
+                }
+            }
+        }
+    }
+}

@@ -27,6 +27,11 @@ impl Host {
         self.bookkeeping
     }
 
+    /// How many messages have been queued for this peer.
+    pub fn sent_to(&self, peer: NodeId) -> u64 {
+        self.links.get(&peer).map_or(0, Link::sent)
+    }
+
     /// How many messages this peer has acknowledged.
     pub fn acknowledged_by(&self, peer: NodeId) -> u64 {
         self.links.get(&peer).map_or(0, Link::acknowledged)

@@ -154,6 +154,10 @@ impl Link {
         self.awaits_acknowledgement().then_some(self.acknowledged)
     }
 
+    pub fn sent(&self) -> u64 {
+        self.sent
+    }
+
     pub fn acknowledged(&self) -> u64 {
         self.acknowledged
     }

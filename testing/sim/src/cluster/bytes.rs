@@ -75,7 +75,10 @@ impl Cluster {
         let store = &mut self.process(machine).store;
         if store.get(&value) == Some(&DAMAGED) {
             store.remove(&value);
-            self.word_of_damage.on_found(self.now, machine, value);
+            let host = &self.process(machine).host;
+            let peers = host.node().into_iter().flat_map(|node| node.view().members.keys());
+            let sent = peers.map(|peer| (*peer, host.sent_to(*peer))).collect();
+            self.word_of_damage.on_found(self.now, machine, value, sent);
             self.notices.push_back(Notice::Unreadable { machine, value });
             self.call(machine, |node| node.unreadable(value));
         }

@@ -141,10 +141,7 @@ impl Cluster {
                         println!("{now:.4?} {from} -> {}: {text:.1500}", connection.to);
                     }
                     read += length;
-                    frame
-                        .message
-                        .iter()
-                        .for_each(|it| self.word_of_damage.on_message(now, from, it));
+                    self.word_of_damage.on_frame(now, (from, connection.to), &frame);
                     let process = self.process(machine);
                     let peer = process.peers.entry(from).or_default();
                     if frame.received > peer.acknowledged {

@@ -1,13 +1,17 @@
 //! When damage was found, and when an owner could have known of it.
 
-use moorings_protocol::{Change, GroupId, Message, NodeId, Step, Time, ValueId};
+use moorings_protocol::{Change, GroupId, Message, NodeId, Step, Time, ValueId, wire::Frame};
 use rustc_hash::FxHashMap;
 
-/// Each has the latest time.
+/// How many messages a node had sent to each peer.
+type Sent = FxHashMap<NodeId, u64>;
+
+/// Each has the latest.
 #[derive(Default)]
 pub struct WordOfDamage {
-    found: FxHashMap<(usize, ValueId), Time>,
-    heard_synced: FxHashMap<(NodeId, GroupId), Time>,
+    found: FxHashMap<(usize, ValueId), (Time, Sent)>,
+    /// To whom it went, and its number on that link.
+    heard_synced: FxHashMap<(NodeId, GroupId), (NodeId, u64)>,
     /// Every time, since a later word must not hide an earlier one.
     heard_lacks: FxHashMap<(NodeId, ValueId), Vec<Time>>,
     /// When a promotion in each epoch of a group last left its owner.
@@ -15,14 +19,18 @@ pub struct WordOfDamage {
 }
 
 impl WordOfDamage {
-    pub(super) fn on_found(&mut self, now: Time, machine: usize, value: ValueId) {
-        self.found.insert((machine, value), now);
+    pub(super) fn on_found(&mut self, now: Time, machine: usize, value: ValueId, sent: Sent) {
+        self.found.insert((machine, value), (now, sent));
     }
 
-    pub(super) fn on_message(&mut self, now: Time, from: NodeId, message: &Message) {
-        match *message {
-            Message::Synced(group) => _ = self.heard_synced.insert((from, group), now),
-            Message::Lacks(value) => self.heard_lacks.entry((from, value)).or_default().push(now),
+    pub(super) fn on_frame(&mut self, now: Time, (from, to): (NodeId, NodeId), frame: &Frame) {
+        match frame.message {
+            Some(Message::Synced(group)) => {
+                _ = self.heard_synced.insert((from, group), (to, frame.sent))
+            }
+            Some(Message::Lacks(value)) => {
+                self.heard_lacks.entry((from, value)).or_default().push(now)
+            }
             _ => {}
         }
     }
@@ -35,7 +43,7 @@ impl WordOfDamage {
         }
     }
 
-    /// Whether a follower found its copy bad only after its owner had its `Synced`, and word of that
+    /// Whether a follower found its copy bad only after it had sent its `Synced`, and word of that
     /// had not reached the owner when it last asked for the promotion in that epoch.
     pub fn was_on_its_way(
         &self,
@@ -44,8 +52,9 @@ impl WordOfDamage {
         epoch: u64,
     ) -> bool {
         let Some(&then) = self.promoted.get(&(id.group(), epoch)) else { return false };
-        self.found.get(&(machine, id)).is_some_and(|&found| {
-            self.heard_synced.get(&(node, id.group())).is_some_and(|&synced| synced < found)
+        self.found.get(&(machine, id)).is_some_and(|&(found, ref sent)| {
+            let was_sent = |(to, number): &(NodeId, u64)| Some(number) <= sent.get(to);
+            self.heard_synced.get(&(node, id.group())).is_some_and(was_sent)
                 && !self
                     .heard_lacks
                     .get(&(node, id))

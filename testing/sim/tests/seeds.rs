@@ -142,13 +142,6 @@ fn every_seed_that_ever_failed_passes() {
     assert!(total.faults > 0 && total.cut_short == 0, "{total:?}");
 }
 
-/// Bug 1810.
-#[test]
-#[should_panic(expected = "a minority expelled")]
-fn a_host_survives_a_short_cut_that_follows_its_only_peers_pause() {
-    all_pass(vec![(1076, Options { ambush: true, ..Options::default() })]);
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     let run = || all_pass((0..20).map(|seed| (seed, Options::default())).collect());

@@ -161,8 +161,10 @@ impl Membership {
         let Some(me) = self.me else { return Finding::Outside };
         if let Some((member, standing)) = view.members.get(&me).zip(table.liveness.standing(me)) {
             self.is_draining = member.draining;
-            // Members need some seconds to agree that it is stranded. It knows better when that began.
-            let is_stranded = table.liveness.opinions.stranded.contains(&me);
+            // Members need some seconds to agree that it is stranded. It knows better when that began,
+            // but only by those seconds: before then there may have been nobody to answer it.
+            let is_stranded = table.liveness.opinions.stranded.contains(&me)
+                && standing.silence >= self.settings.timing().long_stranding();
             if !(is_stranded && reach.is_long_unanswered(&self.settings))
                 && self.lease.review(&table.liveness, standing, &self.settings).is_ok()
             {

@@ -86,6 +86,11 @@ impl Timing {
         self.unit * 29
     }
 
+    /// A node that has been stranded for 28 s resigns, if nobody has answered it for 30.
+    pub fn long_stranding(self) -> Duration {
+        self.unit * 28
+    }
+
     /// The leader marks a node after 31.5 s of silence, when its lease has been over for a while.
     pub fn mark(self) -> Duration {
         self.unit * 63 / 2

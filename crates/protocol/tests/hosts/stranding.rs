@@ -241,3 +241,19 @@ fn a_joiner_that_has_yet_to_try_a_stranded_member_does_not_renew_its_lease() {
     hosts.run(seconds(10));
     assert_eq!(hosts.all[1].lease_until, lease);
 }
+
+#[test]
+fn a_host_survives_a_short_cut_that_follows_its_only_peers_pause() {
+    let mut hosts = Hosts::new(2);
+    hosts.paused.insert(1);
+    hosts.send(0, 1, &[], Vec::new());
+    hosts.run(seconds(20));
+    for joiner in 2..5 {
+        hosts.start(profile(joiner));
+        hosts.cut(0, joiner);
+    }
+    hosts.run(seconds(24));
+    hosts.stalled.clear();
+    hosts.run(seconds(5));
+    assert!(hosts.all[0].expulsions == 0 && hosts.has_lease(0));
+}

@@ -357,7 +357,17 @@ impl Trial {
         self.give_up_for_want_of_room()?;
         self.oracle.check_healed(&self.cluster)?;
         self.oracle.check_covered(&self.cluster)?;
+        self.outlast_dead_members()?;
         self.check_groups_are_whole()
+    }
+
+    /// A process whose join landed after its successor's first read is struck by nobody, and may be a
+    /// group's only keeper. The oracle bounds the time to its expulsion.
+    fn outlast_dead_members(&mut self) -> Verdict {
+        while self.cluster.log.view.members.keys().any(|node| !self.cluster.is_alive(*node)) {
+            self.wait_for_calm(self.cluster.now)?;
+        }
+        Ok(())
     }
 
     /// Loads some of the open tickets, ended or not, and fetches what they give.

@@ -1,5 +1,7 @@
 # Several streams for one value
 
+*Stripes now [begin above 4 MiB](shorter-stripes.md).*
+
 ## The problem
 
 With [warm memory](warm-memory.md), a 2 GB exchange took half the CPU and as long as before. One stream is as fast as the one core that seals and sends it,

@@ -19,14 +19,14 @@ def consume(work: Work, address: str) -> None:
             worker.send("producer", ended)
 
 
-def run(work: Work, **aim: str) -> dict:
+def run(work: Work, poll: bool = False, **aim: str) -> dict:
     def exchange(array) -> float:
         with worker.put(array, **aim) as handle:
             worker.send("consumer", handle)
         return worker.recv(timeout=TIMEOUT_S).body
 
     with (
-        moorings.LocalCluster(work.hosts, memory=work.store_bytes) as cluster,
+        moorings.LocalCluster(work.hosts, memory=work.store_bytes, poll=poll) as cluster,
         moorings.connect(cluster.nodes[0].address, name="producer") as worker,
     ):
         far = cluster.nodes[work.consumer_host].address

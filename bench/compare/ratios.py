@@ -13,7 +13,7 @@ from statistics import median
 
 from launch import ROOT, network, run_pair
 
-OURS = {"plain": "moorings", "aimed": "aimed"}
+OURS = {"plain": "moorings", "aimed": "aimed", "polling": "polling"}
 PEERS = ("ray", "mpi")
 UNITS = {"KB": 10, "MB": 20, "GB": 30}
 SOCKET = "one socket"

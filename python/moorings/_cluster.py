@@ -52,7 +52,8 @@ class LocalCluster:
     The other settings are the flags of `moorings node`, such as `expel_after=30` (seconds),
     `carry_limit` (bytes), `window` and `ticket_ttl` (seconds), `encrypt_values=True`, `copies=3`
     and `spill_directory`, which the nodes can share. With `http=True` or a port, the first node
-    serves the cluster's page, at `nodes[0].page`.
+    serves the cluster's page, at `nodes[0].page`. With `poll=True`, the nodes and their waiting
+    workers spin instead of sleeping, which takes two cores for each node.
 
     The cluster stops at the end of a `with` block, on `close`, or when this process ends in any
     way. It leaves no process, socket or shared memory behind. A newer cluster also stops it, if

@@ -144,6 +144,9 @@ def add_options(add: Callable[..., object]) -> None:
     # Off: arrays become secret, but an exchange takes 1.10 to 1.41 times as long. For a network on
     # which others can listen. See journal/tls.md.
     add("--encrypt-values", action="store_true", help="encrypt arrays too, as all else is")
+    # Off: an aimed exchange of 4 KB takes 0.20 ms and not 0.81, but each node takes two cores for
+    # good. For hosts with cores to spare. See journal/polling.md.
+    add("--poll", action="store_true", help="nodes and waiting workers spin, on spare cores")
     add("--expel-after", metavar="SECONDS", help="how long a worker or a node may be silent")
     add("--carry-limit", metavar="SIZE", help="the largest value that travels with its handle")
     # Off: lost tickets end by themselves (nothing to measure), but so do late ones. For when you

@@ -59,7 +59,7 @@ pub struct Options {
     // Gains a log that outlives any loss of hosts; there is nothing to measure. Off, since it needs
     // a machine that is no host. Turn it on for one or three such machines, where there are any.
     /// Only help to keep the cluster's log. An arbiter has no store and no workers.
-    #[arg(long, conflicts_with_all = ["memory", "reserve", "spill_directory"])]
+    #[arg(long, conflicts_with_all = ["memory", "reserve", "spill_directory", "poll"])]
     arbiter: bool,
     /// Found a new cluster at once. For launchers, and never for a restart.
     #[arg(long, hide = true)]
@@ -111,6 +111,14 @@ pub struct Options {
     /// read on the way, but not altered. The same on every host.
     #[arg(long)]
     encrypt_values: bool,
+    // Gains the time that threads take to wake: an aimed exchange of 4 KB took 0.20 ms and not
+    // 0.81, and one of 1 MB 0.94 and not 1.72. At 16 MB it gains little. Off, since the cores belong
+    // to the simulation, and spinners that share one slow each other. Turn it on if each host has
+    // two cores to spare, and one for each worker. See journal/polling.md.
+    /// Spin instead of sleeping, in this node and in its waiting workers. That takes two cores for
+    /// good, and one for each worker during the first second of a wait.
+    #[arg(long)]
+    poll: bool,
     /// How long a worker or a host may be silent. The same on every host.
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
     expel_after: Duration,
@@ -324,6 +332,7 @@ impl Options {
             reserve_bytes: self.reserve.map_or(0, |size| size.0),
             spill_directory: self.spill_directory,
             carry_limit: self.carry_limit.0,
+            polls: self.poll,
             rack: self.rack,
             settings: Settings {
                 expel_after: self.expel_after,

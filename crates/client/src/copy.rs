@@ -1,8 +1,17 @@
 //! Copying a value's bytes into the room that its node has lent.
 
-use std::{collections::BTreeSet, io, sync::Mutex, thread, time::Duration};
+use std::{
+    io,
+    ops::Range,
+    sync::{
+        Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
 
-use moorings_shm::{Piece, Writable, sums};
+use moorings_shm::{Piece, Writable, stripes, sums};
 
 use crate::{
     Error, ErrorKind, Result, Wait,
@@ -11,16 +20,12 @@ use crate::{
 };
 
 /// A large value is copied in pieces, between which the caller can give up.
-const PIECE_BYTES: usize = 4 << 20;
-
-/// Filling fresh pages is slow and spreads well over cores, so each this much earns a thread.
-const BYTES_FOR_A_THREAD: usize = 32 << 20;
-const MAX_COPYING_THREADS: usize = 4;
+const PIECE_BYTES: usize = stripes::UNIT_BYTES;
 
 pub(crate) type Room = Writable<Loan>;
 
-/// Is told, in order, how many bytes from the start are in place. The last may come with the sums.
-type OnProgress<'a> = &'a (dyn Fn(usize, Vec<u64>) + Sync);
+/// Is told, in order, what is in place from the start of a stripe. The last may come with the sums.
+type OnProgress<'a> = &'a (dyn Fn(Range<u64>, Vec<u64>) + Sync);
 
 pub(crate) fn total_len(parts: &[&[u8]]) -> u64 {
     parts.iter().map(|part| part.len() as u64).sum()
@@ -34,7 +39,7 @@ pub(crate) fn copy_in(
 ) -> Result<()> {
     let len = total_len(parts) as usize;
     let (whole, loan) = room.whole();
-    if len > PIECE_BYTES {
+    if len > stripes::LONGEST_UNCUT_BYTES {
         let on_progress = on_progress.unwrap_or(&|_, _| ());
         return copy_in_pieces(whole, &loan.session, parts, wait, on_progress);
     }
@@ -42,11 +47,11 @@ pub(crate) fn copy_in(
     let on_written = |so_far: &[u8]| {
         let Some(on_progress) = on_progress else { return };
         if so_far.len() < len {
-            on_progress(so_far.len(), Vec::new());
+            on_progress(0..so_far.len() as u64, Vec::new());
         }
         running.catch_up(so_far);
         if so_far.len() == len {
-            on_progress(len, running.sums());
+            on_progress(0..len as u64, running.sums());
         }
     };
     whole.write(parts, on_written).map_err(no_memory)
@@ -60,14 +65,21 @@ fn copy_in_pieces(
     on_progress: OnProgress,
 ) -> Result<()> {
     let len = total_len(parts) as usize;
-    let pieces = cut_into_pieces(parts);
-    let unstarted = Mutex::new(whole.split(PIECE_BYTES).zip(&pieces).enumerate());
+    let (pieces, per_stripe) = (cut_into_pieces(parts), stripes::len_for(len) / PIECE_BYTES);
+    let mut in_turn = Vec::from_iter(whole.split(PIECE_BYTES).zip(&pieces).enumerate());
+    // All the stripes grow together, however few threads there are, so each connection has work.
+    in_turn.sort_by_key(|(index, _)| index % per_stripe);
+    let unstarted = Mutex::new(in_turn.into_iter());
     let next = || unstarted.lock().expect("copying does not panic").next();
-    let unfinished = Mutex::new((0..pieces.len()).collect::<BTreeSet<_>>());
-    let finish = |index| {
-        let mut unfinished = unfinished.lock().expect("copying does not panic");
-        unfinished.remove(&index);
-        on_progress(unfinished.first().map_or(len, |first| first * PIECE_BYTES), Vec::new());
+    let progress = Mutex::new(Progress::new(len));
+    let note = |index, written| {
+        let mut progress = progress.lock().expect("copying does not panic");
+        on_progress(progress.note(index, written), Vec::new());
+    };
+    let write = |index, place: Piece, piece: &[&[u8]]| match index % per_stripe {
+        // A connection is waiting for these bytes. After them the copy stays ahead of it.
+        0 => place.write(piece, |so_far| note(index, so_far.len())),
+        _ => place.write_uncached(piece).map(|()| note(index, total_len(piece) as usize)),
     };
     let copy = |between_pieces: &mut dyn FnMut() -> Result<()>| loop {
         let Some((index, (place, piece))) = next() else { return Ok(()) };
@@ -75,14 +87,13 @@ fn copy_in_pieces(
         // Nor may a child that was forked between pieces go on, since the room is not kept for it.
         between_pieces()
             .and_then(|()| session.check())
-            .and_then(|()| place.write_uncached(piece).map_err(no_memory))
+            .and_then(|()| write(index, place, piece).map_err(no_memory))
             .inspect_err(|_| while next().is_some() {})?;
-        finish(index);
     };
     thread::scope(|scope| {
         // A thread that can't be started just leaves more for the others.
         let start = |_| thread::Builder::new().spawn_scoped(scope, || copy(&mut || Ok(()))).ok();
-        let others: Vec<_> = (1..threads_for(len)).filter_map(start).collect();
+        let others: Vec<_> = (1..stripes::of(len).len().min(cores())).filter_map(start).collect();
         // Asking may take long, as for Python's lock, while the backup waits for the bytes.
         let mut timer = wait.with_grace().without_interruptions().start();
         copy(&mut || {
@@ -93,10 +104,42 @@ fn copy_in_pieces(
     })
 }
 
-fn threads_for(len: usize) -> usize {
-    match (len / BYTES_FOR_A_THREAD).min(MAX_COPYING_THREADS) {
-        0 | 1 => 1,
-        wanted => wanted.min(thread::available_parallelism().map_or(1, usize::from)),
+/// Finding out reads several files, which would hold up every copy.
+fn cores() -> usize {
+    static CORES: AtomicUsize = AtomicUsize::new(0);
+    if CORES.load(Relaxed) == 0 {
+        CORES.store(thread::available_parallelism().map_or(1, usize::from), Relaxed);
+    }
+    CORES.load(Relaxed)
+}
+
+/// Pieces are finished in any order, and a stripe counts only up to its first gap.
+struct Progress {
+    stripe_len: usize,
+    of_pieces: Vec<usize>,
+    of_stripes: Vec<Range<usize>>,
+}
+
+impl Progress {
+    fn new(len: usize) -> Self {
+        Self {
+            stripe_len: stripes::len_for(len),
+            of_pieces: vec![0; len.div_ceil(PIECE_BYTES)],
+            of_stripes: stripes::of(len).map(|stripe| stripe.start..stripe.start).collect(),
+        }
+    }
+
+    /// Gives what is in place of that piece's stripe.
+    fn note(&mut self, piece: usize, written: usize) -> Range<u64> {
+        self.of_pieces[piece] = written;
+        let stripe = &mut self.of_stripes[piece * PIECE_BYTES / self.stripe_len];
+        while stripe.end - stripe.start < self.stripe_len
+            && let Some(&written) = self.of_pieces.get(stripe.end / PIECE_BYTES)
+            && written > stripe.end % PIECE_BYTES
+        {
+            stripe.end += written - stripe.end % PIECE_BYTES;
+        }
+        stripe.start as u64..stripe.end as u64
     }
 }
 
@@ -123,4 +166,22 @@ pub(crate) fn no_memory(error: io::Error) -> Error {
         check that this host and this job have as much memory as the node was told to use"
     );
     Error::new(ErrorKind::StoreFull, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stripe_is_reported_up_to_its_first_gap_and_never_into_the_next() {
+        let len = 23 * PIECE_BYTES + 5;
+        let (mut progress, piece) = (Progress::new(len), PIECE_BYTES as u64);
+        let each = stripes::len_for(len) / PIECE_BYTES;
+        assert_eq!(progress.note(each, 7), each as u64 * piece..each as u64 * piece + 7);
+        (1..each).for_each(|index| assert_eq!(progress.note(index, PIECE_BYTES), 0..0));
+        assert_eq!(progress.note(0, 9), 0..9);
+        assert_eq!(progress.note(0, PIECE_BYTES), 0..each as u64 * piece);
+        (each..23).for_each(|index| _ = progress.note(index, PIECE_BYTES));
+        assert_eq!(progress.note(23, 5), (24 - each) as u64 * piece..len as u64);
+    }
 }

@@ -166,7 +166,7 @@ impl Worker {
             session.start_two(|put| Ok(Call::AllocateAndPut { len, put, site, to }))?;
         let mut room = self.await_room(allocating.spin(len), len, wait)?;
         let pin = room.pin().id();
-        let tell = |len, sums| session.tell(&Request::Written { pin, len: len as u64, sums }, true);
+        let tell = |bytes, sums| session.tell(&Request::Written { pin, bytes, sums }, true);
         allow_in_clear_if_array(self.session(), room.pin().id(), value.meta);
         copy_in(&mut room, value.parts, wait, Some(&tell))?;
         Ok((Place::Store { _room: room }, saving.spin(len)))

@@ -10,6 +10,8 @@ use std::{
     },
     process::{Command, Stdio},
     sync::{Arc, mpsc},
+    thread,
+    time::Duration,
 };
 
 use mio::{Events, Poll};
@@ -39,6 +41,7 @@ pub struct Daemon {
     doorbell: Doorbell,
     listener: Listener,
     store: Store,
+    polls: bool,
 }
 
 impl Daemon {
@@ -80,7 +83,11 @@ impl Daemon {
             log,
             poller,
         )?;
-        Ok(Self { dispatcher, transport, poll, inbox, inputs, doorbell, listener, store })
+        let polls = config.polls;
+        if polls {
+            transport.stay_awake();
+        }
+        Ok(Self { dispatcher, transport, poll, inbox, inputs, doorbell, listener, store, polls })
     }
 
     /// Starts the process that frees this node's memory after its end. Given these arguments, this
@@ -118,7 +125,11 @@ impl Daemon {
     fn take_turns(&mut self, announce: impl Fn(String, SocketAddr, Stage)) -> io::Result<()> {
         let mut events = Events::with_capacity(MOST_EVENTS);
         while self.dispatcher.is_running() {
-            self.await_work(&mut events)?;
+            match if self.polls { self.spin(&mut events) } else { self.await_work(&mut events) } {
+                // A process that has been stopped and continued finds its wait interrupted.
+                Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+                _ => {}
+            }
             self.dispatcher.take_turn(&events, &self.inputs);
             while let Some((node, stage)) = self.dispatcher.take_stage() {
                 announce(node.to_string(), self.transport.local_addr(), stage);
@@ -137,7 +148,18 @@ impl Daemon {
         }
         let outcome = self.poll.poll(events, Some(rest.min(READ_AWAKE_TIME_EVERY)));
         self.doorbell.disarm();
-        // A process that has been stopped and continued finds its wait interrupted.
-        outcome.or_else(|e| if e.kind() == io::ErrorKind::Interrupted { Ok(()) } else { Err(e) })
+        outcome
+    }
+
+    /// The doorbell stays unarmed, so no worker rings it.
+    fn spin(&mut self, events: &mut Events) -> io::Result<()> {
+        let wake = self.dispatcher.wakes_for();
+        loop {
+            self.poll.poll(events, Some(Duration::ZERO))?;
+            if !events.is_empty() || self.dispatcher.next_turn(wake) <= awake_time() {
+                return Ok(());
+            }
+            thread::yield_now();
+        }
     }
 }

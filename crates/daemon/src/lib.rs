@@ -64,6 +64,8 @@ pub struct Config {
     pub spill_directory: Option<PathBuf>,
     /// After a whole fetch, a value up to this size travels with its handle.
     pub carry_limit: u64,
+    /// The loop, a thread for short transfers, and workers that wait all spin instead of sleeping.
+    pub polls: bool,
     pub rack: Option<String>,
     pub settings: Settings,
 }

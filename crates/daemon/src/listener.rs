@@ -56,6 +56,7 @@ struct Porter {
     settings: Settings,
     carry_limit: u64,
     mailbox_bytes: u64,
+    polls: bool,
     /// The arena and the doorbell, which every worker gets after its own. An arbiter has none.
     descriptors: Vec<OwnedFd>,
 }
@@ -83,6 +84,7 @@ impl Listener {
             log,
             settings: config.settings.clone(),
             carry_limit: config.carry_limit,
+            polls: config.polls,
             mailbox_bytes: mailbox_body_bytes(config.memory_bytes),
             descriptors: descriptors.collect::<io::Result<_>>()?,
         });
@@ -215,9 +217,9 @@ impl Porter {
     fn welcome(&self, stream: &UnixStream, newcomer: Newcomer, claim: u64) -> io::Result<()> {
         let Newcomer { cluster, worker, marks, descriptors } = newcomer;
         let heartbeat = LONGEST_HEARTBEAT.min(self.settings.heartbeat());
-        let Self { carry_limit, mailbox_bytes, .. } = *self;
+        let Self { carry_limit, mailbox_bytes, polls, .. } = *self;
         let welcome =
-            Welcome { cluster, worker, claim, carry_limit, mailbox_bytes, heartbeat, marks };
+            Welcome { cluster, worker, claim, carry_limit, mailbox_bytes, heartbeat, marks, polls };
         let descriptors: Vec<_> =
             descriptors.iter().chain(&self.descriptors).map(AsFd::as_fd).collect();
         socket::send(stream, &framed(&Ok::<_, Failure>(welcome)), &descriptors).map(drop)

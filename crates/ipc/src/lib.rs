@@ -123,6 +123,8 @@ pub struct Welcome {
     pub heartbeat: Duration,
     /// The numbers of its marks. It takes the first before it takes any pin.
     pub marks: Range<u64>,
+    /// The node spins instead of sleeping, and so should the worker.
+    pub polls: bool,
 }
 
 /// A stretch of the arena that stays as it is until the worker unpins it or its process ends.
@@ -155,11 +157,11 @@ pub enum Request<'a> {
     Drop(Handle),
     /// Makes one more handle like this one.
     Duplicate(Handle),
-    /// Only the first `len` bytes of this allocation are written so far. Saying so lets a put start,
-    /// and its backup follow, while the worker is still copying.
+    /// These bytes of this allocation are written, from the start of a stripe. Saying so lets a put
+    /// start, and its backup follow, while the worker is still copying.
     Written {
         pin: u64,
-        len: u64,
+        bytes: Range<u64>,
         /// With the last, the checksum of each chunk. Otherwise none.
         sums: Vec<u64>,
     },

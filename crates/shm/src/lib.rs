@@ -22,6 +22,7 @@ mod ring;
 mod session;
 pub mod socket;
 pub mod store;
+pub mod stripes;
 pub mod sums;
 mod sync;
 mod uncached;

@@ -18,7 +18,7 @@ use tokio::{
 use crate::{
     Event, Shared, control, dial_back, forward,
     handshake::{self, Failure, Purpose},
-    path, question, serve,
+    path, question, server,
 };
 
 /// Connections that have not yet proved themselves. Beyond this the oldest is closed, but one that
@@ -88,25 +88,10 @@ async fn admit(
         }
         Purpose::Bulk(lane) => {
             let pool = membership.pool(greeting.from);
-            let runtime = shared.runtime(lane).clone();
-            let Ok(channel) = ({
-                let _context = runtime.enter();
-                session.into_channel().move_here()
-            }) else {
-                return;
-            };
-            runtime.spawn(async move {
-                let serve = serve::run(&shared, channel, greeting.from, lane, &pool);
-                if let Some(Err(error)) = pool.closed.run_until_cancelled(serve).await {
-                    shared.complaints.make_if_garbled(greeting.from, &error);
-                }
-            });
+            server::start(shared, session.into_channel(), greeting.from, lane, pool);
         }
         Purpose::Reversed(lane) => {
-            let _context = shared.runtime(lane).enter();
-            if let Ok(channel) = session.into_channel().move_here() {
-                membership.pool(greeting.from).take_reversed(lane, channel);
-            }
+            membership.pool(greeting.from).take_reversed(lane, session.into_channel());
         }
         Purpose::Question => {
             tokio::spawn(question::answer(shared, session.into_channel()));

@@ -10,14 +10,18 @@
 use std::{
     cell::Cell,
     io::{self, IoSlice, IoSliceMut},
+    mem::replace,
+    net,
+    os::fd::{AsFd, BorrowedFd},
 };
 
-use rustix::net::RecvFlags;
-use serde::{Serialize, de::DeserializeOwned};
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, Interest},
-    net::TcpStream,
+use rustix::{
+    io::{Errno, read, readv, writev},
+    net::RecvFlags,
 };
+use serde::{Serialize, de::DeserializeOwned};
+use socket2::SockRef;
+use tokio::{io::Interest, net::TcpStream};
 
 use crate::{
     seal::{Seals, TAG_BYTES, Tag},
@@ -41,8 +45,61 @@ pub enum Cover {
     Clear,
 }
 
+/// A socket that belongs to no runtime until it has to be waited for. So any thread can take what has
+/// arrived, and bytes that nobody waits for wake nobody.
+enum Socket {
+    Unwatched(net::TcpStream),
+    Watched(TcpStream),
+    /// It was lost between those two.
+    Broken,
+}
+
+impl Socket {
+    fn fd(&self) -> io::Result<BorrowedFd<'_>> {
+        match self {
+            Self::Unwatched(stream) => Ok(stream.as_fd()),
+            Self::Watched(stream) => Ok(stream.as_fd()),
+            Self::Broken => Err(io::ErrorKind::NotConnected.into()),
+        }
+    }
+
+    fn unwatch(&mut self) {
+        *self = match replace(self, Self::Broken) {
+            Self::Watched(stream) => stream.into_std().map_or(Self::Broken, Self::Unwatched),
+            other => other,
+        };
+    }
+
+    fn into_watched(self) -> io::Result<TcpStream> {
+        match self {
+            Self::Unwatched(stream) => TcpStream::from_std(stream),
+            Self::Watched(stream) => Ok(stream),
+            Self::Broken => Err(io::ErrorKind::NotConnected.into()),
+        }
+    }
+
+    async fn when_ready(
+        &mut self,
+        interest: Interest,
+        mut call: impl FnMut(BorrowedFd) -> Result<usize, Errno>,
+    ) -> io::Result<usize> {
+        loop {
+            if let Self::Watched(stream) = self {
+                return stream.async_io(interest, || Ok(call(stream.as_fd())?)).await;
+            }
+            tokio::task::coop::consume_budget().await;
+            match call(self.fd()?) {
+                Err(Errno::AGAIN) => {
+                    *self = Self::Watched(replace(self, Self::Broken).into_watched()?)
+                }
+                outcome => return Ok(outcome?),
+            }
+        }
+    }
+}
+
 pub struct Channel {
-    socket: TcpStream,
+    socket: Socket,
     sending: Seals,
     receiving: Seals,
     /// Frames that go with the next write.
@@ -58,6 +115,8 @@ pub struct Channel {
 impl Channel {
     /// The other end has the same two secrets, the other way round.
     pub fn new(socket: TcpStream, sending: [u8; 32], receiving: [u8; 32]) -> Self {
+        let mut socket = Socket::Watched(socket);
+        socket.unwatch();
         Self {
             socket,
             sending: Seals::new(sending),
@@ -70,14 +129,22 @@ impl Channel {
         }
     }
 
-    /// Makes the caller's runtime watch the socket, in place of the one that has so far.
-    pub fn move_here(self) -> io::Result<Self> {
-        Ok(Self { socket: TcpStream::from_std(self.socket.into_std()?)?, ..self })
+    /// For a channel that will lie idle, or move to another thread. Whoever next waits for it watches it.
+    pub fn unwatch(&mut self) {
+        self.socket.unwatch();
+    }
+
+    /// Makes writing go at the network's pace. Otherwise a whole stripe could vanish into the socket,
+    /// and its source would take a slow puller for quick, and itself for idle.
+    pub fn limit_unsent(&self) {
+        if let Ok(socket) = self.socket.fd() {
+            _ = SockRef::from(&socket).set_tcp_notsent_lowat(MOST_PIECE_BYTES as u32);
+        }
     }
 
     /// The socket, and the seals for sending and for receiving. Only for a channel that is still unused.
-    pub fn into_parts(self) -> (TcpStream, Seals, Seals) {
-        (self.socket, self.sending, self.receiving)
+    pub fn into_parts(self) -> io::Result<(TcpStream, Seals, Seals)> {
+        Ok((self.socket.into_watched()?, self.sending, self.receiving))
     }
 
     /// Saves a frame a packet of its own. It goes with whatever is sent next.
@@ -111,7 +178,8 @@ impl Channel {
     async fn write(&mut self, bytes: &[u8], tag: &[u8]) -> io::Result<()> {
         let mut parts = &mut [&self.queued, bytes, tag].map(IoSlice::new)[..];
         while !parts.is_empty() {
-            match within(STALL_LIMIT, self.socket.write_vectored(parts)).await? {
+            let writing = self.socket.when_ready(Interest::WRITABLE, |to| writev(to, parts));
+            match within(STALL_LIMIT, writing).await? {
                 0 => return Err(io::ErrorKind::WriteZero.into()),
                 count => IoSlice::advance_slices(&mut parts, count),
             }
@@ -123,8 +191,9 @@ impl Channel {
     /// Nothing is lost if this is cancelled.
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         while self.frame_len < FRAME_BYTES {
-            self.frame_len +=
-                not_ended(self.socket.read(&mut self.frame[self.frame_len..]).await?)?;
+            let rest = &mut self.frame[self.frame_len..];
+            let reading = self.socket.when_ready(Interest::READABLE, |from| read(from, &mut *rest));
+            self.frame_len += not_ended(reading.await?)?;
         }
         self.frame_len = 0;
         let (message, tag) = self.frame.split_last_chunk_mut().expect("a frame ends in a tag");
@@ -146,8 +215,8 @@ impl Channel {
             IoSliceMut::new(&mut self.tag[self.piece_len - before..]),
             IoSliceMut::new(if frame_follows { &mut self.frame } else { &mut [] }),
         ];
-        let read = || Ok(rustix::io::readv(&self.socket, &mut parts)?);
-        self.piece_len += not_ended(self.socket.async_io(Interest::READABLE, read).await?)?;
+        let read = |from: BorrowedFd| readv(from, &mut parts);
+        self.piece_len += not_ended(self.socket.when_ready(Interest::READABLE, read).await?)?;
         let Some(beyond) = self.piece_len.checked_sub(len + TAG_BYTES) else { return Ok(false) };
         (self.piece_len, self.frame_len) = (0, beyond);
         match cover {
@@ -162,8 +231,9 @@ impl Channel {
         while rest > 0 {
             let part = &mut unused.spare_capacity_mut()[..rest.min(64 << 10)];
             // With this flag TCP copies nothing.
-            let skip = || Ok(rustix::net::recv(&self.socket, &mut *part, RecvFlags::TRUNC)?.1);
-            rest -= not_ended(self.socket.async_io(Interest::READABLE, skip).await?)?;
+            let skip =
+                |from: BorrowedFd| Ok(rustix::net::recv(from, &mut *part, RecvFlags::TRUNC)?.1);
+            rest -= not_ended(self.socket.when_ready(Interest::READABLE, skip).await?)?;
         }
         self.receiving.skip();
         Ok(())
@@ -172,10 +242,10 @@ impl Channel {
     /// For a channel on which nothing is expected. Returns whether it had to. Merely closing would
     /// leave the bytes for the core that sent them to free with its next packet.
     pub fn disconnect_unless_empty(&self) -> bool {
-        let outcome = self.socket.try_read(&mut [0]);
-        let is_empty = outcome.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
+        let Ok(socket) = self.socket.fd() else { return true };
+        let is_empty = read(socket, &mut [0]) == Err(Errno::AGAIN);
         if !is_empty {
-            _ = rustix::net::connect_unspec(&self.socket);
+            _ = rustix::net::connect_unspec(socket);
         }
         !is_empty
     }

@@ -148,9 +148,7 @@ pub async fn answer(shared: Arc<Shared>, channel: Channel) {
         (shared.control.callers.fetch_add(1, Relaxed), Outbox::new());
     let route = Route::Caller(number);
     lock(&shared.control.outboxes).insert(route.clone(), outbox);
-    if let Ok(channel) = channel.move_here() {
-        exchange(&shared, channel, &route, None, &mut queue).await;
-    }
+    exchange(&shared, channel, &route, None, &mut queue).await;
     lock(&shared.control.outboxes).remove(&route);
 }
 
@@ -207,7 +205,9 @@ async fn exchange(
     first: Option<Packet>,
     queue: &mut Queue,
 ) {
-    let (mut socket, sending, receiving) = channel.into_parts();
+    let Ok((mut socket, sending, receiving)) = channel.into_parts() else {
+        return (shared.on_event)(Event::Control(ControlEvent::HungUp(route.clone())));
+    };
     _ = sockopt::set_tcp_user_timeout(&socket, ACKNOWLEDGED_WITHIN_MS);
     let (reader, writer) = socket.split();
     let outcome = tokio::select! {

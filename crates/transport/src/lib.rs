@@ -17,6 +17,7 @@ mod ahead;
 mod channel;
 mod congestion;
 mod control;
+mod crew;
 mod dial_back;
 mod forward;
 mod handshake;
@@ -30,6 +31,7 @@ mod question;
 mod reversal;
 mod seal;
 mod serve;
+mod server;
 mod slab;
 mod socket;
 mod spilled;
@@ -68,6 +70,7 @@ pub use crate::{
     question::Answerer,
 };
 use crate::{
+    crew::Crew,
     forward::Forwarded,
     handshake::{Complaints, Purpose},
     line::{LEAST_PASSED_ON_BYTES, Lines},
@@ -153,7 +156,7 @@ pub enum Event {
 /// No method waits for the network. Dropping it closes everything but the links that it gave out.
 pub struct Transport {
     shared: Arc<Shared>,
-    _threads: [Threads; 3],
+    _threads: [Threads; 2],
     next_pull: AtomicU64,
 }
 
@@ -162,13 +165,14 @@ struct Shared {
     local_addr: SocketAddr,
     endpoint: moorings_tls::Endpoint,
     encrypts_values: bool,
-    /// Runs short transfers. With two threads, a host can send one while it receives another.
-    /// Its blocking threads look up hosts' names.
+    /// The threads that run transfers, for each lane.
+    crews: [Crew; 2],
+    /// The first of the short lane's.
     short_runtime: runtime::Handle,
-    /// Runs all that could keep a short transfer waiting: long ones, new callers and questions.
+    /// Runs all else that could keep a short transfer waiting: new callers, detours and questions.
     /// Its blocking threads read the disk, so one that hangs holds up no dial.
     long_runtime: runtime::Handle,
-    /// One thread, so that no transfer can hold up the log.
+    /// One thread, so that no transfer can hold up the log. Its blocking threads look up hosts' names.
     control_runtime: runtime::Handle,
     control: control::Connections,
     on_event: Box<dyn Fn(Event) + Send + Sync>,
@@ -188,20 +192,28 @@ struct Shared {
     complaints: Complaints,
 }
 
-type Stripes = Vec<watch::Receiver<Prefix>>;
+/// What is in place of each stripe of a value, in order.
+pub type Stripes = Vec<watch::Receiver<Prefix>>;
+
+fn stripe_at(
+    stripes: &[watch::Receiver<Prefix>],
+    offset: usize,
+) -> Option<watch::Receiver<Prefix>> {
+    stripes.iter().rfind(|stripe| stripe.borrow().range().start <= offset).cloned()
+}
 
 /// A value's bytes, as peers can pull them.
 #[derive(Clone)]
 enum Published {
     Whole(Blob),
-    Growing(watch::Receiver<Prefix>),
+    Growing(Box<[watch::Receiver<Prefix>]>),
 }
 
 impl Published {
-    fn watch(&self) -> watch::Receiver<Prefix> {
+    fn watch(&self, offset: usize) -> Option<watch::Receiver<Prefix>> {
         match self {
-            Self::Whole(blob) => watch::channel(blob.prefix(blob.len())).1,
-            Self::Growing(written) => written.clone(),
+            Self::Whole(blob) => Some(watch::channel(blob.prefix(blob.len())).1),
+            Self::Growing(written) => stripe_at(written, offset),
         }
     }
 }
@@ -211,11 +223,8 @@ impl Shared {
         lock(&self.membership).clone()
     }
 
-    fn runtime(&self, lane: Lane) -> &runtime::Handle {
-        match lane {
-            Lane::Short => &self.short_runtime,
-            Lane::Long => &self.long_runtime,
-        }
+    fn crew(&self, lane: Lane) -> &Crew {
+        &self.crews[lane as usize]
     }
 
     fn warm(self: &Arc<Self>, peer: Peer) {
@@ -238,8 +247,9 @@ impl Transport {
     ) -> io::Result<Self> {
         // Enough to send one value's stripes while another's arrive. Idle threads only sleep.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let (short, long) =
-            (Threads::start("transport", 2)?, Threads::start("transport-long", cores.clamp(2, 8))?);
+        let most = cores.clamp(2, 8);
+        let crews = [Crew::start("transport", most)?, Crew::start("transport-long", most)?];
+        let long = Threads::start("transport-rest", cores.clamp(2, 4))?;
         let control = Threads::start("transport-log", 1)?;
         let listener = {
             let _context = long.handle.enter();
@@ -249,7 +259,8 @@ impl Transport {
             local_addr: listener.local_addr()?,
             endpoint: handshake::endpoint(&config.secret),
             encrypts_values: config.encrypts_values,
-            short_runtime: short.handle.clone(),
+            short_runtime: crews[Lane::Short as usize].first().clone(),
+            crews,
             long_runtime: long.handle.clone(),
             control_runtime: control.handle.clone(),
             control: control::Connections::default(),
@@ -268,7 +279,12 @@ impl Transport {
         });
         long.handle.spawn(accept::run(shared.clone(), listener));
         long.handle.spawn(peers::sweep_pools(shared.clone()));
-        Ok(Self { shared, _threads: [short, long, control], next_pull: AtomicU64::default() })
+        Ok(Self { shared, _threads: [long, control], next_pull: AtomicU64::default() })
+    }
+
+    /// Has the first thread for short transfers spin from now on.
+    pub fn stay_awake(&self) {
+        self.shared.crew(Lane::Short).stay_awake();
     }
 
     pub fn local_addr(&self) -> SocketAddr {
@@ -315,8 +331,10 @@ impl Transport {
     }
 
     /// The same while it is still being written. Pulls follow the writer, and fail if it gives up.
-    pub fn publish_growing(&self, value: ValueId, written: watch::Receiver<Prefix>) {
-        let _replaced = lock(&self.shared.published).insert(value, Published::Growing(written));
+    /// In the end, each stripe must show the whole value.
+    pub fn publish_growing(&self, value: ValueId, written: Stripes) {
+        let _replaced =
+            lock(&self.shared.published).insert(value, Published::Growing(written.into()));
     }
 
     /// Stops new pulls of `value`. One that has begun keeps the blob until it ends or stalls.
@@ -337,7 +355,7 @@ impl Transport {
     /// Returns whether it has begun, which it does not while too many such bytes are thrown away.
     pub fn send_ahead(&self, value: ValueId, to: NodeId) -> bool {
         let is_short = |len| len > 0 && Lane::for_len(len) == Lane::Short;
-        let here = lock(&self.shared.published).get(&value).map(Published::watch);
+        let here = lock(&self.shared.published).get(&value).and_then(|it| it.watch(0));
         (here.filter(|here| is_short(here.borrow().whole_len())).zip(self.shared.membership()))
             .is_some_and(|(here, membership)| lock(&membership.pool(to).ahead).offer(value, here))
     }
@@ -456,7 +474,7 @@ impl Transport {
     /// Opens a connection on which that peer can pull from this node.
     pub fn dial_puller(&self, puller: Peer, lane: Lane) {
         let Some(membership) = self.shared.membership() else { return };
-        self.shared.runtime(lane).spawn(reversal::make(
+        self.shared.long_runtime.spawn(reversal::make(
             self.shared.clone(),
             membership,
             puller,
@@ -554,6 +572,12 @@ impl Transport {
             let ask = |peer| question::ask(&shared, peer, &question, timeout);
             done(futures_util::future::join_all(peers.iter().map(ask)).await);
         });
+    }
+}
+
+impl Drop for Transport {
+    fn drop(&mut self) {
+        self.shared.crews.iter().for_each(Crew::stop);
     }
 }
 

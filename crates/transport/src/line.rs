@@ -18,31 +18,28 @@ use crate::{PullId, lock, wire::CHUNK_BYTES};
 pub const LEAST_PASSED_ON_BYTES: u64 = 256 << 10;
 /// A chain uses each link once, but each host in it adds one chunk's time. Shorter values are
 /// better off in a binary tree.
-pub const LEAST_CHAINED_BYTES: u64 = 32 * CHUNK_BYTES as u64;
+const LEAST_CHAINED_BYTES: u64 = 32 * CHUNK_BYTES as u64;
 /// A short value is in the socket's buffer long before it has left the host.
 const LINGER: Duration = Duration::from_millis(20);
 
 /// How long the host ahead may be silent. Leaving a chain halves a keeper's speed for the rest of a
 /// long transfer, so a lost packet (200 ms or more) or a busy host must not be reason enough.
-pub fn patience(len: u64) -> Duration {
-    Duration::from_millis(if len >= LEAST_CHAINED_BYTES { 1000 } else { 250 })
+pub fn patience(whole_len: u64) -> Duration {
+    Duration::from_millis(if whole_len >= LEAST_CHAINED_BYTES { 1000 } else { 250 })
 }
 
 /// A host that gets no chunk for this long stops keeping others waiting. They may reach a source
 /// that it can't.
-pub fn longest_wait_for_chunk(len: u64) -> Duration {
-    patience(len) * 4
+pub fn longest_wait_for_chunk(whole_len: u64) -> Duration {
+    patience(whole_len) * 4
 }
-
-/// A value, and where one of its stripes starts.
-pub type Stripe = (ValueId, u64);
 
 pub type Place = (NodeId, PullId);
 
 #[derive(Default)]
-pub struct Lines(Mutex<HashMap<Stripe, Line>>);
+pub struct Lines(Mutex<HashMap<ValueId, Line>>);
 
-/// It lasts while the source is busy with its head.
+/// It lasts while the source is busy with any stripe of its head.
 struct Line {
     places: Vec<Place>,
     followers_each: usize,
@@ -62,17 +59,17 @@ pub enum Turn<'a> {
 }
 
 /// Keeps the line open.
-pub struct Serving<'a>(&'a Lines, Stripe);
+pub struct Serving<'a>(&'a Lines, ValueId);
 
 impl Lines {
-    pub fn join(&self, stripe: Stripe, len: u64, place: Place) -> Turn<'_> {
+    pub fn join(&self, value: ValueId, whole_len: u64, place: Place) -> Turn<'_> {
         let now = Instant::now();
         let mut lines = lock(&self.0);
         lines.retain(|_, line| line.being_served > 0 || now < line.served_at + LINGER);
-        let followers_each = if len >= LEAST_CHAINED_BYTES { 1 } else { 2 };
+        let followers_each = if whole_len >= LEAST_CHAINED_BYTES { 1 } else { 2 };
         let new = || Line { places: Vec::new(), followers_each, being_served: 0, served_at: now };
-        let line = lines.entry(stripe).or_insert_with(new);
-        // A request is repeated if its connection breaks.
+        let line = lines.entry(value).or_insert_with(new);
+        // Each of a pull's stripes asks, and asks again if its connection breaks.
         let index = line.places.iter().position(|other| *other == place).unwrap_or_else(|| {
             line.places.push(place);
             line.places.len() - 1
@@ -81,17 +78,16 @@ impl Lines {
             Some(ahead) => Turn::Behind(line.places[ahead]),
             None => {
                 line.being_served += 1;
-                Turn::Now { _serving: Serving(self, stripe) }
+                Turn::Now { _serving: Serving(self, value) }
             }
         }
     }
 
-    /// Where a pull that has got to `offset` goes, to get round a slow node ahead of it. That node takes
+    /// Where a pull goes, to get round a slow node ahead of it. That node takes
     /// little of the link that feeds it, so the pull goes there. Absent if that link is the source's.
-    pub fn around(&self, (value, offset): Stripe, place: Place, slow: NodeId) -> Option<Place> {
+    pub fn around(&self, value: ValueId, place: Place, slow: NodeId) -> Option<Place> {
         let lines = lock(&self.0);
-        let begun = lines.iter().filter(|(stripe, _)| stripe.0 == value && stripe.1 <= offset);
-        let (_, line) = begun.max_by_key(|(stripe, _)| stripe.1)?;
+        let line = lines.get(&value)?;
         let own = line.places.iter().position(|other| *other == place);
         let mut path = std::iter::successors(own, |index| line.ahead_of(*index));
         path.find(|index| line.places[*index].0 == slow)?;

@@ -29,7 +29,7 @@ use crate::{
     wire::{Next, Reply, Request},
 };
 
-const SHORT_PULL_BYTES: u64 = 4 << 20;
+const SHORT_PULL_BYTES: u64 = moorings_shm::stripes::LONGEST_UNCUT_BYTES as u64;
 const SHORT_PULLS_AT_ONCE: usize = 8;
 const LONG_STRIPES_AT_ONCE: usize = 16;
 /// What one pull counts for there, since each connection takes two of the third's open files.
@@ -195,7 +195,8 @@ impl Connection {
     }
 
     /// For a connection whose last reply has been read to its end.
-    pub fn recycle(self) {
+    pub fn recycle(mut self) {
+        self.channel.unwatch();
         let mut state = lock(&self.pool.state);
         state.let_down_at = None;
         if !self.path.is_left() {

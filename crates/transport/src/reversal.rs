@@ -21,7 +21,7 @@ use crate::{
     handshake::{self, Purpose},
     lock,
     peers::{Lane, Membership},
-    serve,
+    server,
 };
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -87,12 +87,8 @@ impl Reversals {
 /// The source's side.
 pub async fn make(shared: Arc<Shared>, membership: Arc<Membership>, puller: Peer, lane: Lane) {
     let pool = membership.pool(puller.node);
-    let serving = async {
-        let session =
-            handshake::dial(&shared, &membership, &puller, Purpose::Reversed(lane)).await?;
-        serve::run(&shared, session.into_channel(), puller.node, lane, &pool).await
-    };
-    if let Some(Err(error)) = pool.closed.run_until_cancelled(serving).await {
-        shared.complaints.make_if_garbled(puller.node, &error);
+    let dialling = handshake::dial(&shared, &membership, &puller, Purpose::Reversed(lane));
+    if let Some(Ok(session)) = pool.closed.run_until_cancelled(dialling).await {
+        server::start(shared, session.into_channel(), puller.node, lane, pool);
     }
 }

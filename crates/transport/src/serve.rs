@@ -1,4 +1,4 @@
-//! The source's side of a bulk connection.
+//! A source's answer to one request.
 
 use std::{
     io,
@@ -13,15 +13,16 @@ use tokio::{sync::watch, time::timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Published, Shared,
+    Shared,
+    ahead::Guess,
     channel::{Channel, Cover, MOST_PIECE_BYTES},
     line::{self, Turn},
     lock,
     pace::{Role, Stopwatch, trial, walls},
-    peers::{Lane, Pool},
+    peers::Lane,
     slab,
     socket::{STALL_LIMIT, within},
-    spilled,
+    spilled, stripe_at,
     wire::{CHUNK_BYTES, Next, Piece, Reply, Request, Route},
 };
 
@@ -43,53 +44,20 @@ enum Feed {
     Pull,
 }
 
-pub async fn run(
-    shared: &Arc<Shared>,
-    mut channel: Channel,
-    puller: NodeId,
-    lane: Lane,
-    pool: &Pool,
-) -> io::Result<()> {
-    let closed = &pool.closed;
-    loop {
-        let Some(request) = next_request(shared, &mut channel, lane, pool).await? else { continue };
-        // A request can be read before the task notices that it was cancelled.
-        if closed.is_cancelled() {
-            return Ok(());
-        }
-        // Boxed, so that an idle connection does not keep room for it.
-        Box::pin(answer(shared, &mut channel, puller, request, closed)).await?;
-    }
-}
-
-/// May send a value ahead while it waits. Gives `None` if that value answers the request.
-async fn next_request(
+/// Sends a whole value unasked.
+pub async fn send_ahead(
     shared: &Shared,
     channel: &mut Channel,
-    lane: Lane,
-    pool: &Pool,
-) -> io::Result<Option<Request>> {
-    let next_guess = || lock(&pool.ahead).next_guess();
-    let (value, here) = tokio::select! {
-        biased;
-        Ok(guess) = async { next_guess().await }, if lane == Lane::Short => guess,
-        request = channel.receive() => return request.map(Some),
-    };
+    (value, here): Guess,
+) -> io::Result<()> {
     let len = here.borrow().whole_len();
-    let reply = Reply::Ahead(value, len);
-    Box::pin(send_reply(shared, channel, &reply, here, 0..len as usize, None)).await?;
-    let request: Request = channel.receive().await?;
-    if !request.is_for_all_of(value, len) {
-        return Ok(Some(request));
-    }
-    lock(&pool.ahead).note_taken(len);
-    Ok(None)
+    send_reply(shared, channel, &Reply::Ahead(value, len), here, 0..len as usize, None).await
 }
 
-async fn answer(
+pub async fn answer(
     shared: &Arc<Shared>,
     channel: &mut Channel,
-    puller: NodeId,
+    (puller, lane): (NodeId, Lane),
     Request { value, offset, len, route }: Request,
     closed: &CancellationToken,
 ) -> io::Result<()> {
@@ -113,7 +81,7 @@ async fn answer(
             return channel.send(&Reply::Timed { micros }).await;
         }
         Route::Around(pull, slow) => {
-            if let Some((node, pull)) = shared.lines.around((value, offset), (puller, pull), slow) {
+            if let Some((node, pull)) = shared.lines.around(value, (puller, pull), slow) {
                 return channel.send(&Reply::Follow(node, pull)).await;
             }
         }
@@ -121,9 +89,7 @@ async fn answer(
     }
     if let Route::Behind(pull) = route {
         let stripes = lock(&shared.arriving).get(&(value, pull)).cloned().unwrap_or_default();
-        let arriving =
-            stripes.into_iter().rfind(|stripe| stripe.borrow().range().start <= part.start);
-        if let Some(arriving) = arriving {
+        if let Some(arriving) = stripe_at(&stripes, part.start) {
             channel.send(&Reply::Sending).await?;
             return send_part(shared, channel, (arriving, Feed::Pull), part, None).await;
         }
@@ -140,17 +106,17 @@ async fn answer(
     };
     // Read first: the puller may conclude that the value was missing in this view or later.
     let view = shared.view.load(Ordering::SeqCst);
-    let here = lock(&shared.published).get(&value).map(Published::watch);
+    let here = lock(&shared.published).get(&value).and_then(|it| it.watch(part.start));
     let here = here.filter(|here| has_all(&here.borrow()));
-    let join_line = || match route {
+    let join_line = |whole_len| match route {
         Route::InLine(pull) | Route::AtHead(pull) => {
-            Some(shared.lines.join((value, offset), len, (puller, pull)))
+            Some(shared.lines.join(value, whole_len, (puller, pull)))
         }
         _ => None,
     };
     let Some(here) = here else {
         if let Some(source) = spilled::Source::find(shared, value, slab, &part) {
-            let turn = join_line();
+            let turn = join_line(source.whole_len);
             if let (Some(Turn::Behind((node, pull))), Route::InLine(_)) = (&turn, route) {
                 return channel.send(&Reply::Follow(*node, *pull)).await;
             }
@@ -166,13 +132,13 @@ async fn answer(
         let here = here.borrow().clone();
         return slab::send(channel, &here, slab, part, cover_for(shared, &here)).await;
     }
-    let turn = join_line();
+    let whole_len = here.borrow().whole_len();
+    let turn = join_line(whole_len);
     if let (Some(Turn::Behind((node, pull))), Route::InLine(_)) = (&turn, route) {
         return channel.send(&Reply::Follow(*node, *pull)).await;
     }
     // A short value is in the socket at once, whoever pulls it.
-    let is_timed = Lane::for_len(len) == Lane::Long;
-    let whole_len = here.borrow().whole_len();
+    let is_timed = lane == Lane::Long;
     let stopwatch = is_timed.then(|| Stopwatch::start(shared, puller, Role::Receiver, whole_len));
     send_reply(shared, channel, &Reply::Sending, here, part, stopwatch.flatten()).await
 }
@@ -208,7 +174,7 @@ async fn send_part(
     part: Range<usize>,
     mut stopwatch: Option<Stopwatch>,
 ) -> io::Result<()> {
-    let longest_wait = line::longest_wait_for_chunk(part.len() as u64);
+    let longest_wait = line::longest_wait_for_chunk(here.borrow().whole_len());
     let mut start = part.start;
     loop {
         let chunk_start = start - (start - part.start) % CHUNK_BYTES;

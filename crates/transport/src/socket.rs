@@ -56,7 +56,7 @@ async fn look_up(shared: &Shared, address: &str) -> io::Result<Vec<SocketAddr>> 
         return Ok(vec![numeric]);
     }
     let (name, (sender, found)) = (address.to_owned(), oneshot::channel());
-    shared.short_runtime.spawn_blocking(move || {
+    shared.control_runtime.spawn_blocking(move || {
         // The dial may have been given up while this waited for a thread.
         if !sender.is_closed() {
             _ = sender.send(name.to_socket_addrs());

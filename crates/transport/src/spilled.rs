@@ -21,6 +21,7 @@ use crate::{
 static DISK_TURNS: Semaphore = Semaphore::const_new(16);
 
 pub struct Source {
+    pub whole_len: u64,
     reader: Chunks,
     cover: Cover,
     /// Its blocking threads do the reading.
@@ -41,6 +42,7 @@ impl Source {
         let is_clear = spilled.is_allowed_in_clear() && !shared.encrypts_values;
         let cover = if is_clear { Cover::Clear } else { Cover::Encrypted };
         (slab.span().end <= spilled.size() && part.end <= slab.packed_bytes()).then(|| Self {
+            whole_len: spilled.size(),
             reader: spilled.read(slab, part),
             cover,
             runtime: shared.long_runtime.clone(),

@@ -17,7 +17,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_shm::Room;
+use moorings_shm::{Room, stripes};
 use moorings_transport::{Event, Pull};
 use moorings_types::ValueId;
 
@@ -145,13 +145,18 @@ fn a_shorter_value_spreads_in_a_tree() {
 
 #[test]
 fn only_the_host_behind_a_broken_silent_or_lying_one_goes_back_to_the_source() {
-    let faults: [fn() -> Lane; 3] = [
-        || Lane { cut_at: Some(9 * MIB), ..Lane::default() },
-        || Lane { hold_at: (9 * MIB).into(), ..Lane::default() },
-        || Lane { flip_at: Some(9 * MIB), ..Lane::default() },
+    let faults: [fn(usize) -> Lane; 3] = [
+        |place| Lane { cut_at: Some(place), ..Lane::default() },
+        |place| Lane { hold_at: place.into(), ..Lane::default() },
+        |place| Lane { flip_at: Some(place), ..Lane::default() },
     ];
+    let stripes = stripes::of(LARGE).len();
     for fault in faults {
-        let fault = || Lane { counts_by_connection: true, ..fault() };
+        let fault = || Lane {
+            counts_by_connection: true,
+            further_strikes: stripes - 1,
+            ..fault(9 * MIB / stripes)
+        };
         let (crowd, pulls) =
             Crowd::chain(6, |host| if host == 2 { fault() } else { Lane::default() });
         crowd.release();

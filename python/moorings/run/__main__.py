@@ -59,6 +59,7 @@ def node_settings(options: argparse.Namespace, hosts: int) -> dict[str, Any]:
         "reserve",
         "spill_directory",
         "encrypt_values",
+        "poll",
         "expel_after",
         "carry_limit",
         "ticket_ttl",

@@ -154,7 +154,7 @@ impl Vandal {
             12 if seldom(random) => Request::NextMark,
             11 if seldom(random) => Request::Written {
                 pin: random.choice(&self.pins).copied().unwrap_or_default(),
-                len: number(random),
+                bytes: number(random)..number(random),
                 sums: vec![number(random); random.usize(..3)],
             },
             _ => self.call(random, others),
@@ -232,7 +232,7 @@ impl Vandal {
                     self.pins.push(pin.id);
                     if self.writing.contains(&call) && pin.len > 0 {
                         let (pin, len) = (pin.id, pin.len);
-                        self.ask(&[Request::Written { pin, len, sums: Vec::new() }]);
+                        self.ask(&[Request::Written { pin, bytes: 0..len, sums: Vec::new() }]);
                     }
                 }
                 Notice::Done(_, Ok(Outcome::Handle(handle))) => self.handles.push(handle),

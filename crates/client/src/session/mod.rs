@@ -321,6 +321,7 @@ impl Session {
     ) -> Result<T> {
         let mut timer = wait.start();
         let mut listening: Option<(&Signal, u32)> = None;
+        let mut polling_since = None;
         loop {
             let signal = match look()? {
                 Step::Ready(result) => return Ok(result),
@@ -347,6 +348,10 @@ impl Session {
                 }
                 // A poll must not listen.
                 _ if wait.has_run_out() => _ = timer.next_sleep(what)?,
+                _ if self.welcome.polls && spin::may_poll(&mut polling_since) => {
+                    timer.next_sleep(what)?;
+                    std::thread::yield_now();
+                }
                 // Listening costs the node a system call, so it comes only after a look has failed.
                 _ => listening = Some((signal, signal.listen())),
             }

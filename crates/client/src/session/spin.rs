@@ -23,6 +23,15 @@ const LONGEST_SPIN: Duration = Duration::from_millis(2);
 /// On a slow network or a crowded core a spin is wasted. So it then has at most 1% of the time.
 const PAUSE_PER_TIME_WASTED: u32 = 100;
 
+/// With `--poll`, a wait spins for this long. By then a wake-up adds next to nothing, and a worker or a
+/// thread that is merely idle must not keep a core.
+const LONGEST_POLL: Duration = Duration::from_secs(1);
+
+pub(super) fn may_poll(since: &mut Option<Duration>) -> bool {
+    let now = boottime();
+    now < *since.get_or_insert(now) + LONGEST_POLL
+}
+
 /// Spins for as long as suits a call about so many bytes, which may be not at all.
 pub(super) fn spin_until(bytes: u64, is_done: impl Fn() -> bool) {
     static PAUSED_UNTIL_MS: AtomicU64 = AtomicU64::new(0);

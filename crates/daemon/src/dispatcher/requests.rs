@@ -96,8 +96,8 @@ impl Dispatcher {
                     self.on_request(worker, send)?;
                 }
             }
-            (Request::Written { pin, len, sums }, _) => {
-                self.workers.note_written(worker, pin, len, sums)?
+            (Request::Written { pin, bytes, sums }, _) => {
+                self.workers.note_written(worker, pin, bytes, sums)?
             }
             (Request::AllowInClear(pin), _) => self.workers.allow_in_clear(worker, pin)?,
             (Request::Drop(handle), Some(node)) => node.drop_handle(worker, handle)?,

@@ -16,10 +16,9 @@ use moorings_protocol::{
     Body, Host, LONG_PUT_BYTES, Node, NodeId, Purpose, Slab, Table, Time, ValueId,
     admission::{Admission, Disk, Eviction, Holdings},
 };
-use moorings_shm::{Blob, BlobMut, Store, Usage, awake_time, store::Prefix};
-use moorings_transport::{Bundle, Peer, Pull, PullId, Transport};
+use moorings_shm::{Blob, BlobMut, Store, Usage, awake_time};
+use moorings_transport::{Bundle, Peer, Pull, PullId, Stripes, Transport};
 use rustc_hash::FxHashMap;
-use tokio::sync::watch;
 
 use crate::{
     peers,
@@ -177,7 +176,7 @@ impl Copies {
         &mut self,
         value: ValueId,
         blob: Arc<Blob>,
-        written: Option<watch::Receiver<Prefix>>,
+        written: Option<Stripes>,
         site: Arc<str>,
         now: Time,
     ) {

@@ -7,6 +7,7 @@ pub mod name_calls;
 pub mod session;
 pub mod waker;
 pub mod watches;
+mod writing;
 
 use std::{
     collections::VecDeque,
@@ -19,9 +20,9 @@ use std::{
 
 use moorings_ipc::{Delivery, Notice, Pin, frame};
 use moorings_protocol::{CallId, ClusterId, Flaw, Misuse, Node, Settings, Silence, Time, WorkerId};
-use moorings_shm::{Blob, NodeSession, Wake, store::Prefix};
+use moorings_shm::{Blob, NodeSession, Wake};
+use moorings_transport::Stripes;
 use rustc_hash::FxHashMap;
-use tokio::sync::watch;
 use tracing::warn;
 
 use crate::{
@@ -372,10 +373,10 @@ impl Workers {
         &mut self,
         worker: WorkerId,
         pin: u64,
-        len: u64,
+        bytes: std::ops::Range<u64>,
         sums: Vec<u64>,
     ) -> Result<(), Misuse> {
-        self.member(worker).and_then(|session| session.note_written(pin, len, sums)).ok_or(Misuse)
+        self.member(worker).and_then(|session| session.note_written(pin, bytes, sums)).ok_or(Misuse)
     }
 
     pub fn staged(&mut self, worker: WorkerId) -> Result<&mut FxHashMap<CallId, Staged>, Misuse> {
@@ -387,7 +388,7 @@ impl Workers {
         blob.map(|blob| blob.prefix(0).allow_in_clear()).ok_or(Misuse)
     }
 
-    pub fn progress_with(&self, worker: WorkerId, blob: &Blob) -> Option<watch::Receiver<Prefix>> {
+    pub fn progress_with(&self, worker: WorkerId, blob: &Blob) -> Option<Stripes> {
         self.sessions.get(&worker)?.progress_with(blob)
     }
 

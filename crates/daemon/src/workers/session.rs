@@ -15,13 +15,14 @@ use std::{
 
 use moorings_ipc::{Delivery, Notice, Pin, frame};
 use moorings_protocol::{CallId, Handles, WorkerId};
-use moorings_shm::{Blob, Fence, NodeSession, PinIds, PinTable, Wake, socket, store::Prefix};
+use moorings_shm::{Blob, Fence, NodeSession, PinIds, PinTable, Wake, socket};
+use moorings_transport::Stripes;
 use rustc_hash::FxHashMap;
-use tokio::sync::watch;
 
 use crate::workers::{
     inherited_pins::{Lot, Pinned},
     waker::Waker,
+    writing::{self, Writing},
 };
 
 /// Senders are throttled once this much waits for a worker, until half of it has gone.
@@ -49,13 +50,6 @@ fn place_of(blob: &Blob) -> Place {
     (blob.offset(), blob.len())
 }
 
-#[allow(unsafe_code)]
-fn believe_written(blob: &Blob, len: u64) {
-    // SAFETY: the worker has said so, and the client's `Writable` keeps it to its word. No type can
-    // bind another process, and one that lies can only make the node send or sum wrong bytes.
-    unsafe { blob.note_written(len) }
-}
-
 pub struct Session {
     /// What it connected as, until another takes the name.
     pub name: Option<String>,
@@ -68,7 +62,7 @@ pub struct Session {
     /// In place of the pins of the puts that it was making when it was expelled.
     fences: FxHashMap<u64, Fence>,
     /// How far the worker has got with the allocations that it is still writing.
-    writing: FxHashMap<Place, watch::Sender<Prefix>>,
+    writing: FxHashMap<Place, Writing>,
     /// Absent once the worker has written garbage, and while its requests are being served.
     pub requests: Option<frame::Reader>,
     pub staged: FxHashMap<CallId, Staged>,
@@ -221,7 +215,7 @@ impl Session {
     pub fn blob_to_save(&self, pin: u64) -> Option<Arc<Blob>> {
         let blob = self.pinned_blob(pin)?;
         if !self.writing.contains_key(&place_of(blob)) {
-            believe_written(blob, blob.len());
+            writing::believe_whole(blob);
         }
         Some(blob.clone())
     }
@@ -252,7 +246,7 @@ impl Session {
         });
     }
 
-    pub fn note_written(&mut self, pin: u64, len: u64, sums: Vec<u64>) -> Option<()> {
+    pub fn note_written(&mut self, pin: u64, bytes: Range<u64>, sums: Vec<u64>) -> Option<()> {
         let (Pinned { blob, .. }, _) = self.pins.get(&pin)?;
         // What anyone else has may be a value already, which this worker must not spoil.
         let is_private = Arc::strong_count(blob) == 1 && !blob.is_shared() && !blob.is_empty();
@@ -260,20 +254,16 @@ impl Session {
             return None;
         }
         blob.set_sums(sums);
-        believe_written(blob, len);
-        let progress = self.writing.entry(place_of(blob));
-        progress
-            .or_insert_with(|| watch::Sender::new(blob.prefix(0)))
-            .send_replace(blob.prefix(len));
-        if len >= blob.len() {
+        self.writing.entry(place_of(blob)).or_insert_with(|| Writing::new(blob)).note(blob, bytes);
+        if blob.is_whole() {
             self.writing.remove(&place_of(blob));
         }
         Some(())
     }
 
     /// Absent if the blob is whole.
-    pub fn progress_with(&self, blob: &Blob) -> Option<watch::Receiver<Prefix>> {
-        self.writing.get(&place_of(blob)).map(watch::Sender::subscribe)
+    pub fn progress_with(&self, blob: &Blob) -> Option<Stripes> {
+        self.writing.get(&place_of(blob)).map(Writing::watch)
     }
 
     pub fn has_work(&self, wake: Wake) -> bool {

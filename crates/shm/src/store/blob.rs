@@ -201,6 +201,16 @@ impl Blob {
         self.0.readable.fetch_max(len.min(self.0.len), Release);
     }
 
+    /// The start of one stripe of a lent stretch, which is being written beside the others.
+    ///
+    /// # Safety
+    ///
+    /// Nobody may write to those bytes again.
+    pub unsafe fn written_part(&self, part: Range<usize>) -> Prefix {
+        assert!(part.start <= part.end && part.end as u64 <= self.0.len);
+        Prefix { lease: self.0.clone(), start: part.start, end: part.end, grew_at: Instant::now() }
+    }
+
     pub fn is_whole(&self) -> bool {
         self.readable() == self.0.len
     }

@@ -66,15 +66,22 @@ pub enum Kind {
     /// Timed as a whole. Each class has four times the bytes of the last.
     Short { class: u32 },
     /// Timed in laps. Stripes share their link.
-    Long { is_striped: bool },
+    Long { stripes: usize },
 }
 
 impl Kind {
     pub fn of(whole_len: u64) -> Self {
         match Lane::for_len(whole_len) {
             Lane::Short => Self::Short { class: (whole_len.max(SMALL_BYTES) * 2).ilog(4) },
-            Lane::Long => Self::Long { is_striped: crate::pull::is_striped(whole_len) },
+            Lane::Long => {
+                Self::Long { stripes: moorings_shm::stripes::of(whole_len as usize).len() }
+            }
         }
+    }
+
+    /// How many share the link.
+    fn streams(self) -> f64 {
+        if let Self::Long { stripes } = self { stripes as f64 } else { 1.0 }
     }
 }
 
@@ -167,7 +174,8 @@ impl Record {
 impl Paces {
     pub fn is_late(&self, peer: NodeId, lap: Lap, now: Instant) -> bool {
         let is_crawling = matches!(lap.kind, Kind::Long { .. })
-            && lap.time.as_secs_f64() > lap.counted_bytes() / CRAWLING_BYTES_PER_S;
+            && lap.time.as_secs_f64()
+                > lap.counted_bytes() * lap.kind.streams() / CRAWLING_BYTES_PER_S;
         lap.time > self.allowance(lap.kind, lap.bytes, now)
             || is_crawling && self.get(peer).verdict.is_none()
     }
@@ -340,11 +348,11 @@ impl Paces {
 
     fn expected(&self, kind: Kind, now: Instant) -> f64 {
         let others = self.others_s_per_byte.filter(|(_, at)| now < *at + OTHERS_SPEED_LASTS);
-        others.map_or(0.0, |(s_per_byte, _)| s_per_byte).max(self.usual(kind))
+        others.map_or(0.0, |(s_per_byte, _)| s_per_byte * kind.streams()).max(self.usual(kind))
     }
 
     fn usual(&self, kind: Kind) -> f64 {
-        self.usual_s_per_byte.get(&kind).copied().unwrap_or(1.0 / FIRST_BYTES_PER_S)
+        self.usual_s_per_byte.get(&kind).copied().unwrap_or(kind.streams() / FIRST_BYTES_PER_S)
     }
 
     fn get(&self, peer: NodeId) -> Record {

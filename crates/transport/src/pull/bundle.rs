@@ -10,6 +10,7 @@ use tokio::time::timeout;
 use super::{Begun, Incoming, Prefaulting};
 use crate::{
     Event, Peer, Shared,
+    crew::Seat,
     peers::{Connection, Lane},
     wire::{Reply, Request, Route},
 };
@@ -41,7 +42,10 @@ impl Drop for Bundle {
         let Some(source) = source.filter(|_| pulls.len() > 1) else {
             return pulls.into_iter().for_each(|(pull, into)| pull.race(into));
         };
-        shared.runtime(Lane::Short).clone().spawn(async move {
+        let bytes = pulls.iter().map(|(_, into)| into.len()).sum();
+        let job = shared.crew(Lane::Short).take_on(bytes, Seat::FIRST);
+        job.runtime.clone().spawn(async move {
+            let _job = job;
             let mut current = None;
             _ = timeout(TIME_LIMIT, receive_all(&shared, &source, &mut pulls, &mut current)).await;
             for pull in current.into_iter().chain(pulls.into_iter().map(|(pull, _room)| pull)) {
@@ -95,7 +99,7 @@ async fn receive(
     into: BlobMut,
 ) -> io::Result<Connection> {
     let len = into.len();
-    Prefaulting::start(Arc::new(into.prefaulter()), 0..len, Lane::Short);
+    Prefaulting::start(Arc::new(into.prefaulter()), 0..len);
     let mut stripes = into.fill(len.max(1) as usize);
     let mut incoming = Incoming::new(source.node, connection, None);
     while !incoming.read(&mut stripes[0]).await? {

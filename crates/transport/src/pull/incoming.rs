@@ -1,7 +1,10 @@
 //! Reading one source's reply into a stripe. A short blob is finished a chunk at a time, as its
 //! checksums are, and a long one a piece at a time, so that it is passed on sooner.
 
-use std::{io, mem::replace};
+use std::{
+    io,
+    mem::{replace, take},
+};
 
 use moorings_shm::{store::Filling, sums};
 use moorings_types::NodeId;
@@ -29,6 +32,8 @@ pub struct Incoming {
     piece: Option<Piece>,
     /// How much of the current chunk came before that piece.
     arrived: usize,
+    /// Of those bytes. Each piece is summed while the next is on its way.
+    running: sums::Running,
 }
 
 impl Incoming {
@@ -44,6 +49,7 @@ impl Incoming {
             has_begun,
             piece: None,
             arrived: 0,
+            running: sums::Running::default(),
         }
     }
 
@@ -78,11 +84,16 @@ impl Incoming {
             return Ok(false);
         }
         (self.piece, self.arrived) = (None, end);
-        if end < chunk.len() && blob.finished().whole_len() <= *SUMMED_BYTES.end() {
+        let (chunk_len, whole_len) = (chunk.len(), blob.finished().whole_len());
+        let is_summed = sum.is_some() || SUMMED_BYTES.contains(&whole_len);
+        if is_summed {
+            self.running.catch_up(&blob.unfinished()[..end]);
+        }
+        if end < chunk_len && whole_len <= *SUMMED_BYTES.end() {
             return Ok(false);
         }
-        if sum.is_some() || SUMMED_BYTES.contains(&blob.finished().whole_len()) {
-            let found = sums::of_chunk(&blob.unfinished()[..end]);
+        if is_summed {
+            let found = take(&mut self.running).sums().pop().unwrap_or_default();
             if sum.is_some_and(|sum| sum != found) {
                 return Err(wire::garbled("the source's copy no longer matches its checksum"));
             }

@@ -19,7 +19,10 @@ use std::{
 };
 
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use moorings_shm::store::{BlobMut, Filling, Prefaulter, Prefix};
+use moorings_shm::{
+    store::{BlobMut, Filling, Prefaulter, Prefix},
+    stripes,
+};
 use moorings_types::{NodeId, ValueId};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -29,18 +32,15 @@ use tokio::{
 
 use self::{incoming::Incoming, prefault::Prefaulting};
 use crate::{
-    Event, Peer, Shared, line, lock,
+    Event, Peer, Shared,
+    crew::{Job, Seat},
+    line, lock,
     pace::{Role, Stopwatch},
     peers::{Connection, Lane, MOST_PATIENCE, Membership, Pool},
     serve,
     socket::STALL_LIMIT,
     wire::{Reply, Request, Route},
 };
-
-/// Every host must cut a value alike, since each stripe is passed on by itself.
-const MOST_STRIPES: u64 = 4;
-/// Shorter stripes gain little, and lie so largely in sockets' buffers that their lines end too soon.
-const LONGEST_UNSTRIPED_BYTES: u64 = 64 << 20;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(2);
 const LAST_BACKOFF: Duration = Duration::from_millis(500);
@@ -67,6 +67,8 @@ struct Progress {
     heard_at: Instant,
     lap_began: Instant,
     lap_bytes: usize,
+    /// The one source whose line they may join. With a place in two, a pull could wait for itself.
+    line_of: Option<NodeId>,
     has_advanced: bool,
 }
 
@@ -155,15 +157,20 @@ pub struct Begun {
 impl Begun {
     pub fn race(self, into: BlobMut) {
         let Self { order, updates, progress } = self;
-        let runtime = order.shared.runtime(order.lane).clone();
-        let _context = runtime.enter();
-        let (prefaulter, stripe_len) = (Arc::new(into.prefaulter()), stripe_len(into.len()));
+        let (prefaulter, stripe_len) =
+            (Arc::new(into.prefaulter()), stripes::len_for(into.len() as usize));
         let mut races = into.fill(stripe_len).into_iter().map(|mut stripe| {
-            let race = order.race(&mut stripe, updates.borrow().clone(), progress.clone());
-            race.run(stripe, prefaulter.clone(), updates.clone())
+            let crew = order.shared.crew(order.lane);
+            let job = crew.take_on(stripe.unfinished().len() as u64, Seat::FIRST);
+            let runtime = job.runtime.clone();
+            let race = {
+                let _context = runtime.enter();
+                order.race(&mut stripe, updates.borrow().clone(), progress.clone(), job)
+            };
+            (runtime, race.run(stripe, prefaulter.clone(), updates.clone()))
         });
-        let first = races.next().expect("there is at least one stripe");
-        let others: Vec<_> = races.map(|race| runtime.spawn(race)).collect();
+        let (runtime, first) = races.next().expect("there is at least one stripe");
+        let others: Vec<_> = races.map(|(runtime, race)| runtime.spawn(race)).collect();
         drop(prefaulter);
         runtime.spawn(async move {
             let (first, sums) = first.await?;
@@ -186,6 +193,7 @@ impl Order {
             heard_at: now,
             lap_began: now,
             lap_bytes: 0,
+            line_of: None,
             has_advanced: false,
         }));
         let pull = Pull { id: self.id, sources: sender, progress: progress.clone(), offer };
@@ -205,6 +213,7 @@ impl Order {
         stripe: &mut Filling,
         sources: Vec<Peer>,
         progress: Arc<Mutex<Progress>>,
+        job: Job,
     ) -> Race {
         let followers = (self.place != Place::Alone).then(|| {
             let (followers, arriving) = watch::channel(stripe.finished().clone());
@@ -238,6 +247,7 @@ impl Order {
             met_silence: false,
             patience_factor: 1,
             backoff: FIRST_BACKOFF,
+            _job: job,
         };
         race.ask_next();
         // This sends a short pull's request now, rather than after all else that the caller has to do.
@@ -249,16 +259,6 @@ impl Order {
         }
         race
     }
-}
-
-pub fn is_striped(len: u64) -> bool {
-    len > LONGEST_UNSTRIPED_BYTES
-}
-
-/// A whole number of huge pages, and long enough to be passed along a chain.
-fn stripe_len(len: u64) -> usize {
-    let stripes = if is_striped(len) { len / line::LEAST_CHAINED_BYTES } else { 1 };
-    len.div_ceil(stripes.min(MOST_STRIPES)).max(1).next_multiple_of(2 << 20) as usize
 }
 
 type Outcome = (NodeId, io::Result<(Connection, Reply)>);
@@ -295,6 +295,7 @@ struct Race {
     /// Doubles whenever part of a chunk is thrown away, so that slow sources get to finish one.
     patience_factor: u32,
     backoff: Duration,
+    _job: Job,
 }
 
 impl Race {
@@ -312,8 +313,7 @@ impl Race {
             let is_due = self.order.lane == Lane::Short || self.incoming.is_some();
             if let Some(prefaulter) = prefaulter.take_if(|_| is_due) {
                 let start = into.finished().range().start as u64;
-                prefaulting =
-                    Some(Prefaulting::start(prefaulter, start..start + self.len, self.order.lane));
+                prefaulting = Some(Prefaulting::start(prefaulter, start..start + self.len));
             }
             tokio::select! {
                 // Timers come last: after a pause of our own, what has arrived counts first.
@@ -361,7 +361,7 @@ impl Race {
 
     fn be_patient_with(&mut self, node: NodeId) {
         let patience = match self.ahead == Some(node) {
-            true => line::patience(self.len),
+            true => line::patience(self.whole_len),
             // It may need a handshake, and shares its link with the other stripes.
             false if self.order.lane == Lane::Long => MOST_PATIENCE,
             false => self.pool(node).map_or(LAST_BACKOFF, |pool| pool.patience()),
@@ -395,7 +395,8 @@ impl Race {
             return;
         };
         let route = std::mem::replace(&mut self.next_route, Route::Direct);
-        self.ask(membership, peer, route);
+        let may_join = *lock(&self.progress).line_of.get_or_insert(peer.node) == peer.node;
+        self.ask(membership, peer, if may_join { route } else { Route::Direct });
     }
 
     fn follow(&mut self, node: NodeId, pull: PullId) {

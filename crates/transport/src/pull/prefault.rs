@@ -16,11 +16,11 @@ const LEAST_BYTES: u64 = 64 << 10;
 pub struct Prefaulting(Option<(oneshot::Receiver<()>, DropGuard)>);
 
 impl Prefaulting {
-    pub fn start(prefaulter: Arc<Prefaulter>, part: Range<u64>, lane: Lane) -> Self {
+    pub fn start(prefaulter: Arc<Prefaulter>, part: Range<u64>) -> Self {
         if part.end - part.start < LEAST_BYTES {
             return Self(None);
         }
-        if lane == Lane::Short {
+        if Lane::for_len(part.end - part.start) == Lane::Short {
             prefaulter.prefault(part);
             return Self(None);
         }

@@ -5,7 +5,7 @@ use std::{
     net::{Shutdown, TcpListener, TcpStream},
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+        atomic::{AtomicUsize, Ordering::SeqCst},
     },
     thread,
     time::Duration,
@@ -29,7 +29,13 @@ pub struct Lane {
     /// Places count each connection's own bytes instead, and the first to get there is struck. So a
     /// fault that is meant for a value can't fall on the zeros of a trial. A hold then stops them all.
     pub counts_by_connection: bool,
-    pub has_struck: AtomicBool,
+    /// So many more are struck after the first, as for the other stripes of a value.
+    pub further_strikes: usize,
+    pub strikes: AtomicUsize,
+    /// With that, a hold stops each connection at its own place instead.
+    pub holds_each: bool,
+    /// How many times a connection has come to a hold.
+    pub held: AtomicUsize,
     /// How many connections have ended.
     pub ended: AtomicUsize,
     /// All that has passed, if there is somewhere to keep it.
@@ -119,7 +125,8 @@ impl Lane {
             own_bytes += count;
             let here = |place: &usize| {
                 (start..start + count).contains(place)
-                    && !(self.counts_by_connection && self.has_struck.swap(true, SeqCst))
+                    && !(self.counts_by_connection
+                        && self.strikes.fetch_add(1, SeqCst) > self.further_strikes)
             };
             if count == 0 || self.cut_at.is_some_and(|place| here(&place)) {
                 return Ok(());
@@ -127,8 +134,10 @@ impl Lane {
             if let Some(place) = self.flip_at.filter(here) {
                 buffer[place - start] ^= 0x10;
             }
-            while (1..start + count).contains(&self.hold_at.load(SeqCst)) {
-                if self.counts_by_connection {
+            let is_held = || (1..start + count).contains(&self.hold_at.load(SeqCst));
+            self.held.fetch_add(is_held().into(), SeqCst);
+            while is_held() {
+                if self.counts_by_connection && !self.holds_each {
                     _ = self.hold_at.fetch_min(1, SeqCst);
                 }
                 thread::sleep(Duration::from_millis(5));

@@ -16,7 +16,7 @@ use crate::{
 };
 
 #[test]
-fn every_size_and_part_arrives_over_one_connection_a_lane() {
+fn every_size_and_part_arrives_over_one_short_connection_and_one_for_each_stripe() {
     every_size_and_part_arrives([1, 2].map(Host::new));
     every_size_and_part_arrives([1, 2].map(Host::encrypting));
 }
@@ -33,7 +33,10 @@ fn every_size_and_part_arrives([puller, source]: [Host; 2]) {
         }
         source.transport.withdraw(id);
     }
-    assert_eq!(proxy.connections.load(SeqCst), 2);
+    assert!(
+        (2..=1 + moorings_shm::stripes::of(9 * MIB + 7).len())
+            .contains(&proxy.connections.load(SeqCst))
+    );
     eventually(|| source.store.usage().used == 0 && puller.store.usage().used == 0);
 }
 
@@ -288,11 +291,16 @@ fn a_withdrawn_value_is_kept_until_its_transfer_ends() {
     // The short one lies whole in socket buffers when its pages are reused.
     for len in [MIB / 8, 64 * MIB] {
         let ([puller, source, _], id, bytes) = three_hosts(len);
-        let hold = Lane { hold_at: 1000.into(), ..Lane::default() };
+        let hold = Lane {
+            hold_at: 1000.into(),
+            counts_by_connection: true,
+            holds_each: true,
+            ..Lane::default()
+        };
         let proxy = Proxy::on_replies(source.peer(), hold);
         let (other, other_bytes) = value(2, len);
         let pull = puller.pull(id, 0, len, std::slice::from_ref(&proxy.peer));
-        eventually(|| proxy.passed() > 1000);
+        eventually(|| proxy.replies.held.load(SeqCst) >= moorings_shm::stripes::of(len).len());
         source.transport.withdraw(id);
         thread::sleep(Duration::from_millis(100));
         source.publish(other, &other_bytes);
@@ -361,7 +369,7 @@ fn a_pull_follows_a_writer_and_never_gets_what_is_not_yet_written() {
         let mut filling =
             source.store.allocate(len as u64, Room::Saved).unwrap().fill(len).remove(0);
         let (progress, written) = watch::channel(filling.finished().clone());
-        source.transport.publish_growing(id, written);
+        source.transport.publish_growing(id, vec![written]);
         let pull = puller.pull(id, 0, len, &[source.peer()]);
         for piece in bytes.chunks(len / 3) {
             thread::sleep(Duration::from_millis(60));

@@ -5,10 +5,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_shm::{Room, store::Prefix};
+use moorings_shm::{Room, store::Prefix, stripes};
 use tokio::sync::watch;
 
-use crate::harness::*;
+use crate::{
+    harness::*,
+    proxy::{Lane, Proxy},
+};
 
 /// Publishes a value of which all but the last `unwritten` bytes are in place.
 fn begin(source: &Host, seed: u64, len: usize, unwritten: usize) -> watch::Sender<Prefix> {
@@ -17,7 +20,7 @@ fn begin(source: &Host, seed: u64, len: usize, unwritten: usize) -> watch::Sende
     filling.unfinished().copy_from_slice(&bytes);
     filling.advance(len - unwritten);
     let (progress, written) = watch::channel(filling.finished().clone());
-    source.transport.publish_growing(id, written);
+    source.transport.publish_growing(id, vec![written]);
     progress
 }
 
@@ -73,7 +76,7 @@ fn however_many_writers_have_stopped_none_keeps_a_turn_and_each_can_go_on() {
             filling.unfinished().copy_from_slice(&bytes);
             filling.advance(len - unwritten);
             let (progress, written) = watch::channel(filling.finished().clone());
-            source.transport.publish_growing(id, written);
+            source.transport.publish_growing(id, vec![written]);
             stopped.push((filling, progress, puller.pull(id, 0, len, &[source.peer()])));
         }
         let (id, bytes) = value(1000, len);
@@ -86,4 +89,25 @@ fn however_many_writers_have_stopped_none_keeps_a_turn_and_each_can_go_on() {
             puller.expect_bytes(pull, &value(seed, len).1);
         }
     }
+}
+
+#[test]
+fn each_stripe_travels_as_it_is_written_whatever_the_stripes_before_it_do() {
+    let ((id, bytes), puller, source) = (value(1, 16 * MIB - 3), Host::new(1), Host::new(2));
+    let proxy = Proxy::on_replies(source.peer(), Lane::default());
+    let room = source.store.allocate(bytes.len() as u64, Room::Saved).unwrap();
+    let mut fillings = room.fill(stripes::len_for(bytes.len()));
+    let (progress, written): (Vec<_>, _) =
+        fillings.iter().map(|filling| watch::channel(filling.finished().clone())).unzip();
+    source.transport.publish_growing(id, written);
+    let pull = puller.pull(id, 0, bytes.len(), std::slice::from_ref(&proxy.peer));
+    assert!(fillings.len() > 1);
+    for (index, stripe) in Vec::from_iter(stripes::of(bytes.len()).enumerate()).into_iter().rev() {
+        assert!(puller.events.try_recv().is_err());
+        fillings[index].unfinished().copy_from_slice(&bytes[stripe.clone()]);
+        fillings[index].advance(stripe.len());
+        progress[index].send_replace(fillings[index].finished().clone());
+        eventually(|| proxy.passed() >= bytes.len() - stripe.start);
+    }
+    puller.expect_bytes(pull, &bytes);
 }

@@ -1,0 +1,24 @@
+//! How a long value is cut, so that several cores can copy it in, and several connections carry it.
+//!
+//! Workers and hosts must all cut alike: a stripe is sent as it is written, and passed on as it arrives.
+
+use std::ops::Range;
+
+use crate::mapping::HUGE_PAGE_BYTES;
+
+/// Every stripe but the last is a whole number of these.
+pub const UNIT_BYTES: usize = HUGE_PAGE_BYTES;
+pub const LONGEST_UNCUT_BYTES: usize = 4 << 20;
+const MOST: usize = 4;
+
+/// Of every stripe but the last, which may be shorter.
+pub fn len_for(whole_len: usize) -> usize {
+    let count = if whole_len > LONGEST_UNCUT_BYTES { MOST } else { 1 };
+    whole_len.div_ceil(count).max(1).next_multiple_of(UNIT_BYTES)
+}
+
+/// There is at least one.
+pub fn of(whole_len: usize) -> impl ExactSizeIterator<Item = Range<usize>> {
+    let len = len_for(whole_len);
+    (0..whole_len.max(1)).step_by(len).map(move |start| start..whole_len.min(start + len))
+}

@@ -1,0 +1,162 @@
+//! The threads that move one lane's bytes.
+//!
+//! Each has a runtime of its own, so whatever wakes a transfer wakes just the thread that runs it. In one
+//! shared runtime that thread would wake a second to look for work, and while it copied nobody would watch
+//! the other sockets. A transfer is given its thread when it begins. All but the first thread are started when
+//! they are first wanted, so a node that is never busy has one.
+
+use std::{
+    io,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        mpsc,
+    },
+    thread::{self, JoinHandle},
+};
+
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio_util::sync::CancellationToken;
+
+use crate::lock;
+
+/// A thread moves fewer bytes than this in the time that another would take to wake.
+const BUSY_BYTES: u64 = 256 << 10;
+/// What a transfer costs beside its bytes.
+const OVERHEAD_BYTES: u64 = 16 << 10;
+
+/// Which of a crew's threads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seat(usize);
+
+impl Seat {
+    pub const FIRST: Self = Self(0);
+}
+
+pub struct Crew {
+    name: &'static str,
+    first: Handle,
+    members: Vec<Arc<Member>>,
+    is_first_awake: AtomicBool,
+    stopped: CancellationToken,
+}
+
+#[derive(Default)]
+struct Member {
+    /// Of all its jobs.
+    bytes: AtomicU64,
+    thread: Mutex<Option<(Handle, JoinHandle<()>)>>,
+}
+
+/// A transfer's share of a thread, until this is dropped.
+pub struct Job {
+    pub seat: Seat,
+    pub runtime: Handle,
+    member: Arc<Member>,
+    bytes: u64,
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        self.member.bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+impl Crew {
+    pub fn start(name: &'static str, most_threads: usize) -> io::Result<Self> {
+        let stopped = CancellationToken::new();
+        let (first, thread) = start_thread(name, stopped.clone())?;
+        let members: Vec<Arc<Member>> = (0..most_threads).map(|_| Arc::default()).collect();
+        *lock(&members[0].thread) = Some((first.clone(), thread));
+        Ok(Self { name, first, members, is_first_awake: false.into(), stopped })
+    }
+
+    pub fn first(&self) -> &Handle {
+        &self.first
+    }
+
+    /// The first thread spins from now on, and is every transfer's usual one.
+    pub fn stay_awake(&self) {
+        self.is_first_awake.store(true, Relaxed);
+        self.first.spawn(async {
+            loop {
+                thread::yield_now();
+                // The runtime looks at its sockets meanwhile.
+                tokio::task::yield_now().await;
+            }
+        });
+    }
+
+    /// Gives a transfer the `usual` thread, unless that is busy and another is less so.
+    pub fn take_on(&self, bytes: u64, usual: Seat) -> Job {
+        let usual = if self.is_first_awake.load(Relaxed) { Seat::FIRST } else { usual };
+        let load = |index: &usize| self.members[*index].bytes.load(Relaxed) / BUSY_BYTES;
+        let best = [usual.0].into_iter().chain(0..self.members.len()).min_by_key(load);
+        // The user's programs may have used up the limit on threads.
+        let (index, runtime) = (best.into_iter().chain([usual.0]))
+            .find_map(|index| Some((index, self.runtime_of(index)?)))
+            .unwrap_or_else(|| (0, self.first.clone()));
+        let member = self.members[index].clone();
+        // The length may be a peer's word.
+        let bytes = bytes.min(u32::MAX.into()) + OVERHEAD_BYTES;
+        member.bytes.fetch_add(bytes, Relaxed);
+        Job { seat: Seat(index), runtime, member, bytes }
+    }
+
+    fn runtime_of(&self, index: usize) -> Option<Handle> {
+        let mut thread = lock(&self.members[index].thread);
+        if thread.is_none() && !self.stopped.is_cancelled() {
+            *thread = start_thread(self.name, self.stopped.clone()).ok();
+        }
+        thread.as_ref().map(|(runtime, _)| runtime.clone())
+    }
+
+    /// Ends every task. They refer to the crew, so it would never be dropped.
+    pub fn stop(&self) {
+        self.stopped.cancel();
+        for member in &self.members {
+            let thread = lock(&member.thread).take();
+            thread.into_iter().for_each(|(_, thread)| _ = thread.join());
+        }
+    }
+}
+
+impl Drop for Crew {
+    fn drop(&mut self) {
+        self.stopped.cancel();
+    }
+}
+
+fn start_thread(name: &str, stopped: CancellationToken) -> io::Result<(Handle, JoinHandle<()>)> {
+    // The thread comes first, since a runtime can't be dropped on a thread that is running another.
+    let (sender, built) = mpsc::channel::<Runtime>();
+    let run = move || built.into_iter().for_each(|runtime| runtime.block_on(stopped.cancelled()));
+    let thread = thread::Builder::new().name(name.into()).spawn(run)?;
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    _ = sender.send(runtime);
+    Ok((handle, thread))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn threads(crew: &Crew) -> usize {
+        crew.members.iter().filter(|member| lock(&member.thread).is_some()).count()
+    }
+
+    #[test]
+    fn transfers_spread_only_while_the_usual_thread_is_busy() {
+        let crew = Crew::start("test", 3).unwrap();
+        let take = |bytes| crew.take_on(bytes, Seat::FIRST);
+        (0..9).for_each(|_| assert_eq!(take(4 << 20).seat, Seat::FIRST));
+        assert_eq!([1000; 8].map(take).map(|job| job.seat), [Seat::FIRST; 8]);
+        assert_eq!(threads(&crew), 1);
+        assert_eq!([1 << 20; 6].map(take).map(|job| job.seat.0), [0, 1, 2, 0, 1, 2]);
+        assert_eq!((take(u64::MAX).seat, crew.take_on(1, Seat(2)).seat), (Seat(0), Seat(2)));
+        crew.stop();
+        let _late = [1 << 20; 3].map(take);
+        assert_eq!(threads(&crew), 0);
+    }
+}

@@ -1,0 +1,117 @@
+//! The source's side of a bulk connection: waiting for work, and taking it to a thread that has time.
+
+use std::{io, sync::Arc};
+
+use moorings_types::NodeId;
+use tokio::runtime::Handle;
+
+use crate::{
+    Shared,
+    ahead::Guess,
+    channel::Channel,
+    crew::{Job, Seat},
+    lock,
+    peers::{Lane, Pool},
+    serve,
+    wire::Request,
+};
+
+pub fn start(shared: Arc<Shared>, channel: Channel, puller: NodeId, lane: Lane, pool: Arc<Pool>) {
+    if lane == Lane::Long {
+        channel.limit_unsent();
+    }
+    let runtime = shared.crew(lane).first().clone();
+    Box::new(Server { shared, channel, puller, lane, pool }).spawn(&runtime, None);
+}
+
+struct Server {
+    shared: Arc<Shared>,
+    channel: Channel,
+    puller: NodeId,
+    lane: Lane,
+    pool: Arc<Pool>,
+}
+
+enum Work {
+    Asked(Request),
+    Guessed(Guess),
+}
+
+impl Work {
+    fn len(&self) -> u64 {
+        match self {
+            Self::Asked(request) => request.len,
+            Self::Guessed((_, here)) => here.borrow().whole_len(),
+        }
+    }
+}
+
+impl Server {
+    fn spawn(mut self: Box<Self>, runtime: &Handle, begun: Option<(Work, Job)>) {
+        runtime.spawn(async move {
+            let closed = self.pool.closed.clone();
+            match closed.run_until_cancelled(self.serve_here(begun)).await {
+                Some(Ok((work, job))) => {
+                    self.channel.unwatch();
+                    self.spawn(&job.runtime.clone(), Some((work, job)));
+                }
+                Some(Err(error)) => self.shared.complaints.make_if_garbled(self.puller, &error),
+                None => {}
+            }
+        });
+    }
+
+    /// Until there is work that is better done on another thread.
+    async fn serve_here(&mut self, mut begun: Option<(Work, Job)>) -> io::Result<(Work, Job)> {
+        let seat = begun.as_ref().map_or(Seat::FIRST, |(_, job)| job.seat);
+        loop {
+            let unanswered = match begun.take() {
+                // Boxed, so that an idle connection does not keep room for it.
+                Some((work, job)) => Box::pin(self.carry_out(work, job)).await?,
+                None => None,
+            };
+            let work = match unanswered {
+                Some(request) => Work::Asked(request),
+                None => self.next_work().await?,
+            };
+            let job = self.shared.crew(self.lane).take_on(work.len(), seat);
+            if job.seat != seat {
+                return Ok((work, job));
+            }
+            begun = Some((work, job));
+        }
+    }
+
+    async fn next_work(&mut self) -> io::Result<Work> {
+        let next_guess = || lock(&self.pool.ahead).next_guess();
+        tokio::select! {
+            biased;
+            Ok(guess) = async { next_guess().await }, if self.lane == Lane::Short => Ok(Work::Guessed(guess)),
+            request = self.channel.receive() => request.map(Work::Asked),
+        }
+    }
+
+    /// After a wrong guess, gives what the puller wants instead.
+    async fn carry_out(&mut self, work: Work, job: Job) -> io::Result<Option<Request>> {
+        let (Self { shared, channel, puller, lane, pool }, len) = (self, work.len());
+        // A request can be read before the task notices that it was cancelled.
+        if pool.closed.is_cancelled() {
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
+        match work {
+            Work::Asked(request) => {
+                serve::answer(shared, channel, (*puller, *lane), request, &pool.closed).await?;
+            }
+            Work::Guessed((value, here)) => {
+                serve::send_ahead(shared, channel, (value, here)).await?;
+                drop(job);
+                let request: Request = channel.receive().await?;
+                if !request.is_for_all_of(value, len) {
+                    return Ok(Some(request));
+                }
+                lock(&pool.ahead).note_taken(len);
+            }
+        }
+        Ok(None)
+    }
+}

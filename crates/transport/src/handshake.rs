@@ -318,7 +318,8 @@ impl Session {
     }
 
     pub fn into_link(self) -> io::Result<LinkStream> {
-        Ok(LinkStream::new(self.socket.into_std()?, self.tls))
+        let (socket, sending, receiving) = self.into_channel().into_parts()?;
+        Ok(LinkStream::new(socket.into_std()?, sending, receiving))
     }
 
     pub fn into_socket(self) -> TcpStream {

@@ -56,7 +56,8 @@ fn a_link_is_encrypted_and_comes_from_the_listening_address() {
     assert!(dialed.socket().nodelay().unwrap() && accepted.socket().nodelay().unwrap());
     let (mut on_the_wire, mut heard) = ([0; 100], Vec::new());
     dialed.socket().set_nonblocking(false).unwrap();
-    dialed.read(&mut on_the_wire, |bytes| heard.write_all(bytes)).unwrap();
+    assert!(dialed.socket().peek(&mut on_the_wire).unwrap() > 5);
+    dialed.read(&mut [0; 100], |bytes| heard.write_all(bytes)).unwrap();
     assert!(heard == b"hello" && !on_the_wire.windows(5).any(|bytes| bytes == heard));
 }
 

@@ -120,7 +120,7 @@ fn a_node_that_has_filled_a_ring_sees_new_room_or_is_rung() {
     explore(ANY_NUMBER, || {
         let (doorbell, mut node, mut worker) = session();
         let worker = thread::spawn(move || worker.notices.read(&mut Vec::new()));
-        assert_eq!(node.write_notices(b"tides"), 4);
+        assert_eq!(node.write_notices(b"tides").0, 4);
         doorbell.arm(Wake::Urgent);
         let has_seen = node.has_work(Wake::Urgent);
         assert!(worker.join().unwrap() == Ok(0) || has_seen || has_rung(&doorbell));

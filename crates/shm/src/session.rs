@@ -89,12 +89,15 @@ pub struct NodeSession {
     clock_offset_ns: i64,
 }
 
-/// A worker that sleeps although it has deliveries. Dropping this wakes it, which takes a system call.
-pub struct Sleeper(Arc<Shared<Layout>>);
+/// A worker that sleeps although it has something to read. Dropping this wakes it, with a system call.
+pub struct Sleeper {
+    shared: Arc<Shared<Layout>>,
+    which: usize,
+}
 
 impl Drop for Sleeper {
     fn drop(&mut self) {
-        Signal::notify_all(self.0.signals_of(DELIVERIES));
+        Signal::notify_all(self.shared.signals_of(self.which));
     }
 }
 
@@ -133,18 +136,18 @@ impl NodeSession {
     /// Writes as much as fits. After a short write, the worker's making room counts as work until
     /// a write (even an empty one) is taken whole.
     pub fn write_deliveries(&mut self, bytes: &[u8]) -> (usize, Option<Sleeper>) {
-        let len = self.write(DELIVERIES, bytes);
-        let is_asleep = len > 0 && Signal::any_has_listeners(self.shared.signals_of(DELIVERIES));
-        (len, is_asleep.then(|| Sleeper(self.shared.clone())))
+        self.write_for_sleeper(DELIVERIES, bytes)
     }
 
-    /// Like [`write_deliveries`](Self::write_deliveries), but wakes the worker itself.
-    pub fn write_notices(&mut self, bytes: &[u8]) -> usize {
-        let len = self.write(NOTICES, bytes);
-        if len > 0 {
-            Signal::notify_all(self.shared.signals_of(NOTICES));
-        }
-        len
+    /// Like [`write_deliveries`](Self::write_deliveries).
+    pub fn write_notices(&mut self, bytes: &[u8]) -> (usize, Option<Sleeper>) {
+        self.write_for_sleeper(NOTICES, bytes)
+    }
+
+    fn write_for_sleeper(&mut self, which: usize, bytes: &[u8]) -> (usize, Option<Sleeper>) {
+        let len = self.write(which, bytes);
+        let is_asleep = len > 0 && Signal::any_has_listeners(self.shared.signals_of(which));
+        (len, is_asleep.then(|| Sleeper { shared: self.shared.clone(), which }))
     }
 
     fn write(&mut self, which: usize, bytes: &[u8]) -> usize {

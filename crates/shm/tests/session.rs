@@ -125,7 +125,7 @@ fn nothing_that_a_worker_writes_harms_the_node() {
         let garbage: Vec<u8> = (0..words).flat_map(|_| (random() % limit).to_le_bytes()).collect();
         file.write_all_at(&garbage, 0).unwrap();
         assert!(node.write_deliveries(&garbage).0 <= RING_BYTES);
-        assert!(node.write_notices(&garbage) <= RING_BYTES);
+        assert!(node.write_notices(&garbage).0 <= RING_BYTES);
         match node.read_requests(&mut Vec::new()) {
             Ok(len) => assert!(len <= RING_BYTES),
             Err(Corrupt) => refusals += 1,

@@ -284,12 +284,12 @@ impl Session {
 
     /// Writes what fits. Returns whether the mailbox is full, if that has changed.
     pub fn write(&mut self, body_limit: u64, waker: &mut Waker) -> Option<bool> {
-        self.notices.write(|bytes| self.shared.write_notices(bytes));
-        self.deliveries.write(|bytes| {
-            let (len, sleeper) = self.shared.write_deliveries(bytes);
+        let mut note_sleeper = |(len, sleeper)| {
             waker.add(sleeper);
             len
-        });
+        };
+        self.notices.write(|bytes| note_sleeper(self.shared.write_notices(bytes)));
+        self.deliveries.write(|bytes| note_sleeper(self.shared.write_deliveries(bytes)));
         while let Some(&(end, size)) = self.bodies.front()
             && end <= self.shared.deliveries_read()
         {

@@ -1,25 +1,69 @@
-//! Waking the workers that have been given messages.
+//! Waking the workers that have been given messages or answers.
 //!
 //! A wake-up is a system call and an interrupt, and costs more than all else that the node does for
-//! a message. So the loop makes only a few at a time, and hands more to a thread of their own.
+//! a message. So a loop that has many to make hands them to other threads. One that has time makes
+//! them itself, since waking such a thread costs as much as waking a worker, and makes each later.
 
-use std::{io, mem::take, sync::mpsc, thread};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+        mpsc,
+    },
+    thread,
+    time::{Duration, Instant},
+};
 
 use moorings_shm::Sleeper;
 
-/// Waking that thread costs as much as waking a worker, and makes each of them a little later.
 const LEAST_HANDED_OVER: usize = 4;
+/// What one thread takes on at a time, the loop included. It lasts about 50 µs.
+const BATCH: usize = 16;
+/// The loop has time for one in each of these, on average over [`SAVED_UP`].
+const BETWEEN_OWN: Duration = Duration::from_micros(100);
+const SAVED_UP: Duration = Duration::from_millis(10);
+const MOST_THREADS: usize = 4;
 
 pub struct Waker {
     sleepers: Vec<Sleeper>,
-    thread: mpsc::Sender<Vec<Sleeper>>,
+    /// The first is there from the start. Another starts when all have a batch waiting.
+    threads: Vec<Thread>,
+    /// When the loop will have made up for the wake-ups that it has made itself.
+    rested_at: Instant,
+}
+
+struct Thread {
+    batches: mpsc::Sender<Vec<Sleeper>>,
+    waiting: Arc<AtomicUsize>,
+}
+
+impl Thread {
+    fn start() -> io::Result<Self> {
+        let (batches, received) = mpsc::channel::<Vec<Sleeper>>();
+        let waiting = Arc::new(AtomicUsize::new(0));
+        let left = waiting.clone();
+        thread::Builder::new().name("waker".into()).spawn(move || {
+            for sleeper in received.into_iter().flatten() {
+                drop(sleeper);
+                left.fetch_sub(1, Relaxed);
+            }
+        })?;
+        Ok(Self { batches, waiting })
+    }
+
+    fn batches_waiting(&self) -> usize {
+        self.waiting.load(Relaxed) / BATCH
+    }
 }
 
 impl Waker {
     pub fn start() -> io::Result<Self> {
-        let (thread, batches) = mpsc::channel();
-        thread::Builder::new().name("waker".into()).spawn(|| batches.into_iter().for_each(drop))?;
-        Ok(Self { sleepers: Vec::new(), thread })
+        Ok(Self {
+            sleepers: Vec::new(),
+            threads: vec![Thread::start()?],
+            rested_at: Instant::now(),
+        })
     }
 
     pub fn add(&mut self, sleeper: Option<Sleeper>) {
@@ -27,10 +71,31 @@ impl Waker {
     }
 
     pub fn wake_all(&mut self) {
-        if self.sleepers.len() < LEAST_HANDED_OVER {
-            self.sleepers.clear();
-        } else {
-            _ = self.thread.send(take(&mut self.sleepers));
+        if self.sleepers.len() < LEAST_HANDED_OVER || self.takes_time_for_them() {
+            return self.sleepers.clear();
         }
+        while !self.sleepers.is_empty() {
+            let batch = Vec::from_iter(self.sleepers.drain(..BATCH.min(self.sleepers.len())));
+            let thread = self.least_busy();
+            thread.waiting.fetch_add(batch.len(), Relaxed);
+            _ = thread.batches.send(batch);
+        }
+    }
+
+    fn takes_time_for_them(&mut self) -> bool {
+        let (now, count) = (Instant::now(), self.sleepers.len());
+        let has_time = count <= BATCH && self.rested_at < now + SAVED_UP;
+        if has_time {
+            self.rested_at = self.rested_at.max(now) + BETWEEN_OWN * count as u32;
+        }
+        has_time
+    }
+
+    fn least_busy(&mut self) -> &Thread {
+        let are_all_busy = self.threads.iter().all(|thread| thread.batches_waiting() > 0);
+        if are_all_busy && self.threads.len() < MOST_THREADS {
+            self.threads.extend(Thread::start());
+        }
+        self.threads.iter().min_by_key(|thread| thread.batches_waiting()).expect("there is one")
     }
 }

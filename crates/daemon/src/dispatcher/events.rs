@@ -12,7 +12,9 @@ use crate::peers;
 
 impl Dispatcher {
     pub(super) fn on_event(&mut self, event: HostEvent) {
-        self.show_to_names(&event);
+        if !matches!(event, HostEvent::Node(Event::Deliver { .. })) {
+            self.show_to_names(&event);
+        }
         match event {
             HostEvent::Node(event) => self.on_node_event(event),
             HostEvent::View(view) => self.on_view(view),

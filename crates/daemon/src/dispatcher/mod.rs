@@ -10,6 +10,7 @@ mod names;
 mod requests;
 mod start;
 mod steps;
+mod upkeep;
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -25,7 +26,7 @@ use moorings_transport::Transport;
 use tracing::warn;
 
 pub use self::start::Stage;
-use self::steps::Step;
+use self::{steps::Step, upkeep::Upkeep};
 use crate::{
     Config,
     admin::questions::Questions,
@@ -72,6 +73,7 @@ pub struct Dispatcher {
     view: Option<Arc<View>>,
     /// Stands still while the process is suspended, so that nothing which waits then runs out of time.
     now: Time,
+    upkeep: Upkeep,
     next_chores: Time,
     next_tidying: Time,
     next_warning_of_no_room: Time,
@@ -109,6 +111,7 @@ impl Dispatcher {
             lapsed: BTreeSet::new(),
             view: None,
             now: awake_time(),
+            upkeep: Upkeep::new(&config.settings),
             next_chores: Time::ZERO,
             next_tidying: Time::ZERO,
             next_warning_of_no_room: Time::ZERO,
@@ -150,6 +153,10 @@ impl Dispatcher {
         if has_work_left || self.links.has_backlog() || self.workers.have_work(wake) {
             return Time::ZERO;
         }
+        self.upkeep.due_at()
+    }
+
+    fn next_timer(&self) -> Time {
         let is_waiting = self.copies.admission.has_line()
             || self.start.awaits_backups()
             || self.copies.has_backups()
@@ -174,7 +181,9 @@ impl Dispatcher {
 
     pub fn take_turn(&mut self, events: &Events, inputs: &mpsc::Receiver<Input>) {
         self.tick();
-        self.step(Step::Steer);
+        if self.upkeep.is_due(self.now) {
+            self.step(Step::Steer);
+        }
         for (id, is_closed) in self.links.take_unread() {
             self.read_link(id, is_closed, false);
         }
@@ -190,6 +199,19 @@ impl Dispatcher {
         // Whoever waits for what has just come need not wait for the rest of the turn.
         self.write_to_workers();
         self.serve_some_workers();
+        if self.upkeep.is_due(self.now) || !self.questions.is_empty() {
+            self.end_turn_with_upkeep();
+            let view = self.view.as_ref().map_or(0, |view| view.number);
+            self.upkeep.note_done(self.now, self.next_timer(), view);
+        } else {
+            self.upkeep.put_off();
+            self.write_to_workers();
+            self.step(Step::WriteLinks);
+        }
+    }
+
+    fn end_turn_with_upkeep(&mut self) {
+        self.step(Step::Steer);
         if self.next_release().is_some_and(|at| at <= self.now) {
             self.after_release = Rest::after(|| self.step(Step::ReleaseDeparted));
         }

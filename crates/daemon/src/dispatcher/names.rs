@@ -10,7 +10,7 @@ use super::{Dispatcher, steps::Step};
 use crate::{failures, workers::calls::CallKey};
 
 impl Dispatcher {
-    /// Sees each of the host's events, before any other part does.
+    /// Sees each of the host's events but deliveries, before any other part does.
     pub(super) fn show_to_names(&mut self, event: &HostEvent) {
         self.names.on_event(&mut self.host, event, self.now);
         match event {

@@ -52,8 +52,10 @@ impl Dispatcher {
 
     #[inline]
     pub(super) fn try_step(&mut self, step: Step) -> Result<(), Refusal> {
+        self.upkeep.note_step(&step);
         let outcome = self.give(step);
         while let Some(event) = self.host.poll_event() {
+            self.upkeep.note_event(&event);
             self.on_event(event);
         }
         outcome

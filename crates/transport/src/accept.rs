@@ -94,7 +94,7 @@ async fn admit(
             membership.pool(greeting.from).take_reversed(lane, session.into_channel());
         }
         Purpose::Question => {
-            tokio::spawn(question::answer(shared, membership, session.into_channel()));
+            tokio::spawn(question::answer(shared, session.into_channel()));
         }
         Purpose::Control => {
             shared.control_runtime.spawn(control::answer(shared.clone(), session.into_channel()));

@@ -24,7 +24,6 @@ use crate::{
     lock,
     pace::paces::Paces,
     path::{Path, Taken},
-    question,
     reversal::Reversals,
     socket::{STALL_LIMIT, within},
     wire::{Next, Reply, Request},
@@ -86,7 +85,6 @@ impl Membership {
                 reversals: Default::default(),
                 path: Arc::default(),
                 ahead: Mutex::default(),
-                for_questions: Default::default(),
                 warming: Semaphore::new(1),
                 state: Mutex::default(),
                 received_bytes: AtomicU64::default(),
@@ -157,7 +155,6 @@ pub struct Pool {
     pub closed: CancellationToken,
     pub path: Arc<Path>,
     pub ahead: Mutex<Ahead>,
-    pub for_questions: question::Kept,
     /// For each lane.
     turns: [Arc<Semaphore>; 2],
     reversals: [Reversals; 2],

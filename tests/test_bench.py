@@ -83,6 +83,12 @@ def test_puts_counts_the_puts_of_the_timed_part():
     assert result["load_put_ms"]["1 KB"]["count"] == 2 * result["puts_per_s"] > 0
 
 
+def test_handoffs_passes_chains_through_one_node_and_leaves_nothing():
+    result = result_of(launch("handoffs --nodes 3 --workers 2"))
+    assert result["workers"] == 4 and result["handoffs_per_s"] > 0
+    assert result["gate"]["values_left"] == 0
+
+
 def test_bytes_times_each_size():
     result = result_of(launch("bytes --nodes 3 --largest 16MB --bytes-per-s 48MB --memory 256MB"))
     counts = {label: row["count"] for label, row in result["exchange_ms"].items()}

@@ -5,7 +5,7 @@ import resource
 import sys
 from pathlib import Path
 
-from . import burst, sizes, small_puts
+from . import burst, single_handoffs, sizes, small_puts
 from .figures import figures
 from .options import parse
 from .run import Run
@@ -14,7 +14,12 @@ from .table import table
 from .team import Failed
 from .timing import for_json
 
-_WITH_THEIR_OWN_RUNS = {"burst": burst, "puts": small_puts, "sizes": sizes}
+_WITH_THEIR_OWN_RUNS = {
+    "burst": burst,
+    "handoffs": single_handoffs,
+    "puts": small_puts,
+    "sizes": sizes,
+}
 
 
 def main() -> int:

@@ -17,6 +17,7 @@ _DEFAULTS: dict[str, dict] = {
     "steps": {"nodes": 60, "workers": 1000, "memory": GB, "duration": 30.0},
     "burst": {"nodes": 4, "workers": 512, "memory": 4 * GB, "duration": 30.0, "period": 1.0},
     "puts": {"nodes": 4, "workers": 128, "memory": GB, "duration": 10.0, "size": KB},
+    "handoffs": {"nodes": 4, "workers": 128, "memory": GB, "duration": 10.0, "chains": 1},
     "relay": {"nodes": 8, "workers": 24, "memory": GB, "duration": 10.0},
     "sizes": {"nodes": 8, "workers": None, "memory": 3 * GB, "duration": 0.0},
 }
@@ -66,7 +67,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--memory", type=_size, help="of each local node")
     add("--set", type=_setting, action="append", default=[], metavar="NAME=VALUE",
         help="a setting of the local nodes, such as window=0.1")  # fmt: skip
-    add("--workers", type=int, help="in all (1000; 512 for burst, 128 for puts, 24 for relay)")
+    add("--workers", type=int, help="in all (1000; burst 512, puts and handoffs 128, relay 24)")
     add("--duration", type=float, help="timed seconds (a headline run has 300)")
     add("--warm-up", type=float, help="seconds of load before them (3; 15 for ensemble)")
     add("--exchanges", type=float, help="timed ones a second, of each kind (40; 20 for ensemble)")
@@ -84,7 +85,11 @@ def _parser() -> argparse.ArgumentParser:
     add("--largest", type=_size, default=2 * GB, help="bytes, sizes: the largest value")
     add("--period", type=float, help="steps, burst: seconds from one to the next (2; 1)")
     add("--size", type=_size, help="steps, burst, puts: of each value (1MB; 1KB for puts)")
-    add("--chains", type=int, help="relay: started by each worker (256, or 2048 if native)")
+    add(
+        "--chains",
+        type=int,
+        help="started by each worker (relay 256, or 2048 if native; handoffs 1)",
+    )
     add("--shared-size", type=_size, default=256 * MB, help="sizes: the value that all fetch")
     add("--rounds", type=int, default=3, help="sizes: repeats")
 
@@ -120,6 +125,10 @@ def _parser() -> argparse.ArgumentParser:
 def parse(arguments: list[str] | None = None) -> argparse.Namespace:
     parser = _parser()
     options = parser.parse_args(arguments)
+    if options.workload == "handoffs":
+        options.native = True
+        if options.fault or options.of > 1:
+            parser.error("handoffs runs on one machine, and has no faults; use counts for those")
     if options.of > 1 and not (options.node and options.coordinator):
         parser.error("--of needs --node and --coordinator")
     if options.aimed and (options.native or options.workload == "sizes"):
@@ -148,7 +157,8 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
     def default(**values) -> None:
         vars(options).update({k: v for k, v in values.items() if getattr(options, k) is None})
 
-    default(**_DEFAULTS[options.workload], chains=2048 if options.native else 256)
+    default(**_DEFAULTS[options.workload])
+    default(chains=2048 if options.native else 256)
     if options.workload == "burst":
         default(idle_floor=options.duration / 3)
     default(period=2.0, size=MB)

@@ -57,47 +57,62 @@ class RelayPlayer(Player):
             handle.drop()
 
 
+class NativeRelay:
+    """A native worker that runs chains. It hands on to those whose `index % hosts` differs."""
+
+    def __init__(
+        self, node: str, seed: int, index: int, workers: int, hosts: int, chains: int
+    ) -> None:
+        flags = {"node": node, "seed": seed, "index": index, "workers": workers, "hosts": hosts}
+        flags |= {"chains": chains, "hops": CHAIN_HOPS}
+        command = [*native_worker("relay"), *(f"--{k}={v}" for k, v in flags.items())]
+        self.index, pipe = index, subprocess.PIPE
+        self.process = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True, bufsize=1)
+
+    def tell(self, word: str) -> None:
+        print(word, file=self.process.stdin)
+
+    def hear(self) -> list[str]:
+        assert self.process.stdout
+        if not (words := self.process.stdout.readline().split()):
+            raise Failed(f"native worker {self.index} stopped; see its message above")
+        return words
+
+    def count(self) -> list[int]:
+        """The handoffs that it has received, and its errors."""
+        self.tell("count")
+        return list(map(int, self.hear()))
+
+    def dismiss(self) -> None:
+        assert self.process.stdin
+        self.process.stdin.close()
+
+    def await_end(self) -> None:
+        if self.process.wait():
+            raise Failed(f"native worker {self.index} failed; see its message above")
+
+
 class NativeRelayPlayer(Player):
     """Leaves the chains to a native worker on its host, and keeps only the timed exchanges."""
 
     def __init__(self, *common, chains: int, seed: int) -> None:
         super().__init__(*common)
-        flags = {
-            "node": self.worker.address,
-            "seed": seed,
-            "index": self.index,
-            "workers": self.script.workers,
-            "hosts": self.script.hosts,
-            "chains": chains,
-            "hops": CHAIN_HOPS,
-        }
-        self.command = [*native_worker("relay"), *(f"--{k}={v}" for k, v in flags.items())]
+        self.chains, self.seed = chains, seed
 
     def prepare(self) -> None:
-        pipe = subprocess.PIPE
-        self.native = subprocess.Popen(self.command, stdin=pipe, stdout=pipe, text=True, bufsize=1)
-        self.hear()
-
-    def tell(self, word: str) -> None:
-        print(word, file=self.native.stdin)
-
-    def hear(self) -> list[str]:
-        assert self.native.stdout
-        if not (words := self.native.stdout.readline().split()):
-            raise Failed(f"native worker {self.index} stopped; see its message above")
-        return words
+        sizes = (self.script.workers, self.script.hosts, self.chains)
+        self.native = NativeRelay(self.worker.address, self.seed, self.index, *sizes)
+        self.native.hear()
 
     def agenda(self) -> list[tuple]:
-        script = self.script
-        return [(-script.warm_up_s, self.tell, "go"), (script.load_ends_s, self.tell, "stop")]
+        script, tell = self.script, self.native.tell
+        return [(-script.warm_up_s, tell, "go"), (script.load_ends_s, tell, "stop")]
 
     def mark(self, _) -> None:
-        self.tell("count")
-        self.handoffs, self.errors["native"] = map(int, self.hear())
+        self.handoffs, self.errors["native"] = self.native.count()
         super().mark(_)
 
     def let_go(self) -> None:
         self.mark(None)
-        self.native.communicate()
-        if self.native.returncode:
-            raise Failed(f"native worker {self.index} failed; see its message above")
+        self.native.dismiss()
+        self.native.await_end()

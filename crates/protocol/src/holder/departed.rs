@@ -40,15 +40,14 @@ impl Holdings {
         while looks > 0
             && let Some((value, hold)) = self.holds.next_in_pass(left)
         {
-            let before = found.len();
-            found.extend(hold.entries.holders_among(&workers).map(|holder| (value, holder)));
-            let count = found.len() - before;
-            looks = looks.saturating_sub(hold.entries.len() + 16 * usize::from(count > 0));
+            let (entries, handles) = (hold.entries.len(), hold.entries.handles_of_workers());
+            let has_let_go = hold.entries.remove_handles_of(&workers);
+            self.handles -= handles - hold.entries.handles_of_workers();
+            found.extend(has_let_go.then_some(value));
+            looks = looks.saturating_sub(entries + 16 * usize::from(has_let_go));
         }
         found.sort_unstable();
-        for (value, holder) in found {
-            self.reduce(cx, value, holder, |entries| entries.remove_handles(holder));
-        }
+        found.into_iter().for_each(|value| self.reduce(cx, value, |_, _| true));
         if self.departed.left > 0 {
             self.departed.in_this_pass = workers;
         }

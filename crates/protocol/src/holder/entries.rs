@@ -151,18 +151,23 @@ impl Entries {
         self.reduce(holder, |entry| entry.remove(kind))
     }
 
-    pub fn remove_handles(&mut self, holder: Holder) -> bool {
-        self.reduce(holder, |entry| entry.handles = 0)
+    /// Returns whether those were the last that any of these workers had.
+    pub fn remove_handles_of(&mut self, workers: &BTreeSet<u32>) -> bool {
+        let mut has_let_go = false;
+        for entry in self.0.iter_mut().filter(|entry| entry.handles > 0) {
+            if matches!(entry.holder(), Holder::Worker(index) if workers.contains(&index)) {
+                entry.handles = 0;
+                has_let_go |= !entry.is_held();
+            }
+        }
+        if has_let_go {
+            self.0.retain(|entry| entry.is_held() || entry.is_told());
+        }
+        has_let_go
     }
 
     pub fn has_handle(&self, holder: Holder) -> bool {
         self.handles_of(holder) > 0
-    }
-
-    /// Those of these workers that have a handle.
-    pub fn holders_among(&self, workers: &BTreeSet<u32>) -> impl Iterator<Item = Holder> {
-        let holders = self.0.iter().filter(|entry| entry.handles > 0).map(Entry::holder);
-        holders.filter(|holder| matches!(holder, Holder::Worker(index) if workers.contains(index)))
     }
 
     pub fn handles_of(&self, holder: Holder) -> u32 {

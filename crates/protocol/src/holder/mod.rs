@@ -103,7 +103,11 @@ impl Holdings {
         if handle.is_body {
             return cx.signal(Signal::Release(smallvec![handle], holder, kind));
         }
-        self.reduce(cx, handle.value, holder, |entries| entries.remove(holder, kind));
+        self.reduce(cx, handle.value, |entries, handles| {
+            let is_counted = matches!((holder, kind), (Holder::Worker(_), HoldKind::Handle));
+            *handles -= u64::from(is_counted && entries.has_handle(holder));
+            entries.remove(holder, kind)
+        });
     }
 
     /// Rule 2: the caller holds the handle in transit, and that is released when `to` covers it.
@@ -137,22 +141,16 @@ impl Holdings {
         }
     }
 
-    /// `reduce` returns whether the holder has let go altogether.
+    /// `reduce` also keeps the count of workers' handles. It returns whether a holder has let go altogether.
     fn reduce(
         &mut self,
         cx: &mut Context,
         value: ValueId,
-        holder: Holder,
-        reduce: impl FnOnce(&mut Entries) -> bool,
+        reduce: impl FnOnce(&mut Entries, &mut u64) -> bool,
     ) {
         // A worker can drop a handle that has yet to be delivered to it, and so release it twice.
         let Some(hold) = self.holds.get_mut(&value) else { return };
-        let handles = hold.entries.handles_of(holder);
-        let has_let_go = reduce(&mut hold.entries);
-        if handles > 0 && matches!(holder, Holder::Worker(_)) {
-            self.handles -= u64::from(handles - hold.entries.handles_of(holder));
-        }
-        if !has_let_go {
+        if !reduce(&mut hold.entries, &mut self.handles) {
             return;
         }
         let (size, is_held, standing) = (hold.size, hold.entries.is_held(), hold.standing);

@@ -226,14 +226,10 @@ impl Copies {
     }
 
     pub fn release_handles_of(&mut self, cx: &mut Context, workers: &BTreeSet<u32>) {
-        let is_theirs =
-            |v: &ValueId| self.copies[v].holders.holders_among(workers).next().is_some();
-        for value in Vec::from_iter(self.bodies.iter().copied().filter(is_theirs)) {
-            let holders = &mut self.copies.get_mut(&value).expect("it was just seen").holders;
-            for holder in holders.holders_among(workers).collect::<Vec<_>>() {
-                holders.remove_handles(holder);
+        for &value in &self.bodies {
+            if self.copies.get_mut(&value).is_some_and(|c| c.holders.remove_handles_of(workers)) {
+                cx.signal(Signal::Review(value));
             }
-            cx.signal(Signal::Review(value));
         }
     }
 

@@ -1,1 +1,53 @@
 # Many values and handles
+
+A node stood still for 8.6 s when the holders of 30 million handles died, and a million small values took 46 s to repair. The targets were 0.05 s and 10 s.
+**Neither is quite met.** Stalls fell about a hundredfold, and the repair takes 16 s.
+
+## The loads
+
+[`hoards.py`](../bench/workloads/moorings_bench/hoards.py) has four, on four hosts, with values of 64 bytes. The **stall** is the longest that a worker on any host waited for a message to itself, which is one or two turns.
+These are single runs without LTO, on a machine with a load of 30 to 200 on 32 cores. Those marked * had eight cores to themselves, and came after repairs were pulled in bundles. So only large differences mean much.
+
+| load | before: time; stall | after: time; stall |
+| --- | --- | --- |
+| 30 holders of a million values each are killed | 22 s; 6.9 s | 15 s; 0.078 s |
+| the same with 400,000 values, and all of a value's holders released in one look | | 3.1 s; 0.045 s * |
+| the only holder of a million closes | 7.9 s; 3.5 s | 4.8 s; 0.087 s. With nobody asking for `stats`, 0.030 s * |
+| the backup of a million dies | had not ended after 3 minutes | 30 s; 0.013 s. With bundles, 16 s; 0.010 s * |
+| their owner dies | had not ended after about 3 minutes | 43 s; 1.3 s, with the report in one message. With it in parts, and bundles, 16 s; 0.039 s * |
+
+The first three ask for `stats` ten times a second, to see when all is freed.
+
+## Why ten times the values took 12 to 20 times as long
+
+A close of 100,000 took 0.41 s, and of a million 19 times that. It is now 12 times that first figure. No quadratic step was found in it. It went through all the values several times, and queued all their events at once.
+The guess is that those queues and tables outgrew the cache, which was not measured.
+
+A repair had a product in it, found by reading. Each view went twice through every copy, and looked again at every pull that waited. Each epoch of a group sent its whole inventory as one message.
+A repair of 100,000 took 6.1 s. One of a million made no progress for 45 s, in both runs. Exactly what stopped it was not found, and it has not been seen since inventories have pages.
+
+## What changed
+
+| pass | now | shown by |
+| --- | --- | --- |
+| Releasing departed workers' handles | 2,048 values a slice, and fewer if each has many holders. | the first three loads |
+| Changes that piled up for an owner, in one batch | 512 values a batch, as fast as they are acknowledged. | the first |
+| An inventory | Pages of 2,048. The follower asks for the next when less than a page is left to pull. A group's values are in a B-tree, so a page can begin anywhere. | the fourth |
+| Listing every holder with a new owner | Several batches, of which only the last is the report. That owner frees nothing in the group before it. | the fifth: 1.3 s to 0.05 s by itself |
+| Striking and freeing after a barrier; wiping a group; expiring tickets | Slices. They only free, so to be late is safe. | `tests/hosts/slices.rs`, but for the last |
+| Finding incomplete copies, spares and bodies; counting values | Indexes. | not timed alone |
+| Growing a table | A large hash table has 256 parts of unequal size, so that they grow at different times. A dense one is in chunks. | not timed alone |
+
+Each pass takes its first slice at once. So small clusters behave as before, and the model checks see no slices. The simulator's `--slices` makes them 1 to 8 values long, and 2,550 seeds with it passed.
+What the B-tree and the indexes cost a single put was not measured.
+
+An index of each worker's handles would need no pass at all. It was not built, since it would add memory and a write to every handoff.
+
+## What still grows with the load
+
+- `status` and `stats` add up each group's sizes, to say whether it could be repaired. That is about 40 ms for a million values that one node owns. `ls` also looks at each.
+- A view that opens, retires or moves a group takes one light pass over the holds. It is within the fifth load's 39 ms.
+- An expelled node sorts its whole store. It has no workers by then.
+- A barrier, or a ticket's load, sends all the changes that have piled up for an owner in one batch.
+- A follower with no room takes the whole inventory, so that the owner can hear which values it lacks.
+- In a repair, 78% of the nodes' CPU is now the transport's, at about 11 µs a value. Short values could travel inside the pages.

@@ -16,3 +16,6 @@ and both fit in the capacity for that moment. Up to four threads then move it, 2
 | 256 MB | 112 to 130 | 346 to 367 | 130 to 152 |
 
 The threads and the warm pages were not timed apart.
+
+Then the backup was made to follow the seal, stripe by stripe, as it follows a put. That is done only in warm room, which no forked child can share yet. With the striped transport too,
+which came at the same time, a draft took 2.2 to 2.5 ms at 1 MB, 8.1 to 8.2 at 16 MB and 98 to 107 at 256 MB. Computing and `put` took 1.3 to 2.5, 6.3 to 8.3, and 94 to 107.

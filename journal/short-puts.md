@@ -12,6 +12,7 @@ On eight cores, one run each, with each change added to the one before:
 | the bytes go to the backup on the link (under the profiler) | 42,600 | 24 | 17 | 61 |
 
 Waking the workers was then a third of the loop. The rest is flat: no function has over 1.2%.
+On 32 idle cores, three runs in turn gave 29,900, 28,900 and 28,700 before, and 51,400, 48,000 and 46,500 after, with the loop still waking the workers itself.
 
 ## One call
 

@@ -57,6 +57,20 @@ def test_a_draft_that_is_sealed_into_warm_pages_has_its_bytes_and_takes_its_room
         del draft
 
 
+@pytest.mark.parametrize("size", [MB, 3 * MB + 1, 17 * MB + 1])
+def test_a_backup_that_follows_a_seal_has_all_its_bytes(start, connect, size):
+    owner, backup = start(2, memory=SIZE).nodes
+    worker, reader = connect(owner), connect(backup)
+    worker.put(noise(size)).drop()
+    eventually(lambda: worker.stats()["used_bytes"] == 0)
+    draft, expected = worker.create(size, np.uint8), noise(size)
+    draft.array[:] = expected
+    worker.send(reader.id, draft.seal())
+    handle = reader.recv(timeout=60).body
+    owner.kill()
+    assert np.array_equal(handle.fetch(timeout=60), expected)
+
+
 def test_a_large_draft_cannot_be_changed_once_it_is_sealed(start, connect):
     worker = connect(start(1, memory=2 * SIZE, copies=1).nodes[0])
     draft, expected = worker.create(SIZE, np.uint8), noise(SIZE)

@@ -259,11 +259,20 @@ impl Draft {
         if self.sealed.swap(true, Relaxed) {
             return Err(refused("this draft has been sealed already; create another"));
         }
-        let pin = self.move_to_warm_room(wait)?.unwrap_or(self.first_pin);
-        self.window.seal().map_err(no_memory)?;
-        allow_in_clear_if_array(self.worker.session(), pin, meta);
+        let (session, warm_pin) = (self.worker.session(), self.move_to_warm_room(wait)?);
+        let pin = warm_pin.unwrap_or(self.first_pin);
+        allow_in_clear_if_array(session, pin, meta);
         let call = Call::Put { pin, site: site.into(), to: self.worker.hosts_of(to) };
-        let outcome = await_saved(self.worker.session().start(|| Ok(call))?, had_lease, wait)?;
+        let saving = if warm_pin.is_some() {
+            let saving = session.start(|| Ok(call))?;
+            self.window.seal(|bytes| self.tell_written(pin, bytes)).map_err(no_memory)?;
+            saving
+        } else {
+            // A forked child may share the first room, and then the node takes no word of progress.
+            self.window.seal(|_| ()).map_err(no_memory)?;
+            session.start(|| Ok(call))?
+        };
+        let outcome = await_saved(saving, had_lease, wait)?;
         let tail = Tail::padding(self.padded_len - self.len);
         Handle::from_outcome(&self.worker, outcome, &new_label(tail, meta))
     }
@@ -279,8 +288,14 @@ impl Draft {
         };
         let room =
             session.lend_room(pin)?.truncate(len).ok_or_else(|| nonsense("a value's size"))?;
+        // Before any child can inherit it.
+        self.tell_written(pin.id, 0..0);
         room.pin().take()?;
         self.window.exchange_room(room);
         Ok(Some(pin.id))
+    }
+
+    fn tell_written(&self, pin: u64, bytes: std::ops::Range<u64>) {
+        self.worker.session().tell(&Request::Written { pin, bytes, sums: Vec::new() }, true);
     }
 }

@@ -74,7 +74,7 @@ use crate::{
     descriptors::Opened,
     janitor::Leftovers,
     mapping::{Mapping, READ_WRITE},
-    uncached,
+    stripes, uncached,
 };
 
 /// A write can be followed in steps of this size, each still in the cache when it is shown.
@@ -82,8 +82,6 @@ const STEP_BYTES: usize = 256 << 10;
 
 /// A window is moved into the arena in parts of this size, and only those under way are in both places.
 const BYTES_MOVED_AT_ONCE: usize = 2 << 20;
-const BYTES_FOR_A_MOVER: usize = 8 << 20;
-const MOST_MOVERS: usize = 4;
 
 /// A shorter write costs as little through a mapping of its own.
 const LEAST_BYTES_TO_OPEN: usize = 64 << 10;
@@ -366,18 +364,19 @@ impl<P> Window<P> {
     }
 
     /// Moves the bytes into the arena. The same addresses show them throughout, and later writes go to
-    /// private copies.
+    /// private copies. `on_moved` is told what is in place from the start of each stripe.
     ///
     /// # Panics
     /// The second time.
-    pub fn seal(&self) -> io::Result<()> {
+    pub fn seal(&self, on_moved: impl Fn(Range<u64>) + Sync) -> io::Result<()> {
         assert!(!self.is_sealed.swap(true, SeqCst), "a window is sealed only once");
         let room = self.room();
         let (arena, offset, len) = (&*room.arena, room.offset, room.len);
-        let pieces = Mutex::new(Piece { arena, offset, len }.split(BYTES_MOVED_AT_ONCE));
-        let (mapping, next) = (&self.mapping, || pieces.lock().ok()?.next());
-        let move_pieces = || {
-            std::iter::from_fn(next).try_for_each(|piece| {
+        let unstarted = Mutex::new(Piece { arena, offset, len }.split(stripes::len_for(len)));
+        let (mapping, next) = (&self.mapping, || unstarted.lock().ok()?.next());
+        let move_stripe = |stripe: Piece| {
+            let first = stripe.offset - offset;
+            stripe.split(BYTES_MOVED_AT_ONCE).try_for_each(|piece| {
                 let (place, start) = (piece.offset, (piece.offset - offset) as usize);
                 let part = start..start + piece.len;
                 // SAFETY: the part is in the mapping, and while this borrow lasts `bytes_mut` can't be called.
@@ -385,15 +384,17 @@ impl<P> Window<P> {
                     slice::from_raw_parts(mapping.start().add(start), part.len())
                 }])?;
                 // SAFETY: the file now has the same bytes there, and keeps them while the room has its pin.
-                unsafe { mapping.replace(part, arena.file.fd()?, place) }
+                unsafe { mapping.replace(part.clone(), arena.file.fd()?, place) }?;
+                on_moved(first..part.end as u64);
+                io::Result::Ok(())
             })
         };
+        let move_stripes = || std::iter::from_fn(next).try_for_each(move_stripe);
         thread::scope(|scope| {
             // A thread that can't be started just leaves more for the others.
-            let start = |_| thread::Builder::new().spawn_scoped(scope, move_pieces).ok();
-            let others =
-                Vec::from_iter((1..MOST_MOVERS.min(len / BYTES_FOR_A_MOVER)).filter_map(start));
-            move_pieces()?;
+            let start = |_| thread::Builder::new().spawn_scoped(scope, move_stripes).ok();
+            let others = Vec::from_iter((1..stripes::of(len).len()).filter_map(start));
+            move_stripes()?;
             others.into_iter().try_for_each(|other| other.join().expect("moving does not panic"))
         })
     }

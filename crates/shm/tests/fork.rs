@@ -104,7 +104,7 @@ fn a_window_starts_as_zeros_and_stops_writing_through_once_sealed() {
     room(&arena, 0, 3).unwrap().whole().0.write(&[b"old"], |_| ()).unwrap();
     let mut window = room(&arena, 0, page_bytes() as u64).unwrap().into_window().unwrap();
     window.bytes_mut()[0] = 1;
-    window.seal().unwrap();
+    window.seal(|_| ()).unwrap();
     window.bytes_mut()[1] = 2;
     assert_eq!(window.bytes_mut()[..3], [1, 2, 0]);
     assert_eq!(copy_of(&arena, 0, 3).unwrap(), [1, 0, 0]);
@@ -116,7 +116,7 @@ fn a_child_cannot_write_through_its_parents_window() {
     let mut window = room(&arena, 0, page_bytes() as u64).unwrap().into_window().unwrap();
     forked(|| window.bytes_mut()[0] = 9, || ());
     window.bytes_mut()[1] = 1;
-    window.seal().unwrap();
+    window.seal(|_| ()).unwrap();
     assert_eq!(copy_of(&arena, 0, 2).unwrap(), [0, 1]);
 }
 

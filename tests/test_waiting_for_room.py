@@ -217,11 +217,25 @@ def test_puts_do_not_take_all_the_room_that_a_message_waits_for(start, connect, 
         check_small(receiver.recv(timeout=10).body, 128)
 
 
+def test_a_long_message_that_was_passed_over_leaves_the_store_with_no_further_recv(start, connect):
+    (node,) = start(1, memory=4 * MB, copies=1).nodes
+    sender, other, receiver = (connect(node) for _ in range(3))
+    other.send(receiver, "so that the next recv need not ask the node who this is")
+    receiver.recv(sender=other.id, timeout=10)
+    for worker, body in (sender, bytes(MB // 2)), (other, "behind it"):
+        worker.send(receiver, body)
+        worker.flush(timeout=10)
+    receiver.recv(sender=other.id, timeout=10)
+    receiver.put(bytes(4 * MB), timeout=10).drop()
+    assert receiver.recv(timeout=10).body == bytes(MB // 2)
+
+
 def test_a_message_that_gets_no_nearer_to_its_room_lets_puts_go_on(start, connect):
     cluster = start(1, memory=64 * MB, copies=1)
     sender, receiver = connect(cluster.nodes[0]), connect(cluster.add_node(memory=4 * MB))
     full, small = receiver.put(bytes(4 * MB - 65536)), receiver.put(bytes(65536))
     sender.send(receiver, small_values(sender, 128))
+    sender.flush(timeout=10)  # Or the next message may overtake it, and leave it unread.
     await_arrival(sender, connect(cluster.nodes[0]), receiver)
     with pytest.raises((moorings.StoreFull, moorings.Timeout)):
         receiver.put(bytes(65536), timeout=0.5)

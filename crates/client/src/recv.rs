@@ -1,6 +1,6 @@
 //! Receiving messages: taking the oldest that matches, and setting the others aside.
 
-use std::{iter::from_fn, mem::take, ops::Deref};
+use std::{iter::from_fn, mem::take, ops::Deref, sync::Arc};
 
 use moorings_ipc::{Call, Delivery, Outcome, Request};
 use moorings_types::{STRIPPED, WorkerId};
@@ -11,7 +11,7 @@ use crate::{
     envelope::Envelope,
     error::nonsense,
     packing::{Packing, pack, unpack},
-    session::{Content, Filter, Inbox, Letter, Place, Rank},
+    session::{Content, Filter, Inbox, Letter, Place, Rank, Session},
 };
 
 #[derive(Debug)]
@@ -128,7 +128,7 @@ impl Worker {
             return Err(error);
         }
         if !inbox.aside.is_empty() {
-            self.copy_out(inbox);
+            self.session().copy_out(inbox, u64::MAX);
             if let Some(place) = wanted.and_then(|wanted| inbox.aside.oldest(wanted)) {
                 return self.take_from_aside(inbox, place);
             }
@@ -152,7 +152,7 @@ impl Worker {
                 }
                 None if inbox.to_copy_out.is_empty() => return Ok(Look::Nothing),
                 None => {
-                    self.copy_out(inbox);
+                    session.copy_out(inbox, u64::MAX);
                     return Ok(Look::Nothing);
                 }
             };
@@ -198,7 +198,7 @@ impl Worker {
         let mut letter = inbox.aside.take(place).expect("the caller has just found it");
         let can_come = !matches!(letter.content, Content::TooLong);
         let may_pass = |kind| matches!(kind, ErrorKind::Unavailable | ErrorKind::StoreFull);
-        let body = match self.body_of(&mut letter) {
+        let body = match self.session().body_of(&mut letter) {
             Ok(Some(body)) => Ok(body),
             Err(error) if !(can_come && may_pass(error.kind)) => {
                 self.session().drop_all(&letter.handles);
@@ -223,10 +223,12 @@ impl Worker {
         });
         Ok(Look::Found(Message { sender, tag, body, handles, place }))
     }
+}
 
+impl Session {
     /// Takes the letter's content, if that is at hand. If not, asks the node for it.
-    fn body_of(&self, letter: &mut Letter) -> Result<Option<Body>> {
-        let session = self.session();
+    fn body_of(self: &Arc<Self>, letter: &mut Letter) -> Result<Option<Body>> {
+        let session = self;
         let (wrapper, fetch) = match &mut letter.content {
             Content::Inline(bytes) => return Ok(Some(Body(Bytes::Copied(take(bytes).into())))),
             Content::Wrapped { wrapper, fetch } => (*wrapper, fetch),
@@ -256,10 +258,14 @@ impl Worker {
 
     /// Moves the long bodies that are waiting for it into this process's own memory, as far as the
     /// node has answered. One that fails stays in the store, for its receiver to hear of that.
-    fn copy_out(&self, inbox: &mut Inbox) {
+    /// One of over `longest` bytes goes on waiting.
+    pub(crate) fn copy_out(self: &Arc<Self>, inbox: &mut Inbox, longest: u64) {
         inbox.to_copy_out.retain(|&place| {
             let Some(mut letter) = inbox.aside.take(place) else { return false };
-            let body = self.body_of(&mut letter);
+            let body = match letter.content {
+                Content::Wrapped { wrapper, .. } if wrapper.size > longest => Ok(None),
+                _ => self.body_of(&mut letter),
+            };
             if let Ok(Some(body)) = &body {
                 letter.content = Content::Inline(body.to_vec());
             }

@@ -19,12 +19,15 @@ const ROOM_PATIENCE: Duration = Duration::from_millis(50);
 
 const FREEING_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Copying a longer body would hold up the heartbeat, so that is left to the next `recv`.
+const LONGEST_BODY_BYTES: u64 = 32 << 20;
+
 pub(super) fn start(session: Arc<Session>) -> io::Result<()> {
     let builder = thread::Builder::new().name("moorings-beat".into());
     builder.spawn(move || run(&session)).map(drop)
 }
 
-fn run(session: &Session) {
+fn run(session: &Arc<Session>) {
     let mut dead_nodes_arena = None;
     while !is_finished(session) {
         if session.shared.beat() {
@@ -35,6 +38,12 @@ fn run(session: &Session) {
         // Late answers to abandoned calls may hold memory, and no other thread need ever look.
         if !session.is_disconnected() {
             drop(session.notices());
+        }
+        // So may the bodies that a `recv` passed over, if it returned before the node had answered.
+        if session.ended().is_none()
+            && let Ok(mut inbox) = session.inbox.try_lock()
+        {
+            session.copy_out(&mut inbox, LONGEST_BODY_BYTES);
         }
         session.leave_mark_to_children();
         tend_withdrawals(session);

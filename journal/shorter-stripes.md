@@ -35,6 +35,24 @@ The work of `bench/compare/ratios.py`, on a 32-core AMD machine that ran nothing
 At 128 MB the runs differ more than the rows do. 358d5260 also has an older client, so the gain at 1 MB is not the threads' alone. Against their own parent, on eight cores of a busy Intel machine,
 they gained nothing in one exchange: aimed 1 MB took 1.39 and 1.28 ms before, and 1.31 and 1.35 after. **We had guessed that they would,** since a shared runtime wakes a second thread for each first. That one is not on the path.
 
+**Beside others,** on eight cores of the busy Intel machine, one run each, in ms:
+
+| | 1 MB | 16 MB | 128 MB | 2 GB |
+| --- | --- | --- | --- | --- |
+| one socket | 0.29 | 4.8 | 46 | 654 |
+| plain | 1.89 | 8.4 | 63 | 1,099 |
+| aimed | 1.36 | 5.7 | 42 | |
+| Ray | 5.82 | 18.8 | 101 | 1,514 |
+| MPI | 0.25 | 3.9 | 37 | |
+
+## What it costs
+
+A broadcast to 12 hosts, on links of 400 Mbit/s, is a little slower. The slowest host of three rounds, in transfers' times: 16 MB took 2.29, 2.06 and 2.06 before, and 2.28, 2.20 and 2.21 after.
+48 MB took 1.04, 1.04 and 1.06, and then 1.20, 1.06 and 1.06. A pair's first long pull makes four handshakes for one.
+
+`counts` on 12 nodes and eight cores, in turn with the parent, showed only the machine's noise: a p99 of 36, 17, 76 ms against the parent's 93, 28, at 0.18 to 0.22 cores a node in both.
+Earlier runs, not in turn, had 18 and 28 against 10 and 10. This change was not measured alone on 60 nodes.
+
 ## What we left
 
 **Eight stripes** gain a seventh at 16 MB on an idle machine, and nothing at 128 MB. They double each pair's connections and handshakes, and a detour lets only four run at once.

@@ -14,6 +14,17 @@ On eight cores, one run each, with each change added to the one before:
 Waking the workers was then a third of the loop. The rest is flat: no function has over 1.2%.
 On 32 idle cores, three runs in turn gave 29,900, 28,900 and 28,700 before, and 51,400, 48,000 and 46,500 after, with the loop still waking the workers itself.
 
+## The convoy
+
+Handing the wake-ups to other threads was expected to reach the target. On eight cores it lost instead: 39,000 and 44,000 a second, in turn with 55,000 and 57,000 for a build from just before (which lacked
+some other changes to the loop too). No thread was full, so the likely cause is that a turn served every worker before it wrote its links, and they all moved as one. A turn now stops serving once 16 calls have begun.
+
+| most calls of a turn | no limit | 32 | 16 | 8 |
+| --- | --- | --- | --- | --- |
+| puts a second | 44,100, 45,000 | 46,800 | 54,000, 54,400 | 39,100 |
+
+**So 60,000 is missed by a tenth,** on eight cores of a busy machine. This last build has not been timed on an idle one.
+
 ## One call
 
 Up to 32 KB, the size of the longest message that travels inline. The node has the bytes before it has the room, so a full store would no longer hold back a

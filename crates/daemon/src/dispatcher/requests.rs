@@ -7,6 +7,10 @@ use smallvec::SmallVec;
 use super::{Dispatcher, steps::Step};
 use crate::{pacing::Share, workers::session::Staged};
 
+/// Once so many calls have begun, their messages should leave. Otherwise all the workers move as one
+/// convoy, and this node, its peers and the workers take turns to stand idle.
+const MOST_CALLS_OF_A_TURN: usize = 16;
+
 impl Dispatcher {
     pub(super) fn on_worker_socket(&mut self, worker: WorkerId) {
         if self.workers.has_hung_up(worker) {
@@ -43,7 +47,8 @@ impl Dispatcher {
         if self.ready.is_empty() {
             self.ready.extend(self.workers.with_work());
         }
-        Share::spend(|| self.serve_next());
+        let most_open = self.calls.count() + MOST_CALLS_OF_A_TURN;
+        Share::spend(|| self.serve_next() && self.calls.count() < most_open);
     }
 
     fn serve_next(&mut self) -> bool {

@@ -210,6 +210,10 @@ impl Calls {
         }
     }
 
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
     /// Whether any must be looked at again and again.
     pub fn need_chores(&self) -> bool {
         self.count > self.asleep.len()

@@ -91,13 +91,3 @@ fn boottime_offset_ns() -> io::Result<i64> {
     };
     Ok(offsets.lines().find_map(parse).unwrap_or(0))
 }
-
-/// For trials only: a byte that the driver changes during a run.
-pub fn switch(index: usize) -> bool {
-    static AT: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
-    let at = *AT.get_or_init(|| unsafe {
-        let fd = libc::open(c"/tmp/handoff-switches".as_ptr(), libc::O_RDONLY);
-        if fd < 0 { 0 } else { libc::mmap(std::ptr::null_mut(), 4096, 1, 1, fd, 0) as usize }
-    });
-    at != 0 && unsafe { ((at + index) as *const u8).read_volatile() != 0 }
-}

@@ -35,7 +35,7 @@ pub(super) fn may_poll(since: &mut Option<Duration>) -> bool {
 /// Spins for as long as suits a call about so many bytes, which may be not at all.
 pub(super) fn spin_until(bytes: u64, is_done: impl Fn() -> bool) {
     static PAUSED_UNTIL_MS: AtomicU64 = AtomicU64::new(0);
-    if moorings_shm::switch(3) || bytes < LEAST_BYTES || crate::task::is_running() {
+    if bytes < LEAST_BYTES || crate::task::is_running() {
         return;
     }
     let began = boottime();

@@ -55,7 +55,7 @@ impl Upkeep {
     }
 
     pub fn is_due(&self, now: Time) -> bool {
-        self.due_at.min(self.done_at + INTERVAL) <= now || moorings_shm::switch(1)
+        self.due_at.min(self.done_at + INTERVAL) <= now
     }
 
     pub fn put_off(&mut self) {

@@ -250,7 +250,7 @@ impl Links {
     pub fn write(&mut self, host: &mut Host, now: Time) {
         self.note_unwritten(host);
         let mut peers = take(&mut self.fresh);
-        for peer in peers.drain((if moorings_shm::switch(4) { 64 } else { WRITES_PER_TURN }).min(peers.len())..) {
+        for peer in peers.drain(WRITES_PER_TURN.min(peers.len())..) {
             if !self.backlog.contains(&peer) {
                 self.backlog.push_back(peer);
             }

@@ -84,7 +84,7 @@ impl Waker {
 
     fn takes_time_for_them(&mut self) -> bool {
         let (now, count) = (Instant::now(), self.sleepers.len());
-        let has_time = !moorings_shm::switch(2) && count <= BATCH && self.rested_at < now + SAVED_UP;
+        let has_time = count <= BATCH && self.rested_at < now + SAVED_UP;
         if has_time {
             self.rested_at = self.rested_at.max(now) + BETWEEN_OWN * count as u32;
         }

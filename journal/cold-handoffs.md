@@ -34,7 +34,7 @@ Builds ran **at the same time,** as in [the workers' CPU](workers-cpu.md), each 
 | A turn that only carries mail asks no other part for work, or for its next timer. | With the last: 1.9, 2.1 in the loops | 0.1 to 0.2 cores |
 
 The last column is from three runs of 68 s on a 32-core AMD machine that ran nothing else. Every 1.5 s another variant was switched on, in random order.
-The commit is "Switch variants of a handoff during one run, for trials", and the next one removes it.
+The commit is "Switch variants of a handoff during one run, for trials", and the next one removes it. It lacks the switch for questions, whose code had gone by then.
 
 | the direct exchange's median, ms | | | | the nodes' cores |
 | --- | --- | --- | --- | --- |
@@ -55,10 +55,32 @@ The commit is "Switch variants of a handoff during one run, for trials", and the
 
 | | result |
 | --- | --- |
-| Questions reuse their connections ("Keep a question's connection for the next", removed in "Dial each question anew again") | A tenth of a core. Handshakes had 3 µs of a handoff in the scaled profile, and we had guessed at two cores. But the benchmark asks no more often on a large cluster. |
+| Questions reuse their connections ("Keep a question's connection for the next", removed in "Dial each question anew again") | A tenth of a core. Handshakes had 3 µs of a handoff in the scaled profile, and we had guessed at two cores. We had thought that every `why` calls every host, but it starts with only the value's keepers. |
+| Fat LTO, with one unit of code for each crate ("Optimise each release binary as one unit", removed in "Go back to thin LTO") | **4.1 µs, both times:** 2.7 in the loops and 1.2 in the workers. But `make build` takes 228 s in place of about 105, and the tests make three such builds. It is worth having where that time can be spared. |
+| One unit for each crate, with thin LTO | -0.4, 0.6: nothing. |
 | Huge pages for the node's heap | 25.4 µs in the loops, against 25.0 and 25.3. |
 | Huge pages for the node's code | 37.0 against 37.7, which is noise. We had expected the TLB to be much of the cost, in a virtual machine. |
 | The last five rows above | No gain that all three runs show. Never spinning is the nearest, and spinning is there for the idle exchange. |
+
+## Against f7ed91f
+
+Three runs in turn on the AMD machine, by one benchmark: 10 s on 60 nodes, and 8 s on 4. So each p99 is of only 400 or 320 exchanges. Each load was set up while the one before waited for its memory.
+**The new build had fat LTO, which was not kept,** and also has the other work of that time on puts and transfers. Every run passed the gate, with no error.
+
+| `counts` | p50, ms | p99, ms | the nodes' cores | the workers' |
+| --- | --- | --- | --- | --- |
+| 60 nodes, f7ed91f | 13.0, 10.9, 11.6 | 30.8, 26.0, 26.5 | 14.7, 14.7, 14.8 | 14.3, 14.4, 14.8 |
+| **60 nodes** | 12.8, 11.3, 12.3 | 27.9, 20.0, 22.2 | 13.4, 14.0, 13.9 | 14.9, 15.4, 15.8 |
+| 4 nodes, f7ed91f | 5.7, 4.2, 4.1 | 12.4, 6.5, 7.2 | 6.8, 6.7, 6.7 | 15.6, 15.0, 15.0 |
+| **4 nodes** | 5.6, 5.0, 5.0 | 9.1, 8.0, 8.7 | 6.5, 6.5, 6.5 | 16.2, 16.1, 16.2 |
+
+By the medians the p99 is 0.84 of f7ed91f's on 60 nodes, and **1.2 times on 4.** The workers still take a core more than they did, which cancels what the nodes have saved.
+
+With a host paused for 3 s, the others' worst wait was 41 ms on 60 nodes and 159 ms on 4, in one run each. On 4, only 188,000 handoffs a second arrived in those 5 s.
+A longer pause and a kill were not run.
+
+`moorings bench handoffs` passed 392,000, 408,000 and 405,000 a second through one node, in runs of 2 s. The target is 500,000. That node took 6.6 µs for each, over all its threads.
+On the crowded Xeon this page's three changes took it from 143,000 to 169,000, in one run each.
 
 ## Not built
 

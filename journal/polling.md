@@ -25,3 +25,5 @@ An aimed exchange on eight nodes, on a 32-core AMD machine that ran nothing else
 | polling | 0.20, 0.18, 0.26 | 0.94, 0.97, 0.94 | 6.7, 7.5, 7.0 |
 
 We did not time the three spinners apart. It is off by default, since a host's cores usually all have a rank.
+
+Without spare cores it loses. With eight polling nodes on 24 cores that other work overloaded, 1 MB took 3.9 ms in one run.

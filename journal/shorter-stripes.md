@@ -50,7 +50,7 @@ they gained nothing in one exchange: aimed 1 MB took 1.39 and 1.28 ms before, an
 A broadcast to 12 hosts, on links of 400 Mbit/s, is a little slower. The slowest host of three rounds, in transfers' times: 16 MB took 2.29, 2.06 and 2.06 before, and 2.28, 2.20 and 2.21 after.
 48 MB took 1.04, 1.04 and 1.06, and then 1.20, 1.06 and 1.06. A pair's first long pull makes four handshakes for one.
 
-`counts` on 12 nodes and eight cores, in turn with the parent, showed only the machine's noise: a p99 of 36, 17, 76 ms against the parent's 93, 28, at 0.18 to 0.22 cores a node in both.
+`counts` on 12 nodes and eight cores, in turn with the parent, showed only the machine's noise: a p99 of 36, 17, 76 ms against the parent's 93, 28, 58, at 0.18 to 0.22 cores a node in both.
 Earlier runs, not in turn, had 18 and 28 against 10 and 10. This change was not measured alone on 60 nodes.
 
 ## What we left

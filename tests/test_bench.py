@@ -255,3 +255,12 @@ def test_a_value_with_many_holders_is_asked_about_one_question_at_a_time(a, clus
     assert overlaps and not any(overlaps)
     assert drop_s == last_drop_s
     assert 1 < wait_s < 15
+
+
+def test_scale_gives_each_row_about_hosts_at_any_size():
+    rows = "--row idle --row failure --row names --row all-to-all"
+    words = f"scale --nodes 4 {rows} --duration 0.5 --set expel_after=10"
+    idle, failure, names, all_to_all = result_of(launch(words))["rows"].values()
+    assert idle["sockets_a_node"] >= 3 and names["lookup_median_ms"] > 0
+    assert failure["live_hosts_expelled"] == failure["errors"] == 0
+    assert names["errors"] == all_to_all["errors"] == 0

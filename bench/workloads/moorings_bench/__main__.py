@@ -3,9 +3,11 @@
 import json
 import resource
 import sys
+from argparse import Namespace
+from collections.abc import Callable
 from pathlib import Path
 
-from . import burst, single_handoffs, sizes, small_puts
+from . import burst, scale, single_handoffs, sizes, small_puts
 from .figures import figures
 from .options import parse
 from .run import Run
@@ -26,6 +28,10 @@ def main() -> int:
     options = parse()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    if options.workload == "scale":
+        rows = scale.run(options)
+        _report(options, {"rows": rows}, lambda _: scale.table(rows))
+        return 0 if scale.has_passed(rows) else 1
     with open_stage(options) as stage:
         if load := _WITH_THEIR_OWN_RUNS.get(options.workload):
             found, as_text = load.run(options, stage), load.table
@@ -34,13 +40,17 @@ def main() -> int:
             found, as_text = figures(options, stage, record) if options.rank == 0 else {}, table
     if options.rank != 0:
         return 0
+    _report(options, {"machines": stage.machines, "hosts": stage.hosts, **found}, as_text)
+    return 0 if found["gate"]["passed"] and (options.fault or not found["errors"]) else 1
+
+
+def _report(options: Namespace, found: dict, as_text: Callable[[dict], str]) -> None:
     settings = {name: value for name, value in vars(options).items() if name != "save"}
-    result = {"options": settings, "machines": stage.machines, "hosts": stage.hosts, **found}
+    result = {"options": settings, **found}
     as_json = json.dumps(for_json(result), indent=1)
     if options.save:
         Path(options.save).write_text(as_json + "\n")
     print(as_json if options.json else as_text(result))
-    return 0 if result["gate"]["passed"] and (options.fault or not result["errors"]) else 1
 
 
 if __name__ == "__main__":

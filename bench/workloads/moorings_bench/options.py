@@ -8,6 +8,7 @@ import secrets
 
 from .frees import native_worker
 from .payload import GB, KB, MB
+from .scale import ROWS
 
 FULL_LOADS = ("counts", "ensemble")
 _DEFAULTS: dict[str, dict] = {
@@ -19,6 +20,7 @@ _DEFAULTS: dict[str, dict] = {
     "puts": {"nodes": 4, "workers": 128, "memory": GB, "duration": 10.0, "size": KB},
     "handoffs": {"nodes": 4, "workers": 128, "memory": GB, "duration": 10.0, "chains": 1},
     "relay": {"nodes": 8, "workers": 24, "memory": GB, "duration": 10.0},
+    "scale": {"memory": 256 * MB, "duration": 10.0},
     "sizes": {"nodes": 8, "workers": None, "memory": 3 * GB, "duration": 0.0},
 }
 
@@ -91,7 +93,8 @@ def _parser() -> argparse.ArgumentParser:
         help="started by each worker (relay 256, or 2048 if native; handoffs 1)",
     )
     add("--shared-size", type=_size, default=256 * MB, help="sizes: the value that all fetch")
-    add("--rounds", type=int, default=3, help="sizes: repeats")
+    add("--rounds", type=int, default=3, help="sizes, scale's all-to-all: repeats")
+    add("--row", action="append", choices=list(ROWS), help="scale: only this; may be repeated")
 
     add = parser.add_argument_group("measuring").add_argument
     add("--idle-floor", type=float, help="seconds (a tenth of the duration, from 3 to 30)")
@@ -141,6 +144,16 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
         )
     if options.workload == "puts" and (options.aimed or options.of > 1):
         parser.error("puts runs on one machine, and has no consumers to aim at")
+    if options.workload == "scale" and (
+        options.node or options.native or options.fault or options.aimed
+    ):
+        parser.error(
+            "scale starts its own nodes, and takes no --node, --native, --fault or --aimed"
+        )
+    if options.workload == "scale" and options.nodes is not None and options.nodes < 3:
+        parser.error("scale needs at least 3 nodes")
+    if options.row and options.workload != "scale":
+        parser.error("--row is for scale; leave it out")
     if options.keep and (options.native or options.workload != "bytes"):
         parser.error("--keep is for bytes with Python workers; leave it out")
     if options.native and not os.path.exists(native_worker("play")[0]):

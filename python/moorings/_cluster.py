@@ -239,12 +239,17 @@ def await_voters(nodes: list[LocalNode], count: int, deadline: float) -> None:
 
 
 def known_to(node: LocalNode) -> Iterable[str]:
-    return status_of(node).get("hosts", ())
+    return _ask(node, _native.members)
 
 
 def status_of(node: LocalNode) -> dict[str, Any]:
+    """The node asks every other for it."""
+    return _ask(node, _native.status)
+
+
+def _ask(node: LocalNode, question: Callable[[str, float], str]) -> Any:
     try:
-        return json.loads(_native.status(node.address, 5))
+        return json.loads(question(node.address, 5))
     except Refused as refusal:
         raise Refused(f"the node from {executable()} refuses this package: {refusal}") from None
     except Error:

@@ -107,6 +107,8 @@ pub enum Operation {
     Unpublish {
         name: String,
     },
+    /// The members of this node's view. Unlike `Status`, it asks no other node.
+    Members,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

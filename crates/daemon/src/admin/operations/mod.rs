@@ -73,6 +73,9 @@ pub fn perform(
         }
         Operation::Accept => voting::recover(log, Command::Accept).map(text),
         Operation::Status => reach()?.status().map(text),
+        Operation::Members => {
+            Ok(text(Vec::from_iter(reach()?.view.members.keys().map(NodeId::to_string))))
+        }
         Operation::Workers => reach()?.roll().map(text),
         Operation::List { limit } => reach()?.inventory(limit).map(text),
         Operation::ValuesAfter { nbytes, value } => reach()?.values_after(nbytes, &value).map(text),

@@ -21,6 +21,9 @@ use crate::{
 
 /// The least time between two beats, however many nodes wait for one.
 const HURRIED_INTERVAL: Duration = Duration::from_millis(10);
+/// A beat names every member, and every member applies it. So from twice this many, that time grows with
+/// their square, and hurried beats cost a large cluster no more than a small one.
+const MEMBERS_AT_FULL_HASTE: u32 = 32;
 
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Beats {
@@ -48,7 +51,8 @@ struct Next {
     highest_report: Option<Duration>,
     /// The longest that any member has run since it applied the last beat.
     proven_elapsed: Duration,
-    is_hurried: bool,
+    /// How soon it may follow the last, if some node waits for it.
+    hurried_interval: Option<Duration>,
     /// When it stops gathering renewals, if it follows a gap.
     gathers_until: Option<Time>,
 }
@@ -115,8 +119,10 @@ impl Beats {
         if report.beat == table.liveness.beat {
             next.proven_elapsed = next.proven_elapsed.max(report.since_beat);
         }
-        next.is_hurried |= renewal.lacks_lease;
-        next.is_hurried |= self.poll.hear(now, renewal);
+        if renewal.lacks_lease | self.poll.hear(now, renewal) {
+            let size = (table.view.members.len() as u32 / MEMBERS_AT_FULL_HASTE).max(1);
+            next.hurried_interval = Some(HURRIED_INTERVAL * size.saturating_mul(size));
+        }
         if next.gathers_until.is_some() && self.has_gathered_all(now, table) {
             self.next.get_or_insert_default().gathers_until = Some(now);
         }
@@ -125,7 +131,7 @@ impl Beats {
     pub fn next_timer(&self) -> Option<Time> {
         let next = self.next.as_ref()?;
         let interval = self.timing.interval();
-        let interval = if next.is_hurried { interval.min(HURRIED_INTERVAL) } else { interval };
+        let interval = next.hurried_interval.map_or(interval, |hurried| hurried.min(interval));
         Some(next.gathers_until.unwrap_or(self.last_at + interval))
     }
 

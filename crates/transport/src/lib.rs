@@ -429,18 +429,23 @@ impl Transport {
     }
 
     /// Opens a bulk connection, unless there is one, so that the first pull needs no handshake.
-    /// A pull follows only hosts that were introduced in this way, and only they take part in detours.
+    /// It introduces the peer too.
     pub fn warm(&self, peer: Peer) {
+        self.introduce(peer.clone());
+        self.shared.warm(peer);
+    }
+
+    /// A pull follows only hosts that have been introduced, and only they take part in detours.
+    pub fn introduce(&self, peer: Peer) {
         let Some(membership) = self.shared.membership() else { return };
         let pool = membership.pool(peer.node);
         if pool.set_address(peer.address.clone()) {
             membership.joins.send_replace(());
             let (shared, path) = (self.shared.clone(), pool.path.clone());
-            let finder = Pathfinder { shared, membership, peer: peer.clone(), path };
+            let finder = Pathfinder { shared, membership, peer, path };
             let finding = pool.closed.clone().run_until_cancelled_owned(finder.run());
             self.shared.long_runtime.spawn(finding);
         }
-        self.shared.warm(peer);
     }
 
     /// Looks for another path to a peer that is slow to answer, which may lead to [`Event::NewPath`].

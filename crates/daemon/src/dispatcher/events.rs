@@ -133,8 +133,11 @@ impl Dispatcher {
         let was_member = |node: &NodeId| old.as_ref().is_some_and(|o| o.members.contains_key(node));
         let joined: Vec<_> = view.members.keys().copied().filter(|n| !was_member(n)).collect();
         for peer in peers::among(&joined, &self.host).into_iter().filter(|peer| peer.node != me) {
-            self.transport.warm(peer);
+            self.transport.introduce(peer);
         }
+        let warm = old.as_ref().map(|old| peers::worth_warming(old, me)).unwrap_or_default();
+        let cold = Vec::from_iter(&peers::worth_warming(&view, me) - &warm);
+        peers::among(&cold, &self.host).into_iter().for_each(|peer| self.transport.warm(peer));
         let old_members = old.iter().flat_map(|old| old.members.keys().copied());
         for node in old_members.filter(|node| view.has_expelled(*node)) {
             info!("{node} has left or been expelled");

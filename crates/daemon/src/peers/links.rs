@@ -22,7 +22,7 @@ use tracing::{debug, info, warn};
 
 use crate::{
     pacing::Share,
-    peers,
+    peers::{self, redials::Redials},
     poller::{Poller, Source},
 };
 
@@ -58,6 +58,7 @@ pub struct Links {
     scratch: Vec<u8>,
     /// The earliest time at which [`Self::mend`] can have anything to do.
     mend_at: Option<Time>,
+    redials: Redials,
 }
 
 struct Connection {
@@ -85,6 +86,10 @@ struct Route {
 }
 
 impl Route {
+    fn may_dial(&self, now: Time) -> bool {
+        !self.dialing && self.dial_after <= now
+    }
+
     fn stall_limit(&self) -> Duration {
         STALL_LIMIT * (1 << self.vain_connections.min(MOST_DOUBLINGS))
     }
@@ -115,6 +120,7 @@ impl Links {
             next_id: 0,
             scratch: Vec::new(),
             mend_at: None,
+            redials: Redials::default(),
         }
     }
 
@@ -273,7 +279,7 @@ impl Links {
 
     /// Dials again for each link that has no connection, or one that has stalled.
     pub fn mend(&mut self, host: &Host, now: Time) {
-        let mut broken = Vec::new();
+        let (mut broken, mut away) = (Vec::new(), Vec::new());
         self.mend_at = None;
         for (&peer, route) in &mut self.routes {
             if !host.awaits_acknowledgement(peer) {
@@ -281,16 +287,25 @@ impl Links {
                 continue;
             }
             let quiet_since = *route.quiet_since.get_or_insert(now);
-            let due = if route.current.is_some() { quiet_since + DOUBT_AFTER } else { now };
+            let mut due = if route.current.is_some() { quiet_since + DOUBT_AFTER } else { now };
+            let is_away = due <= now && host.is_away(peer);
+            if is_away {
+                due = self.redials.next_at().max(route.dial_after);
+            }
             self.mend_at = Some(self.mend_at.map_or(due, |at| at.min(due)));
             let quiet_for = now.saturating_sub(quiet_since);
             if quiet_for > DOUBT_AFTER {
                 self.transport.doubt_path(peer);
             }
             if quiet_for > route.stall_limit() || route.current.is_none() {
-                broken.push(peer);
+                if !is_away {
+                    broken.push(peer);
+                } else if route.may_dial(now) {
+                    away.push((route.dial_after, peer));
+                }
             }
         }
+        broken.extend(self.redials.admit(away, now));
         for peer in broken {
             self.dial(peer, host, now);
         }
@@ -305,7 +320,8 @@ impl Links {
             }
             let current = route.current.and_then(|id| Some((id, self.connections.get_mut(&id)?)));
             let Some((id, Connection { stream, .. })) = current else {
-                if !unwritten.is_empty() {
+                // Further dials of one that is away are left to `mend`, which rations them.
+                if !unwritten.is_empty() && (route.redial.is_zero() || !host.is_away(peer)) {
                     self.dial(peer, host, now);
                 }
                 return;
@@ -339,7 +355,7 @@ impl Links {
     fn dial(&mut self, node: NodeId, host: &Host, now: Time) {
         let Some(peer) = peers::among(&[node], host).pop() else { return };
         let route = self.routes.entry(node).or_default();
-        if !route.dialing && route.dial_after <= now {
+        if route.may_dial(now) {
             route.dialing = true;
             route.redial = (route.redial * 2).clamp(FIRST_REDIAL, SLOWEST_REDIAL);
             route.dial_after = now + route.redial;

@@ -37,6 +37,9 @@ pub struct Settings {
     pub page_limit: usize,
     /// The most values in one such message, or in one slice of a pass over a table.
     pub slice_limit: usize,
+    /// Up to this many members all keep connections to each other, and tell each other everything directly.
+    /// More connect only where they have business. The whole cluster must agree on it, so no flag sets it.
+    pub mesh_limit: usize,
     /// How long a put waits on a backup that makes no progress before it tries another too.
     pub hedge_after: Duration,
     // Off by default: `flaw` in crates/cli/src/node.rs says why, from journal/checking.md.
@@ -62,6 +65,7 @@ impl Default for Settings {
             batch_limit: 128,
             page_limit: 16_384,
             slice_limit: 2048,
+            mesh_limit: 64,
             hedge_after: Duration::from_millis(100),
             #[cfg(debug_assertions)]
             flaw: None,
@@ -70,6 +74,10 @@ impl Default for Settings {
 }
 
 impl Settings {
+    pub fn is_mesh(&self, view: &crate::View) -> bool {
+        view.members.len() <= self.mesh_limit
+    }
+
     /// The unit in which silence is judged.
     pub fn beat(&self) -> Duration {
         self.expel_after / 30
@@ -122,6 +130,8 @@ pub enum Flaw {
     NoStandIn,
     /// Listing rule 6: an expelled node's entries are removed at once.
     NoBarrier,
+    /// A node tells the gatherer that it has reported before the owners have acknowledged that.
+    ReportUnacknowledged,
     /// Listing rule 6: a new owner frees before everyone has reported.
     FreeWhileRebuilding,
     /// A put returns before the backup has the bytes.

@@ -142,6 +142,8 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::ShutOff(true),
         Message::AskShortage { round: n, silent: [NodeId(2)].into() },
         Message::Shortage { round: n, shortage: Default::default() },
+        Message::Reported { barrier: n },
+        Message::AllReported { barrier: n },
         Message::Aside(n.to_le_bytes().into()),
         Message::Probe,
         Message::Ahead(value(n), n.to_le_bytes()[..].into()),

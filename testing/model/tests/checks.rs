@@ -11,7 +11,7 @@ use moorings_model::{
     Budget, Exploration, Kind, LeaseFaults, Leases, Links, NameFaults, NestFlaw, Published, Report,
     Wish, search, settings, wander,
 };
-use moorings_protocol::Flaw;
+use moorings_protocol::{Flaw, Settings};
 use starts::{AMONG_FOUR, AT_OWNER, AT_THIRD, IN_TICKET, Start};
 
 /// The rule that is left out, of the protocol or of the workers.
@@ -52,6 +52,16 @@ macro_rules! walks {
             let mut budget = Budget::default();
             $(budget.$field = $value;)*
             wander(&explore($start, budget, planted), 0..$count)
+        })
+    };
+}
+
+/// Like `nodes!`, with the barriers of a large cluster.
+macro_rules! gathered {
+    ($start:expr, $($field:ident: $value:expr),*) => {
+        Check(stringify!(gathered, $start, $($field: $value),*), |planted| {
+            let cluster = $start.cluster(Settings { mesh_limit: 1, ..settings(planted.0) });
+            search(Exploration::new(cluster, Budget { $($field: $value,)* ..Budget::default() }))
         })
     };
 }
@@ -176,6 +186,10 @@ part!(six_rules {
             rule_6_must_wait_to_free: FreeWhileRebuilding;
         },
         nodes!(AT_THIRD, sends: 2, expulsions: 1),
+        gathered!(AT_OWNER, sends: 2, expulsions: 1),
+        gathered!(AMONG_FOUR, sends: 1, expulsions: 1) => {
+            a_gathered_report_must_be_acknowledged_first: ReportUnacknowledged;
+        },
         nodes!(AT_OWNER, sends: 1, fetches: 1, expulsions: 2),
     ],
     large: [

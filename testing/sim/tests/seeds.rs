@@ -39,6 +39,14 @@ fn open_tickets_outlast_three_to_six_losses_and_stay_ended() {
 }
 
 #[test]
+fn gathered_barriers_keep_every_promise() {
+    let gathered = Options { actions: 1_000, gathered: true, ..Options::default() };
+    let options = |seed: u64| Options { ambush: seed % 2 == 1, slices: seed % 4 > 1, ..gathered };
+    let total = all_pass((0..300).map(|seed| (seed, options(seed))).collect());
+    assert!(total.nodes_expelled > 300, "{total:?}");
+}
+
+#[test]
 fn a_steady_fault_is_repaired_in_seconds_and_then_no_keeper_changes() {
     let seeds = 200.max(50 * rayon::current_num_threads() as u64);
     let steady = Options { actions: 1_000, steady: true, ..Options::default() };

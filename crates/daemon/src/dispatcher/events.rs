@@ -135,8 +135,13 @@ impl Dispatcher {
         for peer in peers::among(&joined, &self.host).into_iter().filter(|peer| peer.node != me) {
             self.transport.introduce(peer);
         }
-        let warm = old.as_ref().map(|old| peers::worth_warming(old, me)).unwrap_or_default();
-        let cold = Vec::from_iter(&peers::worth_warming(&view, me) - &warm);
+        // Those that were addressed before their nodes were known could not be asked about.
+        for worker in self.names.watches.watched_on(&joined) {
+            self.host.node_mut().into_iter().for_each(|node| node.inquire(worker));
+        }
+        let warm =
+            old.as_ref().map(|old| peers::worth_warming(old, me, &self.host)).unwrap_or_default();
+        let cold = Vec::from_iter(&peers::worth_warming(&view, me, &self.host) - &warm);
         peers::among(&cold, &self.host).into_iter().for_each(|peer| self.transport.warm(peer));
         let old_members = old.iter().flat_map(|old| old.members.keys().copied());
         for node in old_members.filter(|node| view.has_expelled(*node)) {
@@ -144,7 +149,7 @@ impl Dispatcher {
             self.transport.forget(node);
             self.links.forget(node);
             self.short_values.forget(node);
-            for worker in self.names.watches.watched_on(node) {
+            for worker in self.names.watches.watched_on(&[node]) {
                 self.on_gone(worker);
             }
         }

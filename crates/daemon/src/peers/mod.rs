@@ -11,13 +11,10 @@ use std::collections::BTreeSet;
 use moorings_protocol::{Host, NodeId, View};
 use moorings_transport::{Lane, Peer, Transport};
 
-/// Up to this many members all keep a bulk connection to each other, which spares a first fetch its handshake.
-const MOST_ALL_WARM: usize = 64;
-
 /// The peers to have a bulk connection to before it is needed. Puts, take-overs and repairs pull from a group's
-/// other keepers, and must not wait for a handshake. Any other peer is dialled by the first fetch from it.
-pub fn worth_warming(view: &View, me: NodeId) -> BTreeSet<NodeId> {
-    let mut peers: BTreeSet<_> = match view.members.len() <= MOST_ALL_WARM {
+/// other keepers, and must not wait for a handshake. Beyond a mesh, any other is dialled by the first fetch from it.
+pub fn worth_warming(view: &View, me: NodeId, host: &Host) -> BTreeSet<NodeId> {
+    let mut peers: BTreeSet<_> = match host.is_mesh(view) {
         true => view.members.keys().copied().collect(),
         false => view.groups.values().filter(|it| it.names(me)).flat_map(|it| it.named()).collect(),
     };

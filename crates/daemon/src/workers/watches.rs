@@ -37,9 +37,10 @@ impl Watches {
         watching.map(|(watcher, _)| *watcher)
     }
 
-    /// The workers of that node which are being watched.
-    pub fn watched_on(&self, node: NodeId) -> FxHashSet<WorkerId> {
-        self.watched.values().flatten().filter(|peer| peer.node == node).copied().collect()
+    /// The workers of these nodes, in ascending order, which are being watched.
+    pub fn watched_on(&self, nodes: &[NodeId]) -> FxHashSet<WorkerId> {
+        let watched = self.watched.values().filter(|_| !nodes.is_empty()).flatten();
+        watched.filter(|peer| nodes.binary_search(&peer.node).is_ok()).copied().collect()
     }
 
     /// Gives the workers that must be told.

@@ -106,6 +106,15 @@ impl Account {
         self.batches_acknowledged.wrapping_add(self.in_flight.len() as u32 + 1)
     }
 
+    /// The number of the last batch that was sent, unless some of a long report is still to go.
+    pub fn end_of_report(&self) -> Option<u32> {
+        self.unreported.is_empty().then(|| self.next_batch_number().wrapping_sub(1))
+    }
+
+    pub fn has_acknowledged(&self, batch: u32) -> bool {
+        !(1..=self.in_flight.len() as u32).contains(&batch.wrapping_sub(self.batches_acknowledged))
+    }
+
     pub fn note_sent(&mut self, batch: Batch) {
         self.in_flight.push_back(batch);
     }

@@ -53,6 +53,8 @@ pub(crate) struct Holdings {
     full: BTreeSet<NodeId>,
     /// This node has bookkeeping for itself, which waits for no window.
     has_own_update: bool,
+    /// At a gathered barrier: the owners that may have yet to acknowledge a report, and its last batch.
+    reports: Vec<(NodeId, Option<u32>)>,
     departed: departed::Departed,
 }
 

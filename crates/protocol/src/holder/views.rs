@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Account, Extent, HoldKind, Holdings, StandIn, Standing, most_in_a_batch};
-use crate::{Flaw, GroupId, NodeId, ValueId, View, context::Context};
+use crate::{
+    Flaw, GroupId, NodeId, ValueId, View, context::Context, replication::barrier::gatherer,
+};
 
 impl Holdings {
     /// Stands in for the expelled (rule 5), lists everything afresh with each new owner, and reports
-    /// to every member if there is a new barrier. A new member gets a report in any case.
+    /// if there is a new barrier. In a mesh a new member gets a report in any case, which opens its link.
     pub fn install(&mut self, cx: &mut Context, old: &View) {
         let view = cx.view().clone();
         let is_barrier = view.barrier > old.barrier;
@@ -35,11 +37,38 @@ impl Holdings {
                 None => self.release(cx, handle, sender, HoldKind::Transit),
             }
         }
-        for peer in view.members.keys().filter(|peer| is_barrier || !old.members.contains_key(peer))
-        {
-            self.send_update(cx, *peer, Extent::Report(by_owner.remove(peer).unwrap_or_default()));
+        let is_gathered = gatherer(cx).is_some();
+        let is_direct = |peer| !is_gathered && view.is_reporter(peer);
+        for &peer in view.members.keys().filter(|it| is_barrier || !old.members.contains_key(it)) {
+            let stand_ins = by_owner.remove(&peer).unwrap_or_default();
+            let is_awaited = peer == cx.me() || is_direct(peer) && is_direct(cx.me());
+            if is_awaited || cx.settings().is_mesh(&view) || !stand_ins.is_empty() {
+                self.send_update(cx, peer, Extent::Report(stand_ins));
+            } else {
+                self.send_update(cx, peer, Extent::Everything);
+            }
         }
         assert!(by_owner.is_empty(), "an expulsion raised no barrier");
+        if is_barrier {
+            let waits = is_gathered && view.is_reporter(cx.me());
+            let owners =
+                self.accounts.iter().filter(|_| waits && !cx.has(Flaw::ReportUnacknowledged));
+            self.reports =
+                owners.map(|(owner, account)| (*owner, account.end_of_report())).collect();
+        }
+    }
+
+    /// Whether every owner has applied all that this node had for it at a gathered barrier.
+    pub fn are_reports_acknowledged(&mut self) -> bool {
+        while let Some((owner, end)) = self.reports.last_mut() {
+            let account = &self.accounts[owner];
+            *end = end.or_else(|| account.end_of_report());
+            if !end.is_some_and(|batch| account.has_acknowledged(batch)) {
+                return false;
+            }
+            self.reports.pop();
+        }
+        true
     }
 
     /// Makes the accounts match the members. Returns the stand-ins that the reports must have.

@@ -151,6 +151,9 @@ impl Host {
     pub(super) fn next_node_event(&mut self) -> Option<Event> {
         loop {
             match self.node.as_mut()?.poll_event()? {
+                // A node that cares has asked about that worker, and so has a link.
+                Event::Send { to, message: Message::Gone { .. }, .. }
+                    if !self.links.contains_key(&to) => {}
                 Event::Send { to, view, message } => self.transmit(to, view, Some(message)),
                 event => return Some(event),
             }

@@ -19,7 +19,7 @@ use crate::{
     Event, Flaw, Mismatch, Node, NodeId, Profile, Settings, Store, TicketId, Time, Unrepaired,
     ValueId, View,
     membership::{Membership, probes::Probes, reach::Reach},
-    replication::{reopening::Reopening, wishes::Wishes},
+    replication::{readiness::RollCall, reopening::Reopening, wishes::Wishes},
     table::{Effect, OpId, OpResult, Proposer, ReadId, Table, ToLog},
     wire::link::Link,
 };
@@ -77,6 +77,7 @@ pub struct Host {
     reach: Reach,
     probes: Probes,
     reopening: Reopening,
+    roll_call: RollCall,
     /// When to look at who answers. Absent while nothing waits.
     next_look: Option<Time>,
     links: BTreeMap<NodeId, Link>,
@@ -117,6 +118,7 @@ impl Host {
             reach: Reach::default(),
             probes: Probes::default(),
             reopening: Reopening::default(),
+            roll_call: RollCall::default(),
             next_look: None,
             links: BTreeMap::new(),
             written_to: BTreeSet::new(),
@@ -127,6 +129,10 @@ impl Host {
             turns_left: 0,
             budget_whole_at: Time::ZERO,
         }
+    }
+
+    pub fn is_mesh(&self, view: &View) -> bool {
+        self.settings.is_mesh(view)
     }
 
     /// Absent while the host is not a member.
@@ -152,7 +158,11 @@ impl Host {
     /// Whether the values could now spare any one host, as they must before the next is restarted. Ask
     /// until it says, which it does once no repair that could advance is left.
     pub fn await_backups(&mut self) -> Option<Result<(), Unrepaired>> {
-        self.node.as_mut()?.await_backups(self.reach.health())
+        let node = self.node.as_mut()?;
+        match self.roll_call.poll(self.now, self.table.as_ref()?, &self.settings) {
+            Some(have_all_answered) => have_all_answered.then_some(Ok(())),
+            None => node.await_backups(self.reach.health()),
+        }
     }
 
     /// Sets the time, and does what is due. Call it before and after each burst of inputs.

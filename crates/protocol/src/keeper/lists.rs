@@ -15,7 +15,11 @@ use crate::{
         dense::DenseTable,
     },
     context::Context,
+    replication::barrier::gatherer,
 };
+
+/// Whom the gatherer's word is from. No member has this id.
+pub(super) const EVERYBODY: NodeId = NodeId(0);
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Lists {
@@ -52,9 +56,12 @@ impl Lists {
             });
         }
         if self.barrier < view.barrier {
-            // A node that joins later can hold only what a member hands it, so it need not report.
-            (self.barrier, self.unreported) =
-                (view.barrier, view.members.keys().copied().collect());
+            self.barrier = view.barrier;
+            self.unreported = match gatherer(cx) {
+                _ if !view.is_reporter(cx.me()) => vec![cx.me()],
+                Some(_) => vec![EVERYBODY],
+                None => view.reporters().collect(),
+            };
             // It would now strike nodes that have yet to be reported on.
             self.groups.values_mut().for_each(|group| group.unstruck = 0);
         }

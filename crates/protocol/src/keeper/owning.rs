@@ -55,6 +55,12 @@ impl Keeper {
         }
     }
 
+    pub fn on_all_reported(&mut self, cx: &mut Context, barrier: u64) {
+        if self.lists.note_report(super::lists::EVERYBODY, barrier) {
+            self.free_all_unheld(cx);
+        }
+    }
+
     pub(super) fn free_if_unheld(&mut self, cx: &mut Context, value: ValueId) {
         let is_unheld = self.lists.is_unlisted(value) && !self.tickets.holds(value);
         if is_unheld

@@ -158,6 +158,12 @@ impl Mail {
                 !has_ended
             });
         }
+        // Those that were followed before their nodes were known could not be asked about.
+        for (sender, _) in self.followed.keys() {
+            if !self.flows.contains_key(&sender.node) && !cx.settings().is_mesh(cx.view()) {
+                cx.tell(sender.node, Message::Inquire { worker: sender.index });
+            }
+        }
         cx.view().members.keys().for_each(|member| _ = self.flows.entry(*member).or_default());
         self.tell_followers(cx, ..);
     }

@@ -2,7 +2,7 @@
 //!
 //! A node *doubts* a peer that has left a message unacknowledged for half of `repair_after`, and says so in
 //! its renewals. Members try every node that a beat shows to be doubted, missed or accused, so each soon
-//! has an opinion of its own.
+//! has an opinion of its own. Beyond a mesh only a sample does, which grows for as long as it agrees.
 //!
 //! By themselves these verdicts only start or stop copying, so a wrong one costs time and never an answer.
 //!
@@ -15,13 +15,20 @@ use std::{
     time::Duration,
 };
 
-use crate::{Flaw, NodeId, Settings, Time, View, table::Liveness};
+use crate::{
+    Flaw, NodeId, Settings, Time, View,
+    replication::placement::scramble,
+    table::{Liveness, Opinions},
+};
 
 /// How often to look, while anything waits.
 pub(crate) const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// The most that the time between two looks counts for, so that nobody is blamed for our own pause.
 const LONGEST_STEP: Duration = Duration::from_millis(400);
+
+/// About this many members try a suspect, and as many more for each that doubts it.
+const SAMPLE: usize = 8;
 
 /// What one node believes of the other members.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -113,7 +120,8 @@ impl Reach {
         self.doubts =
             self.waits.keys().copied().filter(|peer| self.waits[peer].1 >= patience).collect();
 
-        let suspects = suspects(view, liveness).filter(|node| *node != me);
+        let suspects = suspects(view, liveness)
+            .filter(|node| *node != me && tries(me, *node, view, liveness, settings));
         let tried = suspects.map(|node| (node, progress(node).acknowledged)).collect();
         for (node, last) in std::mem::replace(&mut self.tried, tried) {
             self.answered_at.extend((progress(node).acknowledged > last).then_some((node, now)));
@@ -123,14 +131,22 @@ impl Reach {
 
         let has_lapsed = |node: &NodeId| liveness.has_lapsed(*node, view);
         let is_unheard = |peer: &&NodeId| self.waits[peer].1 >= patience * 2 || has_lapsed(peer);
-        let unheard: BTreeSet<NodeId> = self.doubts.iter().filter(is_unheard).copied().collect();
+        let mut unheard: BTreeSet<NodeId> =
+            self.doubts.iter().filter(is_unheard).copied().collect();
+        // Of those that it does not try, it takes the sample's word. That starts no take-over.
+        let Opinions { doubted, reached, .. } = &liveness.opinions;
+        let untried = doubted.keys().filter(|it| **it != me && !self.tried.contains_key(it));
+        let hearsay = BTreeSet::from_iter(
+            untried.copied().filter(|it| has_lapsed(it) && !reached.contains(it)),
+        );
         let is_most = |count: usize| count > view.members.len() / 2;
         let most_doubt = |node| liveness.opinions.doubted.get(node).is_some_and(|by| is_most(*by));
-        let is_isolated = is_most(self.doubts.len()) || most_doubt(&me);
+        let is_isolated = is_most(self.doubts.union(&hearsay).count()) || most_doubt(&me);
         let is_agreed = |node| {
             !is_isolated && (has_lapsed(node) || most_doubt(node)) || settings.has(Flaw::SeizeAlone)
         };
         let silent = unheard.iter().filter(|node| is_agreed(node)).copied().collect();
+        unheard.extend(hearsay);
         let lapsed = unheard.iter().copied().filter(|it| is_isolated && has_lapsed(it)).collect();
         let Range { start, end } = self.health.isolated_in;
         let isolated_in = match (self.health.is_isolated, is_isolated) {
@@ -142,7 +158,18 @@ impl Reach {
     }
 }
 
-/// The members that every other should try.
+/// A false doubt brings a busy node few callers. A true one soon brings all, as stranding needs. The sample of
+/// one that has lapsed need not grow, since the beats already speak against it.
+fn tries(me: NodeId, node: NodeId, view: &View, liveness: &Liveness, settings: &Settings) -> bool {
+    let doubters =
+        liveness.opinions.doubted.get(&node).filter(|_| !liveness.has_lapsed(node, view));
+    let place = (u64::from(scramble((me, node), node)) * view.members.len() as u64) >> 32;
+    settings.is_mesh(view)
+        || liveness.opinions.accused.contains(&node)
+        || place as usize / SAMPLE <= doubters.copied().unwrap_or(1)
+}
+
+/// The members that others should try.
 pub(crate) fn suspects(view: &View, liveness: &Liveness) -> impl Iterator<Item = NodeId> {
     let named = liveness.opinions.doubted.keys().chain(&liveness.opinions.accused).copied();
     named.filter(|node| view.members.contains_key(node)).chain(liveness.lapsed(view))

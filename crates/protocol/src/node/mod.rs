@@ -23,6 +23,7 @@ use crate::{
     keeper::Keeper,
     mail::Mail,
     puts::Puts,
+    replication::barrier::Gathering,
     replication::copies::Copies,
     replication::readiness::Readiness,
     tickets::{calls::TicketCalls, held::HeldTickets, withdrawals::Withdrawals},
@@ -33,6 +34,7 @@ pub struct Node {
     cx: Context,
     mail: Mail,
     holdings: Holdings,
+    gathering: Gathering,
     copies: Copies,
     puts: Puts,
     keeper: Keeper,
@@ -58,6 +60,7 @@ impl Node {
             cx: Context::new(me, Arc::new(View::empty(view.cluster, &settings)), settings),
             mail: Mail::default(),
             holdings: Holdings::default(),
+            gathering: Gathering::default(),
             copies,
             puts: Puts::new(random >> 25),
             ticket_calls: TicketCalls::new(std::mem::take(&mut store.withdrawals)),
@@ -104,6 +107,7 @@ impl Node {
         let (old, cx) = (self.cx.replace_view(view), &mut self.cx);
         // First, so that the reports go ahead of all else that is said in this view.
         self.holdings.install(cx, &old);
+        self.gathering.install(cx, &old);
         if cx.shut_off().contains(&cx.me()) {
             for joiner in cx.view().clone().members.keys().filter(|n| !old.knows_node(**n)) {
                 cx.tell(*joiner, Message::ShutOff(true));
@@ -342,6 +346,8 @@ impl Node {
                 self.keeper.on_list_update(cx, from, view, &update);
                 self.holdings.on_list_update(cx, from, update);
             }
+            Message::Reported { barrier } => self.gathering.on_reported(cx, from, barrier),
+            Message::AllReported { barrier } => self.keeper.on_all_reported(cx, barrier),
             Message::Kept(_) => {
                 self.puts.on_kept(cx, from);
                 self.keeper.receive(cx, from, view, message);
@@ -410,7 +416,9 @@ impl Node {
             while let Some(signal) = self.cx.next_signal() {
                 self.route_signal(signal);
             }
-            if !self.holdings.flush_own_update(&mut self.cx) {
+            if !self.holdings.flush_own_update(&mut self.cx)
+                && !self.gathering.report(&mut self.cx, || self.holdings.are_reports_acknowledged())
+            {
                 return;
             }
         }

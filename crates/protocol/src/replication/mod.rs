@@ -1,5 +1,6 @@
 //! Where values live: the view and its groups, choosing keepers, and having the bytes here.
 
+pub(crate) mod barrier;
 pub mod copies;
 pub mod group_set;
 pub mod placement;

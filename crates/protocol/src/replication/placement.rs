@@ -134,7 +134,7 @@ impl<'a> Placement<'a> {
     }
 }
 
-fn scramble((owner, consumer): (NodeId, NodeId), node: NodeId) -> u32 {
+pub(crate) fn scramble((owner, consumer): (NodeId, NodeId), node: NodeId) -> u32 {
     // A checksum is linear, so alone it would give many pairs the same order.
     let sum = crc32fast::hash([owner, consumer, node].map(|n| n.0.to_le_bytes()).as_flattened());
     sum.wrapping_mul(0x9e37_79b9)

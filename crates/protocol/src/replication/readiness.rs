@@ -14,13 +14,20 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Group, Message, NodeId, Time, context::Context};
+use crate::{
+    Group, Message, NodeId, Settings, Time,
+    context::Context,
+    table::{Stamp, Table},
+};
 
 /// How long it waits while no repair advances. By default a silent member is expelled sooner.
 const PATIENCE: Duration = Duration::from_secs(45);
 
 /// Between two rounds of questions: for each member, and at least.
 const REST: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(25));
+
+/// The first that a joiner sees of a member's renewals may have been under way when that one died.
+const FRESH_RENEWALS: u32 = 4;
 
 /// What one member keeps that has too few copies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,6 +53,41 @@ pub enum Unrepaired {
     OutOfReach,
     #[error("values may be short of a backup, and no repair has advanced for {PATIENCE:?}")]
     Stalled,
+}
+
+/// Spares a large cluster that is starting the questions from all to all. If no member has ever left, and each
+/// has renewed its lease since this node joined, then this node replaces nobody and there is nothing to repair.
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct RollCall {
+    /// Each member's latest renewal, and how many have followed the first that was seen.
+    renewals: BTreeMap<NodeId, (Option<Stamp>, u32)>,
+    beat: u64,
+    began_at: Option<Time>,
+}
+
+impl RollCall {
+    /// Whether all have answered. Absent if they must be asked instead.
+    pub fn poll(&mut self, now: Time, table: &Table, settings: &Settings) -> Option<bool> {
+        let Table { view, liveness, .. } = table;
+        if settings.is_mesh(view)
+            || view.barrier > 1
+            || *self.began_at.get_or_insert(now) + PATIENCE <= now
+        {
+            return None;
+        }
+        if std::mem::replace(&mut self.beat, liveness.beat) == liveness.beat {
+            return Some(false);
+        }
+        let is_first = self.renewals.is_empty();
+        for (member, standing) in liveness.standings() {
+            if is_first {
+                self.renewals.insert(member, (standing.renewed, 0));
+            } else if let Some((last, count)) = self.renewals.get_mut(&member) {
+                *count += u32::from(std::mem::replace(last, standing.renewed) != standing.renewed);
+            }
+        }
+        Some(self.renewals.values().all(|(_, count)| *count >= FRESH_RENEWALS))
+    }
 }
 
 #[derive(Clone, Debug, Default, Hash)]

@@ -27,8 +27,10 @@ const GAPS_KEPT: usize = 64;
 pub struct View {
     pub cluster: ClusterId,
     pub number: u64,
-    /// The latest view that expelled a node or gave a group a new owner. Every member reports for it.
+    /// The latest view that expelled a node or gave a group a new owner. Its members report for it.
     pub barrier: u64,
+    /// The first id to be given out after that view.
+    pub(crate) first_after_barrier: u32,
     pub expel_after: Duration,
     /// How many keepers a group should have.
     pub copies: usize,
@@ -151,6 +153,7 @@ impl View {
             cluster,
             number: 0,
             barrier: 1,
+            first_after_barrier: 1,
             expel_after: settings.expel_after,
             copies: settings.copies,
             encrypts_values: settings.encrypts_values,
@@ -224,6 +227,21 @@ impl View {
             && self.groups.values().any(|group| group.names(node))
     }
 
+    /// The members of the barrier's view. All are members still, since a departure is a barrier. A node that
+    /// joins later can hold only what a member hands it, and has taken nothing over, so it has no part in it.
+    pub(crate) fn reporters(&self) -> impl Iterator<Item = NodeId> {
+        self.members.keys().copied().take_while(|member| self.is_reporter(*member))
+    }
+
+    pub(crate) fn is_reporter(&self, member: NodeId) -> bool {
+        member.0 < self.first_after_barrier
+    }
+
+    /// True of a node's first view, too.
+    pub(crate) fn has_barrier_since(&self, old: &View) -> bool {
+        self.barrier > old.number
+    }
+
     /// Whether the node is a member that is not being drained.
     pub fn is_staying(&self, node: NodeId) -> bool {
         self.members.get(&node).is_some_and(|member| !member.draining)
@@ -259,6 +277,7 @@ impl View {
             groups.into_iter().for_each(|keepers| next.open(keepers, None));
         }
         next.shorten_lost(self);
+        next.note_reporters();
         debug_assert!(next.is_sound(), "a malformed view: {next:?}");
         next
     }
@@ -271,7 +290,15 @@ impl View {
         next.next_node = self.next_node.saturating_add(IDS_SKIPPED);
         next.next_group = self.next_group.saturating_add(IDS_SKIPPED);
         next.lost.insert_run(self.next_group..next.next_group);
+        next.note_reporters();
         next
+    }
+
+    /// For a view that is otherwise complete.
+    pub(crate) fn note_reporters(&mut self) {
+        if self.barrier == self.number {
+            self.first_after_barrier = self.next_node;
+        }
     }
 
     /// Nobody holds a value of a group that has been retired, so calling it lost changes only which error

@@ -47,6 +47,7 @@ impl Difference {
         }
         new.next_node = old.next_node.checked_add(self.new_nodes.into())?;
         new.next_group = old.next_group.checked_add(self.new_groups)?;
+        new.note_reporters();
         edit(&mut new.members, &self.members);
         edit(&mut new.absent, &self.absent);
         edit(&mut new.groups, &self.groups);

@@ -152,6 +152,15 @@ pub enum Message {
         shortage: Shortage,
     },
 
+    /// To the gatherer: the owners have acknowledged all that the sender had to report.
+    Reported {
+        barrier: u64,
+    },
+    /// From the gatherer. It stands for an empty report from every member.
+    AllReported {
+        barrier: u64,
+    },
+
     // Hosts handle the rest, whatever their views, and their nodes never see them.
     /// It only gives the receiver something to acknowledge.
     Probe,

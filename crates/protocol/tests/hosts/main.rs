@@ -7,6 +7,7 @@ mod inventories;
 mod joins;
 mod links;
 mod log;
+mod many;
 mod names;
 mod newcomers;
 mod recoveries;
@@ -77,6 +78,8 @@ impl Hosts {
         for (index, rack) in racks.iter().enumerate() {
             hosts.start(Profile { rack: rack.map(str::to_owned), ..profile(index) });
             hosts.run(STEP * 2);
+            // The leader of a larger cluster rests longer between views.
+            (0..index / 8).for_each(|_| hosts.run(STEP * 2));
             hosts.all[index].node_mut().add_worker();
         }
         hosts.run(seconds(1));

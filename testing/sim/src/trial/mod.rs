@@ -87,6 +87,11 @@ pub struct Options {
     /// Take inventories, batches and passes over tables a few values at a time.
     #[arg(long)]
     pub slices: bool,
+    // Gains the rules of large clusters among a few hosts; there is nothing to measure. Off, so that older
+    // seeds replay as they did. Turn it on after a change to barriers. See journal/many-hosts.md.
+    /// A mesh has at most one to four hosts, so barriers are gathered, and some clusters cross that limit.
+    #[arg(long)]
+    pub gathered: bool,
     // Gains an exact replay of those seeds; there is nothing to measure. Off, since it checks less.
     // Turn it on only for them. See journal/test-changes.md.
     /// End without loading open tickets first, as trials did when the older failed seeds were found.
@@ -121,6 +126,7 @@ impl Default for Options {
             voters: false,
             slow: false,
             slices: false,
+            gathered: false,
             plain_ending: false,
             flaw: None,
             client_flaw: None,
@@ -247,6 +253,9 @@ impl Trial {
         }
         if options.slices {
             shape.settings.slice_limit = rng.usize(1..=8);
+        }
+        if options.gathered {
+            shape.settings.mesh_limit = rng.usize(1..shape.machines.clamp(2, 5));
         }
         if options.slow {
             shape.slow = (0..shape.machines).filter(|_| rng.u8(..3) == 0).collect();

@@ -24,9 +24,15 @@ const FOLLOWS_WITHIN: Duration = Duration::from_millis(400);
 const FEWEST_SLOW_PEERS: usize = 8;
 /// For all of a congested node's searches together.
 const BETWEEN_PROBES: Duration = Duration::from_millis(250);
+/// Beyond a mesh, a shortage of processors soon lets no handshake succeed. So there, probes that find no new path
+/// share a budget. It has this many, and gains one in each such time. See journal/many-hosts.md.
+const VAIN_PROBES: u32 = 8;
+const BETWEEN_VAIN_PROBES: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Congestion {
+    pub is_beyond_mesh: bool,
+    budget_whole_at: Option<Instant>,
     /// When the last handshake with each peer ended, and whether it was slow.
     handshakes: HashMap<NodeId, (Instant, bool)>,
     /// When each of the latest slow ones ended, whether it counted or not.
@@ -46,13 +52,33 @@ impl Congestion {
         self.slow_ends.extend(was_slow.then_some(now));
     }
 
+    /// It needs half of the budget, or it would try only the path that it doubts.
+    pub fn admits_search(&self, now: Instant) -> bool {
+        self.spent(now) <= BETWEEN_VAIN_PROBES * (VAIN_PROBES / 2)
+    }
+
+    pub fn note_new_path(&mut self) {
+        self.budget_whole_at = None;
+    }
+
+    fn spent(&self, now: Instant) -> Duration {
+        self.budget_whole_at.map_or(Duration::ZERO, |at| at.saturating_duration_since(now))
+    }
+
     /// Whether a search may try a path now.
     pub fn admits_probe(&mut self, now: Instant) -> bool {
+        let spent = self.spent(now) + BETWEEN_VAIN_PROBES;
+        if spent > BETWEEN_VAIN_PROBES * VAIN_PROBES {
+            return false;
+        }
         self.handshakes.retain(|_, (at, _)| now - *at < REMEMBERED_FOR);
         let slow = self.handshakes.values().filter(|(_, was_slow)| *was_slow).count();
         let is_congested = slow >= FEWEST_SLOW_PEERS && slow * 2 > self.handshakes.len();
         let admits = !is_congested || self.last_probe.is_none_or(|at| now - at >= BETWEEN_PROBES);
         self.last_probe = if admits { Some(now) } else { self.last_probe };
+        if admits && self.is_beyond_mesh {
+            self.budget_whole_at = Some(now + spent);
+        }
         admits
     }
 
@@ -64,6 +90,18 @@ impl Congestion {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn beyond_a_mesh_only_a_new_path_or_time_gives_probes_back() {
+        let mut congestion = Congestion { is_beyond_mesh: true, ..Congestion::default() };
+        let spend = |it: &mut Congestion, at| (0..100).filter(|_| it.admits_probe(at)).count();
+        let now = Instant::now();
+        assert_eq!(spend(&mut congestion, now), 8);
+        assert!(!congestion.admits_search(now + BETWEEN_VAIN_PROBES * 3));
+        assert!(congestion.admits_search(now + BETWEEN_VAIN_PROBES * 4));
+        congestion.note_new_path();
+        assert_eq!(spend(&mut congestion, now), 8);
+    }
 
     /// How many of a thousand probes are admitted in a second, that long after these handshakes.
     fn admitted(slow: u32, prompt: u32, after: Duration) -> usize {

@@ -435,6 +435,11 @@ impl Transport {
         self.shared.warm(peer);
     }
 
+    /// Says whether the cluster is small enough for every node to try every other.
+    pub fn set_mesh(&self, is_mesh: bool) {
+        self.shared.membership().inspect(|it| lock(&it.congestion).is_beyond_mesh = !is_mesh);
+    }
+
     /// A pull follows only hosts that have been introduced, and only they take part in detours.
     pub fn introduce(&self, peer: Peer) {
         let Some(membership) = self.shared.membership() else { return };

@@ -247,7 +247,9 @@ impl Pathfinder {
 
     /// Says whether any path answered.
     async fn search(&self, thirds: usize) -> bool {
-        if !self.may_probe() {
+        let is_admitted =
+            lock(&self.membership.congestion).admits_search(Instant::now().into_std());
+        if !is_admitted || !self.may_probe() {
             return false;
         }
         let present = self.path.through();
@@ -336,6 +338,7 @@ impl Pathfinder {
             ),
             None => tracing::info!("{peer} is reached directly again"),
         }
+        lock(&self.membership.congestion).note_new_path();
         self.membership.pool(peer).close_idle();
         (self.shared.on_event)(Event::NewPath { peer });
     }

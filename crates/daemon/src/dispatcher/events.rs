@@ -126,6 +126,7 @@ impl Dispatcher {
             self.host.node_mut().into_iter().for_each(|node| self.copies.declare_files(node));
         }
         self.transport.set_view(view.number);
+        self.transport.set_mesh(self.host.is_mesh(&view));
         tracing::debug!("view {} changes {:?}", view.number, {
             let changed = view.groups.iter().filter(|(_, group)| group.epoch == view.number);
             Vec::from_iter(changed.map(|(id, it)| (id, it.owner, &it.keepers, it.newcomer)))

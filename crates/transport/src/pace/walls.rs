@@ -39,6 +39,8 @@ const LONGEST_TRY: Duration = Duration::from_secs(4);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 /// Before a peer that has had its padding is sent more.
 const REST: Duration = Duration::from_secs(2);
+/// Overload looks like a wall to every node at once, so in a large cluster each surveys the same few every time.
+const SURVEYED_BEYOND_MESH: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Cause {
@@ -70,8 +72,13 @@ pub fn survey(shared: &Arc<Shared>, membership: &Arc<Membership>) {
     if !lock(&membership.paces).begin_survey(Instant::now()) {
         return;
     }
-    let peers = membership.introductions().into_iter().filter(|peer| *peer != membership.me);
-    peers.for_each(|peer| watch(shared, membership, peer, Cause::Survey));
+    let mut peers = membership.introductions();
+    peers.retain(|peer| *peer != membership.me);
+    if lock(&membership.congestion).is_beyond_mesh {
+        peers.sort_unstable_by_key(|peer| (peer.0 ^ membership.me.0).wrapping_mul(0x9e37_79b9));
+        peers.truncate(SURVEYED_BEYOND_MESH);
+    }
+    peers.into_iter().for_each(|peer| watch(shared, membership, peer, Cause::Survey));
 }
 
 pub async fn receive_padding(channel: &mut Channel) -> io::Result<()> {

@@ -159,10 +159,11 @@ impl Reach {
 }
 
 /// A false doubt brings a busy node few callers. A true one soon brings all, as stranding needs. The sample of
-/// one that has lapsed need not grow, since the beats already speak against it.
+/// one that the beats miss need not grow, since they already speak against it.
 fn tries(me: NodeId, node: NodeId, view: &View, liveness: &Liveness, settings: &Settings) -> bool {
-    let doubters =
-        liveness.opinions.doubted.get(&node).filter(|_| !liveness.has_lapsed(node, view));
+    let is_renewing =
+        liveness.standing(node).is_some_and(|it| it.missed_for < settings.renew_every());
+    let doubters = liveness.opinions.doubted.get(&node).filter(|_| is_renewing);
     let place = (u64::from(scramble((me, node), node)) * view.members.len() as u64) >> 32;
     settings.is_mesh(view)
         || liveness.opinions.accused.contains(&node)

@@ -13,8 +13,8 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 
 import moorings
-from moorings._local_node import LocalNode
 from moorings._cluster import status_of
+from moorings._local_node import LocalNode
 
 from .crew import Crew
 from .team import Failed
@@ -45,7 +45,7 @@ def idle(options: Namespace) -> dict[str, float]:
 
 
 def failure(options: Namespace) -> dict[str, float]:
-    """A tenth of the hosts pause and then die, while each of the others sends values to the next."""
+    """A tenth of the hosts pause and then die, while each other one sends values to the next."""
     doomed = random.Random(options.seed).sample(range(options.nodes), max(options.nodes // 10, 1))
     with _crewed(options, options.nodes - len(doomed), _pass_values) as (cluster, crew):
         victims = [cluster.nodes[index] for index in doomed]

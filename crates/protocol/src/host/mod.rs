@@ -158,10 +158,10 @@ impl Host {
     /// Whether the values could now spare any one host, as they must before the next is restarted. Ask
     /// until it says, which it does once no repair that could advance is left.
     pub fn await_backups(&mut self) -> Option<Result<(), Unrepaired>> {
-        let node = self.node.as_mut()?;
-        match self.roll_call.poll(self.now, self.table.as_ref()?, &self.settings) {
-            Some(have_all_answered) => have_all_answered.then_some(Ok(())),
-            None => node.await_backups(self.reach.health()),
+        let (node, table) = (self.node.as_mut()?, self.table.as_ref()?);
+        match RollCall::suffices(table, &self.settings) {
+            true => self.roll_call.poll(self.now, &table.liveness),
+            false => node.await_backups(self.reach.health()),
         }
     }
 

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Group, Message, NodeId, Settings, Time,
     context::Context,
-    table::{Stamp, Table},
+    table::{Liveness, Stamp, Table},
 };
 
 /// How long it waits while no repair advances. By default a silent member is expelled sooner.
@@ -28,6 +28,9 @@ const REST: (Duration, Duration) = (Duration::from_millis(5), Duration::from_mil
 
 /// The first that a joiner sees of a member's renewals may have been under way when that one died.
 const FRESH_RENEWALS: u32 = 4;
+
+/// A member that the beats have missed for less may only be busy, and questions from all to all would add to that.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(8);
 
 /// What one member keeps that has too few copies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -66,17 +69,19 @@ pub(crate) struct RollCall {
 }
 
 impl RollCall {
-    /// Whether all have answered. Absent if they must be asked instead.
-    pub fn poll(&mut self, now: Time, table: &Table, settings: &Settings) -> Option<bool> {
-        let Table { view, liveness, .. } = table;
-        if settings.is_mesh(view)
-            || view.barrier > 1
-            || *self.began_at.get_or_insert(now) + PATIENCE <= now
-        {
-            return None;
+    /// If not, every member must be asked.
+    pub fn suffices(Table { view, liveness, .. }: &Table, settings: &Settings) -> bool {
+        !settings.is_mesh(view)
+            && view.members.len() + 1 == view.next_node as usize
+            && liveness.standings().all(|(_, standing)| standing.missed_for < LONGEST_ABSENCE)
+    }
+
+    pub fn poll(&mut self, now: Time, liveness: &Liveness) -> Option<Result<(), Unrepaired>> {
+        if *self.began_at.get_or_insert(now) + PATIENCE <= now {
+            return Some(Err(Unrepaired::Stalled));
         }
         if std::mem::replace(&mut self.beat, liveness.beat) == liveness.beat {
-            return Some(false);
+            return None;
         }
         let is_first = self.renewals.is_empty();
         for (member, standing) in liveness.standings() {
@@ -86,7 +91,7 @@ impl RollCall {
                 *count += u32::from(std::mem::replace(last, standing.renewed) != standing.renewed);
             }
         }
-        Some(self.renewals.values().all(|(_, count)| *count >= FRESH_RENEWALS))
+        self.renewals.values().all(|(_, count)| *count >= FRESH_RENEWALS).then_some(Ok(()))
     }
 }
 

@@ -1,0 +1,43 @@
+# Many hosts
+
+The log had never run on more than 60 hosts. `moorings bench scale` now runs any number as processes. Unless a figure says otherwise, it is from a single run on 24
+cores that other builds and tests kept full, with a load average of 70 to 500. So trust the counts and CPU seconds more than the waits.
+
+## What went from all to all
+
+At 120 hosts the start took 12.8 s and 0.56 CPU seconds a node, and an idle node had 479 sockets. Reading found these.
+
+| what | now |
+| --- | --- |
+| `LocalCluster` asked each node for the status, and each asked every other. | It asks each for its own view. |
+| Every node opened a bulk connection to every joiner. | Only to the other keepers of its groups. |
+| Every node sent every joiner an empty report. | A node that joins after a barrier has no part in it. |
+| A barrier's reports. | Only those with content go. A gatherer's word stands for the rest. |
+| A worker's going. | It goes where there is a link. A node that cares has asked, and so has one. |
+| A joiner asked every member about repairs. | If no member has ever left, it watches their renewals. |
+| Every member tried every suspect. | A sample does, which grows while it agrees. |
+| Each survivor dialled each dead host twice a second. | Eight dials a second for them all. |
+| A beat, which names every member, came up to 100 times a second. | That limit falls with the square of the members. |
+| A node that met one wall sent padding to every member. | To four. |
+| Searches for detours were rationed only once handshakes *succeeded* slowly. | Vain probes share a budget. |
+
+Most of the new rules begin above 64 members. Below that, a mesh is quicker: no first message or fetch waits for a handshake, and a barrier takes one hop in place of a window and four.
+The checks reach the other rules by lowering `Settings::mesh_limit`, as `moorings-sim seeds --gathered` does.
+
+## Choices
+
+**The links could not go alone.** Without the joiners' reports but with the old barrier, the first death among 512 hosts would open 130,000 connections at once. So the barrier, the
+goings and the joiner's questions changed together, and have one figure between them.
+
+**A gatherer, and not the log.** Renewals could carry the barrier that each node has reported for. That needs no more sockets, but it would stop frees during an election, and the model of the
+six rules has no log. The gatherer has a link to every member, and its death is a barrier like any other. The cost is that one pair which has business and can't talk now holds up every owner's clean-up.
+
+**The gatherer is the newest member.** It was the oldest at first, and the model then missed the planted flaw of reporting before the acknowledgement: the oldest survivor was also the new owner, so one link kept the order.
+
+**The sample grows.** A fixed one would need new rules for stranding and for "most members doubt it". With eight more for each doubter, both stay as they are, a few seconds later. At first it grew until the suspect had lapsed.
+A test showed that a dead host's fellow keepers all doubt it before that, which sent 64 others to try it.
+
+## The collapse
+
+The first run of 512, with all but the last two rows above, never finished starting. 259 hosts joined in 11 s, and only 54 more in the next 76. The load average reached 1,750, and the profile was
+TLS handshakes. The logs had 19,845 stalled links and 2,710 false walls, and no line about an expulsion. Overload looks like a wall to everyone at once, and each who saw one surveyed all the rest.

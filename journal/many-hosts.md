@@ -41,3 +41,22 @@ A test showed that a dead host's fellow keepers all doubt it before that, which 
 
 The first run of 512, with all but the last two rows above, never finished starting. 259 hosts joined in 11 s, and only 54 more in the next 76. The load average reached 1,750, and the profile was
 TLS handshakes. The logs had 19,845 stalled links and 2,710 false walls, and no line about an expulsion. Overload looks like a wall to everyone at once, and each who saw one surveyed all the rest.
+
+## Figures
+
+| 120 hosts | start, s | its CPU for a node, s | an idle node's sockets |
+| --- | --- | --- | --- |
+| before | 12.8 | 0.56 | 479 |
+| the view in place of the status, fewer bulk connections and fewer beats, which were not timed apart | 4.2 | 0.17 | 273 |
+| and the barrier, goings, roll call and sample | 1.9 | 0.07 | 110 |
+| and rationed searches and surveys, which do nothing here | 1.9 | 0.07 | 130 |
+
+At 60 hosts a node has 242 sockets, and 0.36% of a core, against 0.44 to 0.51% at 120. When a tenth of 120 pause and die, the others' CPU over the next 40 s rose 2.5 times before, and now 1.8 times.
+Their worst wait was 0.32 s, and is 0.22. Nobody live was expelled either time. With 2,400 names of each kind on 120 hosts, `connect`, `publish` and `lookup` took 5.4, 5.9 and 5.1 ms.
+
+## What is left
+
+- An all-to-all costs a node 1.1 ms a value at 12 hosts and 4.2 ms at 120, where it made 241 views. Twins, and puts that have tried every group on busy cores, are the suspects. Neither was touched.
+- No link is closed for being idle, so the first 64 hosts keep their mesh.
+- `status`, a rejoin, a shut-off host's notice and `expel --dead` still go from one to all, or all to one.
+- Every node applies every beat and copies every view, and both grow with the members.

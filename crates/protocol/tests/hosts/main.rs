@@ -79,7 +79,7 @@ impl Hosts {
             hosts.start(Profile { rack: rack.map(str::to_owned), ..profile(index) });
             hosts.run(STEP * 2);
             // The leader of a larger cluster rests longer between views.
-            (0..index / 8).for_each(|_| hosts.run(STEP * 2));
+            (0..index / 12).for_each(|_| hosts.run(STEP * 4));
             hosts.all[index].node_mut().add_worker();
         }
         hosts.run(seconds(1));

@@ -163,6 +163,13 @@ async def test_the_loop_runs_while_every_kind_of_call_waits_for_a_paused_node(cl
 
 @on_a_loop
 async def test_a_cancelled_recv_loses_no_message(a, b):
+    cancelled = 0
+    while cancelled <= 100:
+        cancelled += await receive_all_between_cancels(a, b)
+
+
+async def receive_all_between_cancels(a, b):
+    """Returns how many calls were cancelled, which depends on how soon the messages come."""
     sender, receiver, count = aio.Worker(a), aio.Worker(b), 1500
 
     async def send():
@@ -183,7 +190,8 @@ async def test_a_cancelled_recv_loses_no_message(a, b):
         cancelled += not got
         received += [message.body[0] for message in got]
     await sending
-    assert received == list(range(count)) and cancelled > 100
+    assert received == list(range(count))
+    return cancelled
     del got
     # A `wait_for` that ended at its deadline leaves its result in a callback until the next turn.
     await asyncio.sleep(0)

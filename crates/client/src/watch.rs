@@ -9,9 +9,7 @@ use moorings_ipc::{Address, Call, Operation, Outcome};
 use moorings_types::WorkerId;
 use serde::Deserialize;
 
-use crate::{
-    Error, ErrorKind, Result, To, Wait, Worker, connect, error::nonsense, session::Step, task,
-};
+use crate::{Error, ErrorKind, Result, To, Wait, Worker, error::nonsense, session::Step, task};
 
 const PATIENCE_FOR_LATE_HOSTS: Duration = Duration::from_secs(45);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
@@ -43,7 +41,7 @@ impl Worker {
         self.check()?;
         let patience = Wait::at_most(PATIENCE_FOR_LATE_HOSTS);
         loop {
-            let roll = connect::operate(Some(self.address()), Operation::Workers, wait)?;
+            let roll = self.operate(Operation::Workers, wait)?;
             let roll: Roll =
                 serde_json::from_str(&roll).map_err(|_| nonsense("the list of workers"))?;
             let Some(host) = roll.late_hosts.first().or(roll.silent_hosts.first()) else {

@@ -114,8 +114,14 @@ impl Worker {
 
     /// The cluster's status, as JSON.
     pub fn stats(&self, wait: Wait) -> Result<String> {
+        self.operate(Operation::Status, wait)
+    }
+
+    /// It fails as any other call would, if the worker has ended or its node has gone.
+    pub(crate) fn operate(&self, operation: Operation, wait: Wait) -> Result<String> {
         self.check()?;
-        connect::operate(Some(self.address()), Operation::Status, wait)
+        let answer = connect::operate(Some(self.address()), operation, wait);
+        answer.map_err(|error| self.session().check_with_node().err().unwrap_or(error))
     }
 
     /// Drops every handle and leaves; the name is free once this returns `Ok`. The worker is closed

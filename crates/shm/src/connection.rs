@@ -74,6 +74,13 @@ impl Connection {
         !polled[0].revents().is_empty()
     }
 
+    /// Or closed. It leaves a nudge to whoever waits for that.
+    pub fn is_readable(&self) -> bool {
+        self.descriptors().is_none_or(|[socket, _]| {
+            poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&Timespec::default())) == Ok(1)
+        })
+    }
+
     pub fn nudge(&self) {
         if let Some([_, nudge]) = self.descriptors() {
             let _ = rustix::io::write(nudge, &1u64.to_ne_bytes());

@@ -244,6 +244,15 @@ impl Session {
         self.ended().map_or(Ok(()), |end| Err(self.explain(end)))
     }
 
+    /// Also fails if the node has only just gone, and the heartbeat has yet to notice.
+    pub fn check_with_node(&self) -> Result<()> {
+        self.check()?;
+        match self.connection.is_readable() {
+            true => Err(self.explain(End::Disconnected)),
+            false => Ok(()),
+        }
+    }
+
     fn check_not_inherited(&self) -> Result<()> {
         if self.is_inherited() { Err(self.explain(End::Inherited)) } else { Ok(()) }
     }

@@ -19,6 +19,8 @@ pub struct Candidate<'a> {
 pub enum Kind {
     Arbiter,
     Member,
+    /// It votes only while no arbiter or staying member can.
+    Draining,
     /// A voter that has been expelled, or has yet to join.
     Outsider,
 }
@@ -35,7 +37,9 @@ pub enum State {
     /// Silent for long enough to be expelled.
     Gone,
     Silent,
+    /// It has resigned, and may end at any moment.
     Leaving,
+    Draining,
     Fit,
 }
 
@@ -63,7 +67,7 @@ pub fn choose<'a>(
     {
         let incoming = best(None).map(|spare| spare.profile);
         // A voter that is leaving would take the quorum with it, if a silent one stayed.
-        let must_shrink = voters.iter().any(|it| matches!(it.state, State::Gone | State::Leaving));
+        let must_shrink = voters.iter().any(|it| !matches!(it.state, State::Silent | State::Fit));
         let may_shrink = voters.len() > FEWEST_LEFT || (must_shrink && voters.len() > 1);
         let swap = Swap { incoming, outgoing: Some(worst.id) };
         return (incoming.is_some() || may_shrink).then_some(swap);

@@ -5,6 +5,7 @@
 //! - A learner votes only once it has caught up and dialled the leader, and every voter that
 //!   answers has dialled it.
 //! - No voter is dropped unless most of the rest have just been heard.
+//! - A draining member keeps or takes a vote while nobody who stays can, since it may have the last copies.
 //! - A leader that is on its way out hands over first, so the log is not left without one.
 //! - Time is counted in the voter's ticks, so a leader that was paused calls nobody silent.
 
@@ -122,6 +123,7 @@ impl Staffing {
         self.heard.retain(|_, heard| voter.ticks - heard.tick <= gone_ticks);
         self.shunned_until.retain(|_, until| voter.ticks < *until);
         self.enlisting.retain(|store, _| roster.arbiter_id(*store).is_none());
+        self.is_settled = !roster.is_swapping() && roster.with_role(Role::Learner).next().is_none();
         let change = if roster.is_swapping() {
             end_swap(table, voter, self.began)
         } else if let Some((_, arbiter)) = self.enlisting.pop_first() {
@@ -130,7 +132,6 @@ impl Staffing {
             let change = self.change_voters(cx.now, table, voter, gone_ticks);
             change.or_else(|| self.dismissal(table, voter, gone_ticks))
         };
-        self.is_settled = !roster.is_swapping() && roster.with_role(Role::Learner).next().is_none();
         let members = table.view.members.values().map(|member| &member.profile);
         let mut listed = members.chain(roster.arbiters.values());
         self.knew_all_spares = voter.ticks - self.began >= SILENT_TICKS
@@ -149,16 +150,26 @@ impl Staffing {
         gone_ticks: u64,
     ) -> Option<Change> {
         let roster = &table.roster;
-        let arbiters = roster.arbiters.values().map(|profile| (profile, Kind::Arbiter, false));
-        let members =
-            table.view.members.values().map(|it| (&it.profile, Kind::Member, it.draining));
+        let arbiters = roster.arbiters.values().map(|profile| (profile, Kind::Arbiter));
+        let members = (table.view.members.values())
+            .map(|it| (&it.profile, if it.draining { Kind::Draining } else { Kind::Member }));
         let listed = arbiters.chain(members);
+        let may_serve = |store: u64| {
+            let heard = self.heard.get(&store).map_or(self.began, |heard| heard.tick);
+            voter.ticks - heard < SILENT_TICKS
+                && !self.is_leaving(store)
+                && !self.shunned_until.contains_key(&store)
+        };
+        let has_heir =
+            listed.clone().any(|(it, kind)| kind < Kind::Draining && may_serve(it.store));
+        let is_relieved = |kind| kind == Kind::Draining && has_heir;
         let incumbent = |(id, profile): (u64, _)| {
             let profile: &Profile = profile;
-            let listing = listed.clone().find(|(other, ..)| other.store == profile.store);
-            let (_, kind, is_draining) = listing.unwrap_or((profile, Kind::Outsider, false));
+            let listing = listed.clone().find(|(other, _)| other.store == profile.store);
+            let kind = listing.map_or(Kind::Outsider, |(_, kind)| kind);
             let state = match voter.silence(id, self.began) {
-                0..SILENT_TICKS if is_draining || self.is_leaving(profile.store) => State::Leaving,
+                0..SILENT_TICKS if self.is_leaving(profile.store) => State::Leaving,
+                0..SILENT_TICKS if is_relieved(kind) => State::Draining,
                 0..SILENT_TICKS => State::Fit,
                 ticks if ticks >= gone_ticks || kind == Kind::Outsider => State::Gone,
                 _ if self.is_leaving(profile.store) => State::Gone,
@@ -168,21 +179,22 @@ impl Staffing {
         };
         let mut voters: Vec<Incumbent> = roster.voting().map(incumbent).collect();
         voters.sort_by_key(|incumbent| incumbent.id == voter.id);
-        let willing = listed.filter(|(profile, _, is_draining)| {
+        let willing = listed.filter(|(profile, kind)| {
             let store = profile.store;
-            !is_draining
-                && self.heard.get(&store).is_some_and(|it| voter.ticks - it.tick < SILENT_TICKS)
-                && !self.is_leaving(store)
-                && !self.shunned_until.contains_key(&store)
+            !is_relieved(*kind)
+                && self.heard.contains_key(&store)
+                && may_serve(store)
                 && voters.iter().all(|incumbent| incumbent.candidate.profile.store != store)
         });
-        let mut spares: Vec<_> =
-            willing.map(|(profile, kind, _)| Candidate { profile, kind }).collect();
+        let mut spares = Vec::from_iter(willing.map(|(profile, kind)| Candidate { profile, kind }));
         let Some(learner) = roster.with_role(Role::Learner).next() else {
             let swap = choose(roster.wanted, &voters, &spares)?;
             return Some(match swap.incoming {
                 Some(it) => Change::AddLearner { id: roster.next_voter_id(), profile: it.clone() },
-                None if !would_have_quorum(now, table, voter, swap.outgoing) => return None,
+                None if !would_have_quorum(now, table, voter, swap.outgoing) => {
+                    self.is_settled = false;
+                    return None;
+                }
                 None => Change::BeginSwap { learner: None, outgoing: swap.outgoing },
             });
         };

@@ -286,6 +286,18 @@ fn a_draining_host_keeps_its_vote_while_two_others_have_only_just_died() {
 }
 
 #[test]
+fn the_last_member_keeps_the_log_while_it_drains_and_the_other_host_leaves() {
+    let mut world = World::with_voters(1, 2);
+    let [draining, leaving] = [0, 1].map(|machine| world.processes[&machine].id().unwrap());
+    world.at(0).host.as_mut().unwrap().order(Change::Drain(draining));
+    world.until(seconds(3), |world| world.voters(0) == [1]);
+    world.at(1).host.as_mut().unwrap().order(Change::Expel(leaving));
+    world.until(seconds(3), |world| world.voters(0) == [0]);
+    world.kill(1);
+    world.claim(0, "after");
+}
+
+#[test]
 fn hosts_can_be_killed_and_restarted_in_turn_as_soon_as_each_has_settled() {
     for (seed, hosts) in (0..40).zip([2, 3, 4, 5, 7].into_iter().cycle()) {
         let mut world = World::with_voters(seed, hosts);

@@ -210,6 +210,8 @@ pub enum Flaw {
     ExpelUnderLease,
     /// A node finds out whether a peer answers only when it has something to say.
     NoProbes,
+    /// A node answers each probe with one of its own.
+    ProbeBack,
     /// An expelled host joins again although it reaches nobody.
     RejoinStranded,
     /// Cluster time goes by the leader's clock alone, though no host runs.

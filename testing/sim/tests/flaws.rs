@@ -68,6 +68,7 @@ caught! {
     keep_stranded: KeepStranded breaks SilentExpelled with steady;
     expel_under_lease: ExpelUnderLease breaks Cause with steady;
     no_probes: NoProbes breaks Progress with steady;
+    probe_back: ProbeBack breaks NoStorm;
     rejoin_stranded: RejoinStranded breaks SilentExpelled with steady;
     strike_the_living: StrikeTheLiving breaks Cause;
     leader_clock: LeaderClock breaks Cause with laggards;

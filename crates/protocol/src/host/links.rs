@@ -214,6 +214,12 @@ impl Host {
 
     /// These go ahead of the messages that are waiting for a view.
     fn handle_host_message(&mut self, from: NodeId) {
+        if self.settings.has(Flaw::ProbeBack)
+            && let Some((_, Message::Probe)) =
+                self.links.get(&from).and_then(|it| it.incoming.back())
+        {
+            self.tell_host(from, Message::Probe);
+        }
         let Some(link) = self.links.get_mut(&from) else { return };
         let Some((_, Message::Probe | Message::Aside(_) | Message::Ahead(..))) =
             link.incoming.back()

@@ -53,10 +53,7 @@ was a suspension, and a node may be struck only if it has not been heard for 1.5
 
 ## Still open
 
-- [Bug 1810](bug-1810-a-cut-beside-a-paused-peer.md): a cut of 24 s expelled a host.
-- In seed 20 with `--voters`, the last member was draining, and gave its vote to a host that had left the view. If that host stops, the log ends. The trial
   no longer sends the last voter away, so nothing tests this.
-- A trial that ends with no verdict on progress may hide a wrong choice of voters. Seeds 389, 620 and 869 end so. Each has a voter's death within a swap, or just before one.
 
 ## What it costs
 
@@ -66,5 +63,4 @@ the view changes up to 20 times a second as full newcomers take turns. Both grow
 
 ## Not simulated
 
-The trials never kill most voters, since their oracle can't follow a view that goes back. `crates/control/tests/log` does that, with
-a judge of its own. Names are in the model and in `hosts/`, and not in the trials.
+Names are in the model and in `hosts/`, and not in the trials. Nor are hang-ups, or `begin_to_stop`. The loss of most voters [came later](simulating-recover.md).

@@ -84,7 +84,17 @@ fn every_promise_holds_while_several_voters_keep_the_log_and_its_leader_fails() 
     let voters = Options { actions: 1_000, voters: true, ..Options::default() };
     let options = |seed: u64| Options { ambush: seed % 2 == 1, laggards: seed % 4 == 3, ..voters };
     let total = all_pass((0..seeds).map(|seed| (seed, options(seed))).collect());
-    assert!(total.nodes_expelled > seeds / 2 && total.cut_short <= seeds / 100, "{total:?}");
+    assert!(
+        total.nodes_expelled > seeds / 2 && total.recoveries + total.died_out <= seeds / 100,
+        "{total:?}"
+    );
+}
+
+#[test]
+fn recover_brings_back_every_value_that_has_a_live_keeper() {
+    let options = Options { actions: 1_000, voters: true, recoveries: true, ..Options::default() };
+    let total = all_pass((0..30).chain([30, 129]).map(|seed| (seed, options)).collect());
+    assert!(total.recoveries > 5, "{total:?}");
 }
 
 #[test]
@@ -147,7 +157,7 @@ fn every_seed_that_ever_failed_passes() {
     });
     let total = all_pass(trials.collect());
     // A lost quorum is how one of them failed.
-    assert!(total.faults > 0 && total.cut_short == 0, "{total:?}");
+    assert!(total.faults > 0 && total.recoveries + total.died_out == 0, "{total:?}");
 }
 
 #[test]

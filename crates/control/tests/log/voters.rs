@@ -292,7 +292,9 @@ fn the_last_member_keeps_the_log_while_it_drains_and_the_other_host_leaves() {
     world.at(0).host.as_mut().unwrap().order(Change::Drain(draining));
     world.until(seconds(3), |world| world.voters(0) == [1]);
     world.at(1).host.as_mut().unwrap().order(Change::Expel(leaving));
-    world.until(seconds(3), |world| world.voters(0) == [0]);
+    world.until(seconds(3), |world| world.table(0).view.has_expelled(leaving));
+    resign(&mut world, &[1]);
+    world.until(seconds(1), |world| world.voters(0) == [0]);
     world.kill(1);
     world.claim(0, "after");
 }

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use moorings_control::{Config, Control, Output, Route};
+use moorings_control::{Command, Config, Control, Outcome, Output, Refusal, Route};
 use moorings_protocol::{
     ClusterId, NodeId, Profile, Settings, Time, View,
     table::{Entry, FromLog, Request, Table, ToLog},
@@ -39,9 +39,14 @@ pub struct Log {
     pub failure_chance: f64,
     /// The size of all the packets that have been sent.
     pub bytes_sent: u64,
+    /// Of the operator's commands.
+    pub outcomes: Vec<Result<Outcome, Refusal>>,
     /// What every committed entry gives.
     table: Option<Table>,
     digests: FxHashMap<u64, u64>,
+    /// Every entry, for a recovery that goes back.
+    entries: Vec<Arc<Entry>>,
+    first_table: Option<Table>,
     /// The machine and the process of every node that there has been.
     homes: FxHashMap<NodeId, (usize, u64)>,
     places: Vec<Place>,
@@ -82,12 +87,30 @@ impl Log {
             failing_until: Time::ZERO,
             failure_chance: 0.0,
             bytes_sent: 0,
+            outcomes: Vec::new(),
             table: None,
             digests: FxHashMap::default(),
+            entries: Vec::new(),
+            first_table: None,
             homes: FxHashMap::default(),
             places: (0..machines + arbiters).map(|_| Place::default()).collect(),
             is_founded: false,
             arrivals: FxHashMap::default(),
+        }
+    }
+
+    /// A recovery may lose the entries that no survivor has applied. Any other loss is a fork.
+    fn forget_from(&mut self, index: u64) {
+        let (Some(mut table), Some(old)) = (self.first_table.clone(), &self.table) else { return };
+        let kept = (index - 1 - table.index) as usize;
+        self.entries[..kept].iter().for_each(|entry| _ = table.apply(table.index + 1, entry));
+        let mut tables = self.places.iter().filter_map(|place| place.control.as_ref()?.table());
+        let is_applied =
+            tables.any(|it| it.roster.generation() == old.roster.generation() && it.index >= index);
+        if !is_applied {
+            self.entries.truncate(kept);
+            self.digests.retain(|other, _| *other < index);
+            self.table = Some(table);
         }
     }
 
@@ -136,6 +159,38 @@ impl Cluster {
         let Some(Table { roster, .. }) = &self.log.table else { return false };
         let runs = |id: &&u64| self.stores.contains(&Some(roster.voters[id].profile.store));
         roster.sets().iter().any(|set| set.iter().filter(runs).count() * 2 <= set.len())
+    }
+
+    /// Whether any member, absent keeper, arbiter or voter still runs.
+    pub fn has_survivor(&self) -> bool {
+        let mut parties = self.log.table.iter().flat_map(parties);
+        parties.any(|(_, store)| self.stores.contains(&Some(store)))
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.log.table.as_ref().is_some_and(|table| table.is_in_doubt)
+    }
+
+    pub fn voting_places(&self) -> Vec<usize> {
+        let voting = self.log.table.iter().flat_map(|table| table.roster.voting());
+        voting.map(|(_, voter)| place_at(&voter.address)).collect()
+    }
+
+    /// Those that have ended, as the process at this place calls them. Absent if it has no cluster.
+    pub fn dead_as_named_at(&self, place: usize) -> Option<Vec<String>> {
+        let table = self.log.places[place].control.as_ref()?.table()?;
+        let mut dead = std::collections::BTreeMap::new();
+        for (name, store) in parties(table).filter(|it| !self.stores.contains(&Some(it.1))) {
+            dead.entry(store).or_insert(name);
+        }
+        Some(dead.into_values().collect())
+    }
+
+    pub fn command(&mut self, place: usize, command: Command) {
+        if let Place { control: Some(control), clock_ahead, .. } = &mut self.log.places[place] {
+            control.command(self.now + *clock_ahead, 0, command);
+            self.poll_control_at(place, self.now);
+        }
     }
 
     pub fn votes_alone(&self, place: usize) -> bool {
@@ -243,7 +298,8 @@ impl Cluster {
             match output {
                 Output::Send(route, bytes) => self.send_packet(place, route, bytes),
                 Output::Host(input) => self.feed_host(place, input),
-                Output::Done(..) | Output::Changed => {}
+                Output::Done(_, outcome) => self.log.outcomes.push(outcome),
+                Output::Changed => {}
             }
         }
     }
@@ -310,13 +366,21 @@ impl Cluster {
         let log = &mut self.log;
         let (index, entry) = match input {
             FromLog::Snapshot(table) => {
-                log.table.get_or_insert_with(|| *table.clone());
+                log.table.get_or_insert_with(|| log.first_table.insert(*table.clone()).clone());
                 return;
             }
             FromLog::Entry(index, entry) => (*index, entry),
             FromLog::Upcoming(_) | FromLog::Read(_) | FromLog::Leader => return,
         };
+        let differs = log.digests.get(&index).is_some_and(|it| *it != digest(entry));
+        if differs && **entry == (Entry::Recovered { is_whole: false }) {
+            log.forget_from(index);
+        }
         let table = log.table.as_mut().expect("a snapshot comes first");
+        if table.view.number < log.view.number {
+            let lost = std::mem::replace(&mut log.view, table.view.clone());
+            self.notices.push_back(Notice::WentBack { from: lost, to: log.view.clone() });
+        }
         if *log.digests.entry(index).or_insert_with(|| digest(entry)) != digest(entry) {
             return self.notices.push_back(Notice::Forked { index });
         }
@@ -325,6 +389,7 @@ impl Cluster {
         }
         assert_eq!(index, table.index + 1, "an entry is left out");
         table.apply(index, entry);
+        log.entries.push(entry.clone());
         if let Entry::Beat(beat) = &**entry {
             if self.trace {
                 println!("{:.4?} {beat:?}", self.now);
@@ -344,6 +409,13 @@ impl Cluster {
             self.notices.push_back(Notice::ViewAfter(before));
         }
     }
+}
+
+/// The name and the store of each process in the table. A voter's address comes after any id.
+fn parties(table: &Table) -> impl Iterator<Item = (String, u64)> {
+    let nodes = table.view.known().map(|(node, it)| (node.to_string(), it.store));
+    let arbiters = table.roster.arbiters.iter().map(|(id, it)| (id.to_string(), it.store));
+    nodes.chain(arbiters).chain(table.roster.voting().map(|(_, it)| (it.address.clone(), it.store)))
 }
 
 fn place_at(address: &str) -> usize {

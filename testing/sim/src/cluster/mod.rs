@@ -95,6 +95,11 @@ pub enum Notice {
     Forked {
         index: u64,
     },
+    /// A recovery has lost views that only the dead had applied.
+    WentBack {
+        from: Arc<View>,
+        to: Arc<View>,
+    },
     /// The log has a new view, which follows this one.
     ViewAfter(Arc<View>),
 }

@@ -10,6 +10,7 @@ mod damage;
 mod expulsions;
 mod keeping;
 mod reclaiming;
+mod recoveries;
 mod roots;
 mod storms;
 mod values;
@@ -184,6 +185,7 @@ impl Oracle {
             Notice::Forked { index } => {
                 ensure!(false, OneLog, "two processes have applied different entries {index}");
             }
+            Notice::WentBack { from, to } => self.on_went_back(cluster, &from, &to),
             Notice::ViewAfter(before) => {
                 self.check_members(cluster, &before)?;
                 self.check_keepers(cluster, &before)?;

@@ -8,7 +8,7 @@ use super::{Trial, shape::pick};
 use crate::{
     cluster::{Log, Mishaps, Voters},
     log_uniform,
-    oracle::{Oracle, Trouble, Verdict},
+    oracle::{Trouble, Verdict},
     seconds_between,
 };
 
@@ -49,6 +49,7 @@ pub enum Fault {
     Suspension,
     /// The leader is paused, or killed if the log can spare it.
     LeaderFails,
+    VotersDie,
 }
 
 impl Fault {
@@ -118,7 +119,7 @@ impl Trial {
                     (self.rng.usize(..self.shape.machines), (true, self.rng.bool()));
                 self.cut(machine, other, ways, until);
             }
-            (Fault::CallDead, Some(own)) if !self.is_last_to_vote(own) => {
+            (Fault::CallDead, Some(_)) => {
                 let view = &self.cluster.log.view;
                 let known: Vec<_> =
                     view.members.keys().chain(view.absent.keys()).copied().collect();
@@ -128,7 +129,7 @@ impl Trial {
                 self.crash(machine, until);
                 self.any_operator(machine).into_iter().for_each(|from| self.call_dead(from, node));
             }
-            (Fault::Stop, Some(node)) if !self.is_last_to_vote(node) => {
+            (Fault::Stop, Some(node)) => {
                 self.call_dead(machine, node);
                 if self.rng.u8(..4) == 0 {
                     self.crash(machine, until);
@@ -145,6 +146,7 @@ impl Trial {
                 self.note_trouble(None, until + Log::FOUND_WITHIN * 2, true);
             }
             (Fault::LeaderFails, _) => self.fail_the_leader(until),
+            (Fault::VotersDie, _) => self.reboot_most_voters(until),
             (Fault::Suspension, _) => {
                 let skew = self.rng.f64() * 13.0;
                 for machine in 0..self.shape.machines {
@@ -262,7 +264,7 @@ impl Trial {
     }
 
     pub(super) fn crash(&mut self, machine: usize, until: Time) {
-        // What needs an operator's `recover` is left to the tests of the log itself.
+        // What needs an operator's `recover` is left to `VotersDie`.
         if !self.cluster.can_spare(machine) {
             return self.pause(machine, until);
         }
@@ -275,31 +277,12 @@ impl Trial {
         self.note_trouble(Some(machine), at, true);
     }
 
-    /// Where hosts vote, the last that is staying takes the log with it, and only `init` can follow that.
-    fn is_last_to_vote(&self, node: NodeId) -> bool {
-        let Oracle { drained, dismissed, .. } = &self.oracle;
-        let stays = |it: &NodeId| {
-            *it != node
-                && !drained.contains(it)
-                && !dismissed.contains(it)
-                && !self.oracle.is_lost(*it)
-        };
-        matches!(self.cluster.log.voters, Voters::Hosts(_))
-            && !self.cluster.log.view.members.keys().any(stays)
-    }
-
     pub(super) fn expel(&mut self, from_machine: usize, node: NodeId) {
-        if self.is_last_to_vote(node) {
-            return;
-        }
         self.oracle.dismissed.insert(node);
         self.cluster.order(from_machine, Change::Expel(node));
     }
 
     pub(super) fn drain(&mut self, from_machine: usize, node: NodeId) {
-        if self.is_last_to_vote(node) {
-            return;
-        }
         self.oracle.drained.insert(node);
         self.cluster.order(from_machine, Change::Drain(node));
     }
@@ -349,7 +332,12 @@ impl Trial {
         (0..self.shape.machines).filter(|m| *m == machine || self.rng.f64() < share).collect()
     }
 
-    fn note_trouble(&mut self, machine: Option<usize>, until: Time, stops_renewals: bool) {
+    pub(super) fn note_trouble(
+        &mut self,
+        machine: Option<usize>,
+        until: Time,
+        stops_renewals: bool,
+    ) {
         let during = self.cluster.now..until;
         self.oracle.troubles.push(Trouble { machine, during, stops_renewals });
         self.calm_at = self.calm_at.max(until);

@@ -7,6 +7,7 @@ mod damage;
 mod faults;
 mod losses;
 mod plots;
+mod recovery;
 mod room;
 mod shape;
 mod slow;
@@ -79,6 +80,9 @@ pub struct Options {
     /// Keep the log on three arbiters or on the hosts, in place of one arbiter, and strike its leader.
     #[arg(long, conflicts_with = "steady")]
     pub voters: bool,
+    /// Also lose most voters at once, so that an operator must run `recover`.
+    #[arg(long, requires = "voters")]
+    pub recoveries: bool,
     /// Have nodes find some hosts slow, and give up waiting for repairs that stall.
     #[arg(long, conflicts_with_all = ["steady", "tight"])]
     pub slow: bool,
@@ -124,6 +128,7 @@ impl Default for Options {
             damage: false,
             laggards: false,
             voters: false,
+            recoveries: false,
             slow: false,
             slices: false,
             gathered: false,
@@ -152,8 +157,10 @@ pub struct Report {
     pub waits_for_room: u64,
     /// The longest that a group needed a steadily silent host, if it could do without.
     pub slowest_repair: Duration,
-    /// Trials that lost most of their voters, and so say nothing of progress.
-    pub cut_short: u64,
+    /// Those that took an operator.
+    pub recoveries: u64,
+    /// Trials that ended early, because every member, keeper and voter had ended.
+    pub died_out: u64,
     pub simulated: Duration,
 }
 
@@ -171,7 +178,8 @@ impl std::ops::AddAssign for Report {
         self.aimed_groups += other.aimed_groups;
         self.waits_for_room += other.waits_for_room;
         self.slowest_repair = self.slowest_repair.max(other.slowest_repair);
-        self.cut_short += other.cut_short;
+        self.recoveries += other.recoveries;
+        self.died_out += other.died_out;
         self.simulated += other.simulated;
     }
 }
@@ -180,10 +188,9 @@ pub fn run(seed: u64, options: Options) -> Result<Report, Violation> {
     panic::catch_unwind(|| {
         let mut trial = Trial::new(seed, options);
         let mut verdict = trial.play(options);
-        // A death can race a change of voters, and so take more than the trial meant it to.
-        let is_stuck = verdict.as_ref().is_err_and(|it| it.promise == Promise::Progress);
-        if is_stuck && trial.cluster.needs_recovery() {
-            (verdict, trial.report.cut_short) = (Ok(()), 1);
+        // With no process of the cluster left, there is no value to keep and nobody to judge.
+        if trial.report.died_out > 0 {
+            verdict = Ok(());
         }
         trial.report.waits_for_room = trial.cluster.waits_for_room;
         let simulated = trial.cluster.now;
@@ -200,6 +207,7 @@ struct Trial {
     cluster: Cluster,
     oracle: Oracle,
     storms: Storms,
+    operator: recovery::Operator,
     /// What each worker's client holds because the worker holds containers.
     nests: FxHashMap<WorkerId, BTreeSet<Handle>>,
     client_flaw: Option<ClientFlaw>,
@@ -265,6 +273,9 @@ impl Trial {
             voters = [Voters::Arbiters(3), Voters::Hosts(3), Voters::Hosts(5)][rng.usize(..3)];
             shape.faults.push((faults::Fault::LeaderFails, 6.0));
         }
+        if options.recoveries {
+            shape.faults.push((faults::Fault::VotersDie, 4.0));
+        }
         let mut cluster = Cluster::new(rng.u64(..), shape.machines, shape.settings.clone(), voters);
         cluster.has_disks = options.damage || options.slow;
         cluster.has_admission = options.crowded;
@@ -280,6 +291,7 @@ impl Trial {
             cluster,
             oracle: Oracle::default(),
             storms: Storms::default(),
+            operator: recovery::Operator::default(),
             nests: FxHashMap::default(),
             client_flaw: options.client_flaw,
             rng,
@@ -474,6 +486,7 @@ impl Trial {
                 return Ok(());
             }
             self.next_audit += AUDIT_EVERY;
+            self.recover_if_needed()?;
             self.oracle.audit(&self.cluster)?;
             self.storms.check(&self.cluster, self.shape.action_gap)?;
             self.note_who_lacks_room();

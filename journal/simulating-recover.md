@@ -1,0 +1,30 @@
+# The simulator runs `recover`
+
+**The problem.** A trial that lost most voters ended with no verdict on progress, and the workload never drained or expelled the last host that stayed.
+That second rule hid a bug.
+
+**The bug** (seed 20, `--voters`). The last member drained, and gave its vote to a host that had left the view. When that stopped, the log ended beside
+a live keeper. A draining member now keeps or takes a vote while no arbiter or staying member can, and a voter that has resigned goes before one that only drains.
+
+**The operator.** Once most of a set of voters have been dead for 80 s, it runs the real `recover` on each node in turn, naming the dead, and then accepts.
+It could have done so whenever there is no leader, but that would hide elections that fail. The 80 s outlast any restart, so a recovery that should need
+no operator shows in the count of those that did, which the older tests bound. `--recoveries` reboots most voters at once. The trial then goes on to its usual end, so
+every held value must be on each live keeper, be repaired, and be freed. Only a trial with no member, keeper, arbiter or voter left ends early: 8 of the first 600.
+
+**What the oracle had to learn.** Seeds 30 and 129 were called forks, since a recovery had lost entries that only the dead had applied, as it may. The record now goes
+back to the fork, unless a live process has applied more. If views are lost, an expulsion in them is undone. If all of a group's latest keepers died, and an earlier one is a keeper
+again, its open tickets may be in force or not: that keeper can't know what was made or ended since.
+
+**Not covered.** Names, and a live node that is left out of a recovery. `crates/control/tests/log` and `hosts/names.rs` have those.
+
+## A flaw for each invariant of the log
+
+| invariant | flaw | planted in |
+| --- | --- | --- |
+| Only committed entries are applied, and a panic stops only that | `ApplyUncommitted`, `PanicOnNames` | the simulator and `control`; `cli` |
+| A restarted process is a stranger | `VoteAsPredecessor` | `control` |
+| A message waits for its entry | `NoCatchUp`, `ActBeforeApplied` | the simulator; the model and `hosts/` |
+| A lease ends before an expulsion | `ExpelUnderLease` | the simulator |
+| Only `init` founds, and only a recovery forks | `FoundUnanswered`, `FollowAnyFork` | `control` |
+| Silence proves no death | `RecoverOnSilence`, `StrikeTheLiving` | `control`; the simulator |
+| What is stale changes nothing | `StaleJoin`, `StaleOrder`, `RepeatChanges` | only `hosts/`, and these are stale requests. No flaw applies a stale entry. |

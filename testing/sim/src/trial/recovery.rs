@@ -1,0 +1,86 @@
+//! An operator who runs the real `recover` once most voters have died, and at no other time.
+
+use std::time::Duration;
+
+use moorings_control::{Command, Outcome, Refusal};
+use moorings_protocol::Time;
+
+use super::Trial;
+use crate::{
+    cluster::Log,
+    oracle::{Verdict, ensure},
+};
+
+/// Longer than any machine stays down, so a recovery that needs no operator comes first.
+const NOTICED_AFTER: Duration = Duration::from_secs(80);
+const COMMAND_ENDS_WITHIN: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub(super) struct Operator {
+    lost_quorum_at: Option<Time>,
+    busy_until: Time,
+    /// Each try is made on the next node.
+    tries: usize,
+}
+
+impl Trial {
+    pub(super) fn recover_if_needed(&mut self) -> Verdict {
+        let now = self.cluster.now;
+        for outcome in std::mem::take(&mut self.cluster.log.outcomes) {
+            self.log(format_args!("the operator is told {outcome:?}"));
+            self.operator.busy_until = now;
+            self.report.recoveries += u64::from(matches!(outcome, Ok(Outcome::Recovered { .. })));
+            let is_wrong = outcome == Err(Refusal::NoSurvivor) && self.cluster.has_survivor();
+            ensure!(!is_wrong, Saved, "recover gives up a cluster that has a survivor");
+        }
+        let is_needed = self.cluster.needs_recovery();
+        if !is_needed {
+            self.operator.lost_quorum_at = None;
+            if !self.cluster.is_in_doubt() {
+                return Ok(());
+            }
+        } else {
+            self.report.died_out = u64::from(!self.cluster.has_survivor());
+            ensure!(self.report.died_out == 0, Progress, "every node of the cluster has ended");
+            self.note_trouble(None, now + Log::FOUND_WITHIN * 2, true);
+            if now < *self.operator.lost_quorum_at.get_or_insert(now) + NOTICED_AFTER {
+                return Ok(());
+            }
+        }
+        if self.operator.busy_until <= now {
+            self.operator.tries += 1;
+            let place = self.operator.tries % self.cluster.arbiters().end;
+            if let Some(without) = self.cluster.dead_as_named_at(place) {
+                let command =
+                    if is_needed { Command::Recover { without } } else { Command::Accept };
+                self.log(format_args!("the operator runs {command:?} on {place}"));
+                self.cluster.command(place, command);
+                self.operator.busy_until = now + COMMAND_ENDS_WITHIN;
+            }
+        }
+        Ok(())
+    }
+
+    /// Most voters' machines start again at once, so nothing proves their deaths. Never all machines do.
+    pub(super) fn reboot_most_voters(&mut self, until: Time) {
+        let mut voters = self.cluster.voting_places();
+        self.rng.shuffle(&mut voters);
+        let most = voters.len() / 2 + 1;
+        if most >= self.cluster.log.view.members.len() || self.cluster.needs_recovery() {
+            return;
+        }
+        for place in voters.into_iter().take(most) {
+            if self.cluster.arbiters().contains(&place) {
+                self.cluster.crash_arbiter(place);
+                self.cluster.boot_at(place, until);
+            } else {
+                let node = self.cluster.node(place).map(|node| node.id());
+                self.untold_deaths.extend(node.map(|node| (until, node)));
+                self.cluster.machines[place].reboots += u64::from(node.is_some());
+                self.cluster.crash(place);
+                self.boot_at(place, until);
+            }
+        }
+        self.note_trouble(None, until + Log::FOUND_WITHIN * 2, true);
+    }
+}

@@ -211,8 +211,12 @@ impl Recovery {
         if self.reports.values().any(|report| report.has_leader) {
             return Err(Refusal::HasLeader);
         }
-        let is_called =
-            |party: &Party, name: &String| party.address == *name || party.to_string() == *name;
+        // An address is the only name of a voter that has no id, so it does not also mean a successor.
+        let is_called = |party: &Party, name: &String| {
+            let is_own_name = |it: &Asked| it.party.id.is_none() && it.party.address == *name;
+            party.to_string() == *name
+                || party.address == *name && !self.asked.values().any(is_own_name)
+        };
         let is_known = |name: &&String| self.asked.values().any(|it| is_called(&it.party, name));
         if let Some(name) = self.without.iter().find(|name| !is_known(name)) {
             return Err(Refusal::Unknown(name.clone()));

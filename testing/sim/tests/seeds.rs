@@ -93,7 +93,8 @@ fn every_promise_holds_while_several_voters_keep_the_log_and_its_leader_fails() 
 #[test]
 fn recover_brings_back_every_value_that_has_a_live_keeper() {
     let options = Options { actions: 1_000, voters: true, recoveries: true, ..Options::default() };
-    let total = all_pass((0..30).chain([30, 129]).map(|seed| (seed, options)).collect());
+    let once_failed = [30, 129, 4001822, 4001216, 4001568, 4002037];
+    let total = all_pass((0..30).chain(once_failed).map(|seed| (seed, options)).collect());
     assert!(total.recoveries > 5, "{total:?}");
 }
 

@@ -204,6 +204,9 @@ impl Host {
     pub(super) fn handle_incoming(&mut self, from: NodeId) {
         let (Some(node), Some(link)) = (&mut self.node, self.links.get_mut(&from)) else { return };
         while let Some((view, message)) = link.incoming.pop_front() {
+            if self.lost_views.iter().any(|lost| lost.contains(&view)) {
+                continue;
+            }
             if let Err(message) = node.receive(from, view, message) {
                 link.incoming.push_front((view, message));
                 return self.catch_up();

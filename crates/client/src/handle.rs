@@ -141,6 +141,27 @@ impl Handle {
         self.is_container = nests.share(self.first_saved_as);
     }
 
+    /// For a container that has just arrived. If it was sent as a pledge, it takes the id that it was
+    /// saved under, and gives the old and the new.
+    pub(crate) fn redeem(&mut self) -> Option<(ValueId, ValueId)> {
+        self.first_saved_as.pledged_put()?;
+        Some((std::mem::replace(&mut self.first_saved_as, self.value), self.value))
+    }
+
+    /// A pledge, or the handle of a put that failed, can only be sent.
+    fn check_is_saved(&self) -> Result<()> {
+        match self.value.why_void().map(Error::from) {
+            Some(Error { kind, message }) => {
+                Err(Error::new(kind, format!("this value was sent, but its put failed: {message}")))
+            }
+            None if self.value.pledged_put().is_some() => Err(Error::new(
+                ErrorKind::BadHandle,
+                "a put that has yet to end can only be sent, and by its own worker; wait for it",
+            )),
+            None => Ok(()),
+        }
+    }
+
     /// The value's id, which is never reused.
     pub fn id(&self) -> String {
         self.session().qualify(self.first_saved_as)
@@ -287,7 +308,10 @@ impl Handle {
     }
 
     pub(crate) fn label(&self) -> Label<'_> {
-        let first_saved_as = Some(self.first_saved_as).filter(|&first| first != self.value);
+        // A pledge arrives under another id than its nest has.
+        let is_renamed = self.is_container && self.value.pledged_put().is_some();
+        let first_saved_as =
+            Some(self.first_saved_as).filter(|&first| first != self.value || is_renamed);
         Label { first_saved_as, tail: self.tail, meta: &self.meta }
     }
 
@@ -333,6 +357,7 @@ impl Worker {
     /// Checks `handles` and this worker, and waits until its node can vouch for them.
     pub(crate) fn admit(&self, handles: &[&Handle], wait: Wait) -> Result<()> {
         handles.iter().try_for_each(|handle| handle.check(self))?;
+        handles.iter().try_for_each(|handle| handle.check_is_saved())?;
         self.session().await_lease(wait)
     }
 }

@@ -109,6 +109,15 @@ impl<'a> Graph<'a> {
         });
         is_sound.then_some((Self { items, held }, outer, rest))
     }
+
+    /// Gives new ids to containers that nothing in the graph contains.
+    pub fn rename(&mut self, new_ids: &FxHashMap<ValueId, ValueId>) {
+        for item in &mut self.items {
+            if let Item::Contents { container, .. } = item {
+                *container = *new_ids.get(container).unwrap_or(container);
+            }
+        }
+    }
 }
 
 impl Nests {

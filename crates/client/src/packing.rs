@@ -156,10 +156,12 @@ fn unpack_parts<'a>(
         session.drop_all(held);
         return Err(nonsense("what a container holds, or a handle carries"));
     };
-    let (listed, rest) = Handle::adopt_all(worker, outer, labels)
+    let (mut listed, rest) = Handle::adopt_all(worker, outer, labels)
         .inspect_err(|_| session.drop_all(&held[outer.len()..]))?;
+    let redeemed = listed.iter_mut().filter_map(Handle::redeem).collect();
     let mut handles = mingle(worker, listed, &with_bytes)?;
-    if let Some(graph) = graph {
+    if let Some(mut graph) = graph {
+        graph.rename(&redeemed);
         session.request(|outbox| {
             outbox.change_nests(|nests, spare| {
                 nests.unpack(graph, spare, |nests| {

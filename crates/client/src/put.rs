@@ -10,7 +10,7 @@ use moorings_shm::{Window, page_bytes};
 use moorings_types as protocol;
 
 use crate::{
-    Description, ErrorKind, Handle, Result, To, Wait, Worker,
+    Description, ErrorKind, Handle, Result, StartedPut, To, Wait, Worker,
     copy::{Room, copy_in, no_memory, total_len},
     error::{nonsense, refused},
     label::{Label, Tail},
@@ -21,7 +21,7 @@ use crate::{
 /// From this size the copy takes long enough to hide the backup's getting ready.
 const LEAST_BYTES_TO_START_EARLY: u64 = 256 << 10;
 
-const WHAT: &str = "a value to be saved";
+pub(crate) const WHAT: &str = "a value to be saved";
 
 /// What to put.
 #[derive(Clone, Copy, Default)]
@@ -84,7 +84,9 @@ impl Worker {
             let (room, call) = self.copy_first(stored, wait)?;
             (room, self.session().start(|| Ok(call))?)
         } else {
-            self.copy_while_saving(stored, wait)?
+            let (room, saving) =
+                self.copy_while_saving(self.session().new_call_id(), stored, wait)?;
+            (room, saving.spin(total_len(&parts)))
         };
         let outcome = await_saved(saving, had_lease, wait)?;
         Handle::from_outcome(self, outcome, &new_label(inner.tail, value.meta))?
@@ -99,16 +101,32 @@ impl Worker {
         wait: Wait,
         done: impl FnOnce(Result<Handle>) + Send + 'static,
     ) -> Result<()> {
-        let inner = self.hold_inner(value, wait)?;
-        let (room, call) = self.copy_first(inner.stored(value, &inner.after(value.parts)), wait)?;
-        let (worker, meta) = (self.clone(), value.meta.to_vec());
-        let complete = move |answer: Result<Outcome>| {
-            drop(room);
-            let label = new_label(inner.tail, &meta);
-            let saved = answer.and_then(|outcome| Handle::from_outcome(&worker, outcome, &label));
-            done(saved.and_then(|handle| handle.containing(inner.handles)));
+        self.start_put(value, wait)?.1.then(done)
+    }
+
+    /// Returns once the value has been copied. The handle is a *pledge*, which can only be sent: the
+    /// message arrives once the put has ended, with the put's own handle in its place.
+    pub fn start_put(&self, value: Value, wait: Wait) -> Result<(Handle, StartedPut)> {
+        let (session, inner) = (self.session(), self.hold_inner(value, wait)?);
+        let (parts, put) = (inner.after(value.parts), session.new_call_id());
+        let (stored, size) = (inner.stored(value, &parts), total_len(&parts));
+        session.request(|outbox| outbox.push(&Request::Pledge(put), false))?;
+        let held = protocol::Handle { value: protocol::ValueId::pledge(put), size, is_body: false };
+        let pledge = Handle::adopt(self, held, &new_label(inner.tail, value.meta))
+            .containing(inner.handles.iter().map(Handle::duplicate).collect::<Result<_>>()?)?;
+        let (room, saving) = if size < LEAST_BYTES_TO_START_EARLY {
+            let (room, call) = self.copy_first(stored, wait)?;
+            (room, session.start_as(put, || Ok(call))?)
+        } else {
+            self.copy_while_saving(put, stored, wait)?
         };
-        self.call_in_background(|| Ok(call), Box::new(complete))
+        let (worker, meta) = (self.clone(), value.meta.to_vec());
+        let ending = move |outcome| {
+            drop(room);
+            Handle::from_outcome(&worker, outcome, &new_label(inner.tail, &meta))?
+                .containing(inner.handles)
+        };
+        Ok((pledge, StartedPut::new(self, saving.detach(), Box::new(ending))))
     }
 
     /// Room for `len` bytes, all zero, to be written in place and then sealed.
@@ -147,11 +165,15 @@ impl Worker {
 
     /// Also gives the call that saves the copy.
     pub(crate) fn copy_first(&self, value: Value, wait: Wait) -> Result<(Place, Call)> {
+        let Some(_share) = self.session().allowance.take(total_len(value.parts)) else {
+            return self.copy_to_store(value, wait);
+        };
+        let (bytes, site) = (value.parts.concat().into(), value.site.into());
+        Ok((Place::Ring { _share }, Call::PutBytes { bytes, site, to: self.hosts_of(value.to) }))
+    }
+
+    fn copy_to_store(&self, value: Value, wait: Wait) -> Result<(Place, Call)> {
         let (len, site, to) = (total_len(value.parts), value.site.into(), self.hosts_of(value.to));
-        if let Some(_share) = self.session().allowance.take(len) {
-            let bytes = value.parts.concat().into();
-            return Ok((Place::Ring { _share }, Call::PutBytes { bytes, site, to }));
-        }
         let mut room = self.allocate(len, wait)?;
         allow_in_clear_if_array(self.session(), room.pin().id(), value.meta);
         copy_in(&mut room, value.parts, wait, None)?;
@@ -159,17 +181,22 @@ impl Worker {
         Ok((Place::Store { _room: room }, call))
     }
 
-    fn copy_while_saving(&self, value: Value, wait: Wait) -> Result<(Place, Pending<'_>)> {
+    fn copy_while_saving(
+        &self,
+        put: protocol::CallId,
+        value: Value,
+        wait: Wait,
+    ) -> Result<(Place, Pending<'_>)> {
         let (session, len, site) = (self.session(), total_len(value.parts), value.site.into());
         let to = self.hosts_of(value.to);
         let [allocating, saving] =
-            session.start_two(|put| Ok(Call::AllocateAndPut { len, put, site, to }))?;
+            session.start_two(Call::AllocateAndPut { len, put, site, to }, put)?;
         let mut room = self.await_room(allocating.spin(len), len, wait)?;
         let pin = room.pin().id();
         let tell = |bytes, sums| session.tell(&Request::Written { pin, bytes, sums }, true);
         allow_in_clear_if_array(self.session(), room.pin().id(), value.meta);
         copy_in(&mut room, value.parts, wait, Some(&tell))?;
-        Ok((Place::Store { _room: room }, saving.spin(len)))
+        Ok((Place::Store { _room: room }, saving))
     }
 
     /// Makes a long body, which the caller must drop. It has no backup.

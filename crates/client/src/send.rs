@@ -129,7 +129,8 @@ impl Worker {
             return Ok(());
         }
         let session = self.session();
-        self.admit(handles, wait)?;
+        // That has checked the handles. Only here do they need no saved value.
+        self.admit(&[], wait)?;
         let mut doubts = session.notices().peers.doubts();
         let mut to = self.resolve(addressee, wait)?;
         let copies =

@@ -4,7 +4,9 @@ use std::fmt::Write;
 
 use bytesize::ByteSize;
 use moorings_ipc::{Call, Failure, FailureKind as Kind, Outcome};
-use moorings_protocol::{Host, Reason, TicketKind, WorkerId, naming::NotClaimed, published};
+use moorings_protocol::{
+    Host, Reason, TicketKind, Unsaved, WorkerId, naming::NotClaimed, published,
+};
 
 use crate::{
     report::holder_id,
@@ -17,22 +19,11 @@ const NAMED: usize = 3;
 
 pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
     let (kind, message) = match (reason, waiting) {
-        (Reason::NoBackup | Reason::BackupGone, _) | (_, Waiting::Backup { .. }) => (
-            Kind::NotSaved,
-            "there is no second host to keep a backup, or fewer hosts than --copies; start another \
-             node, or start the cluster with fewer copies (--copies 1 if one copy will do)",
-        ),
-        (Reason::BackupFull, _) => (
-            Kind::StoreFull,
-            "the hosts that back up this one have no room; see what holds their memory with \
-             `moorings ls`, or give the nodes more --memory, or a --spill-directory on a disk \
-             that is neither full nor slow",
-        ),
-        (Reason::Draining, _) => (
-            Kind::NotSaved,
-            "this host is being drained and takes no new values; put from another host, or restart \
-             its node",
-        ),
+        (Reason::NoBackup | Reason::BackupGone, _) | (_, Waiting::Backup { .. }) => {
+            return Unsaved::NoBackup.into();
+        }
+        (Reason::BackupFull, _) => return Unsaved::BackupFull.into(),
+        (Reason::Draining, _) => return Unsaved::Draining.into(),
         (Reason::Down, _) => (
             Kind::Unavailable,
             "every host that keeps this value has been expelled, or has a damaged copy; try again \
@@ -86,11 +77,7 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
             "this host's node has not heard of that worker's host; check the id, and that the \
              node reaches the other hosts",
         ),
-        (_, Waiting::Saving { .. }) => (
-            Kind::NotSaved,
-            "no backup host confirmed the value in time; try again, and look for silent hosts with \
-             `moorings status`",
-        ),
+        (_, Waiting::Saving { .. }) => return Unsaved::Overdue.into(),
         (_, Waiting::Fetching { .. } | Waiting::Part { .. }) => (
             Kind::Unavailable,
             "the value did not arrive in time; try again, and look for silent or full hosts with \

@@ -15,7 +15,7 @@ mod paths;
 use std::{ops::Range, time::Duration};
 
 use moorings_types::{
-    Body, CallId, ClusterId, Handle, Handles, NodeId, Slab, Ticket, TicketId, WorkerId,
+    Body, CallId, ClusterId, Handle, Handles, NodeId, Slab, Ticket, TicketId, Unsaved, WorkerId,
 };
 pub use paths::{default_socket, path_as_typed};
 use serde::{Deserialize, Serialize};
@@ -193,6 +193,9 @@ pub enum Request<'a> {
     },
     /// The worker has noted a long pause in its session, and has no lease until that is excused.
     Overslept,
+    /// Gives the worker a [pledge](moorings_types::ValueId::pledge) for the put that it will make as
+    /// this call.
+    Pledge(CallId),
 }
 
 impl Request<'_> {
@@ -361,6 +364,37 @@ pub enum FailureKind {
     /// The caller gave up, as on Ctrl-C. A node never says this.
     Interrupted,
     NotFound,
+}
+
+/// The worker that made the put and one that was sent it are told in the same words.
+impl From<Unsaved> for Failure {
+    fn from(cause: Unsaved) -> Self {
+        let message = match cause {
+            Unsaved::NoBackup => {
+                "there is no second host to keep a backup, or fewer hosts than --copies; start another \
+                 node, or start the cluster with fewer copies (--copies 1 if one copy will do)"
+            }
+            Unsaved::BackupFull => {
+                "the hosts that back up this one have no room; see what holds their memory with \
+                 `moorings ls`, or give the nodes more --memory, or a --spill-directory on a disk \
+                 that is neither full nor slow"
+            }
+            Unsaved::NoRoom => {
+                "the sender's store was full; see what holds its memory with `moorings ls`, or give \
+                 the node more --memory"
+            }
+            Unsaved::Draining => {
+                "this host is being drained and takes no new values; put from another host, or restart \
+                 its node"
+            }
+            Unsaved::Overdue => {
+                "no backup host confirmed the value in time; try again, and look for silent hosts with \
+                 `moorings status`"
+            }
+        };
+        let is_full = matches!(cause, Unsaved::BackupFull | Unsaved::NoRoom);
+        Self::new(if is_full { FailureKind::StoreFull } else { FailureKind::NotSaved }, message)
+    }
 }
 
 impl Failure {

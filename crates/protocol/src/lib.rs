@@ -18,6 +18,7 @@
 //! | `puts` | which group a value goes in, and when to try another |
 //! | `copies` | which values' bytes this host has, and where it gets them |
 //! | `mail` | when a parcel is delivered, and when its sender must wait |
+//! | `pledges` | when a message leaves that was sent before its put had ended |
 //! | `held_tickets`, `ticket_calls` | when a ticket ends, and how a call about one does |
 //! | `withdrawals` | how an addressed ticket ends that its maker never got |
 //!

@@ -178,6 +178,8 @@ pub enum Flaw {
     ForgetUnreadable,
     /// A message is delivered and covered before its long body has arrived.
     DeliverWithoutBody,
+    /// A message leaves with the first attempt of its put, which is not yet saved.
+    SendBeforeSaved,
     /// A host that has called a value lost fetches it after all, if its bytes turn up.
     TakeBackLost,
     /// An owner frees a value without telling those that expect it.

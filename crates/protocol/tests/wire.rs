@@ -147,6 +147,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Aside(n.to_le_bytes().into()),
         Message::Probe,
         Message::Ahead(value(n), n.to_le_bytes()[..].into()),
+        Message::Owes { sender: n as u32, receiver: 7, owes: true },
     ];
     messages.get(kind % (messages.len() + 1)).cloned()
 }

@@ -10,6 +10,7 @@ mod ids;
 mod room;
 mod slab;
 mod table;
+mod unsaved;
 
 pub use body::{Body, Handles, STRIPPED};
 pub use encoding::append;
@@ -17,3 +18,4 @@ pub use ids::*;
 pub use room::{Budget, Room};
 pub use slab::{Axis, Slab};
 pub use table::{Table, room_for};
+pub use unsaved::Unsaved;

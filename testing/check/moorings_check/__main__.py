@@ -50,6 +50,9 @@ def parser() -> argparse.ArgumentParser:
     add("--memory", type=size, default="512M", help="each node's (512M)")
     add("--copies", type=int, default=2, help="of each value: the nodes' own --copies (2)")
     add("--aimed", type=float, default=0, help="the share of puts that name their consumers (0)")
+    add(
+        "--fused", type=float, default=0, help="the share of exchanges that send a put's future (0)"
+    )
     add("--published", type=float, default=0, help="calls a second about published names (0)")
     add("--broadcasts", type=float, default=0, help="values a second that all hosts fetch (0)")
     add("--heirlooms", type=int, default=0, help="tickets and names to last the run, a worker (0)")
@@ -120,6 +123,7 @@ def make_plan(options: argparse.Namespace, names: list[str], series: int = 1) ->
     new.voters = getattr(options, "voters", None)
     new.aimed, new.fills = options.aimed, options.fill
     new.name_calls_per_s, new.broadcasts_per_s = options.published, options.broadcasts
+    new.fused = options.fused
     new.heirlooms = options.heirlooms
     plan.draw_faults(new, names, series)
     return new

@@ -106,6 +106,23 @@ class Client:
         self.held.add(held)
         return held
 
+    def put_and_send(self, nbytes: int, peer: str) -> None:
+        """Sends the put's future, and only then waits to record how the put has ended."""
+        key = values.new_key(self.host, nbytes)
+        self.log("make", key, [])
+        began = self.log.stamp()
+
+        def fuse(timeout: None) -> moorings.Handle:
+            future = self.worker.put_async(values.contents(key), to=peer)
+            self.send(peer, "value", (key, "array", future), 0, key=key)
+            return future.result()
+
+        handle = self.call("put", key, fuse, timed=False)
+        if handle is not FAILED:
+            self.log("saved", key, handle.id, began)
+            handle.drop()
+        self.log("drop", key)
+
     def pick_consumers(self) -> dict[int, str]:
         """By slot. They are picked whether or not they answer, so that every fault meets some."""
         count = self.aims.choice([1, 1, 1, 2, 4]) if self.aims.random() < self.aimed else 0

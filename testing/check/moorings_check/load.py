@@ -40,8 +40,10 @@ class Load:
             self.rng.choices(starts, [5, 3, 1])[0]()
 
     def make(self, style: str | None = None, inner: tuple[Held, ...] = ()) -> Held | None:
-        nbytes = int(math.exp(self.rng.uniform(math.log(1 << 10), math.log(1 << 20))))
-        return self.client.put(nbytes, style or self.rng.choice(STYLES), inner)
+        return self.client.put(self.some_size(), style or self.rng.choice(STYLES), inner)
+
+    def some_size(self) -> int:
+        return int(math.exp(self.rng.uniform(math.log(1 << 10), math.log(1 << 20))))
 
     def linger_s(self) -> float:
         """Mostly short, but some handles outlast an expulsion or the loss of several hosts."""
@@ -60,7 +62,9 @@ class Load:
         return {self.client.pick_peer() for _ in range(self.rng.choice([1, 1, 1, 2, 3]))}
 
     def start_exchange(self) -> None:
-        if held := self.make():
+        if self.plan.fused and self.rng.random() < self.plan.fused:
+            self.client.put_and_send(self.some_size(), self.client.pick_peer())
+        elif held := self.make():
             if self.rng.random() < 0.3:
                 self.client.read(held)  # from now on a small value is carried
             self.hand_over(held, self.some_peers(held))

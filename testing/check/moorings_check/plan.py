@@ -33,6 +33,7 @@ class Plan:
     copies: int = 2
     voters: int | None = None  # of the hosts; None is one arbiter
     aimed: float = 0  # the share of puts that name their consumers
+    fused: float = 0  # the share of exchanges that send the future of their put
     fills: bool = False
     spill_directory: Path | None = None
     name_calls_per_s: float = 0  # about published names

@@ -20,6 +20,8 @@ pub struct Budget {
     pub puts: u8,
     /// Each is aimed at one other member, or at them all.
     pub aimed_puts: u8,
+    /// Each is sent to another worker before it has ended.
+    pub fused_puts: u8,
     pub abandons: u8,
     pub exits: u8,
     pub tickets: u8,
@@ -72,6 +74,7 @@ impl Budget {
             Step::Work(_, Op::Wrap) => &mut self.wraps,
             Step::Work(_, Op::Put(_)) => &mut self.puts,
             Step::Work(_, Op::PutTo(_)) => &mut self.aimed_puts,
+            Step::Work(_, Op::PutAndSend(_)) => &mut self.fused_puts,
             Step::Work(_, Op::Abandon(_)) => &mut self.abandons,
             Step::Work(_, Op::Exit) => &mut self.exits,
             Step::Work(_, Op::MakeTicket(..)) => &mut self.tickets,
@@ -166,6 +169,9 @@ impl Exploration {
             let hosts: Vec<_> = self.addressees(worker).map(|consumer| consumer.node).collect();
             ops.extend(hosts.iter().map(|host| Op::PutTo(vec![*host])));
             ops.extend((hosts.len() > 1).then_some(Op::PutTo(hosts)));
+        }
+        if self.left.fused_puts > 0 && self.can_put(worker) {
+            ops.extend(self.addressees(worker).map(Op::PutAndSend));
         }
         handles.into_iter().for_each(|handle| self.uses_of(worker, handle, &mut ops));
         for facts in oracle.tickets.values().filter(|facts| facts.is_made) {

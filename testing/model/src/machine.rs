@@ -31,6 +31,8 @@ pub enum Op {
     Put(Vec<Handle>),
     /// A put with nothing inside, aimed at these hosts.
     PutTo(Vec<NodeId>),
+    /// A put that is aimed at this worker, and sent to it at once.
+    PutAndSend(WorkerId),
     Wrap,
     Send(WorkerId, Vec<Handle>),
     /// Waits until what was sent to this worker has reached its host.
@@ -48,7 +50,7 @@ pub enum Op {
 
 impl Op {
     pub(crate) fn is_put(&self) -> bool {
-        matches!(self, Self::Put(_) | Self::PutTo(_))
+        matches!(self, Self::Put(_) | Self::PutTo(_) | Self::PutAndSend(_))
     }
 }
 
@@ -233,6 +235,13 @@ fn work(
     match op {
         Op::Put(_) => node.put(worker, call, SIZE)?,
         Op::PutTo(consumers) => node.put_to(worker, call, SIZE, &consumers)?,
+        Op::PutAndSend(to) => {
+            let pledge = Handle { value: ValueId::pledge(call), size: SIZE, is_body: false };
+            node.pledge(worker, call)?;
+            node.put_to(worker, call, SIZE, &[to.node])?;
+            node.send(worker, to, vec![pledge], vec![1])?;
+            node.drop_handle(worker, pledge)?;
+        }
         Op::Wrap => node.wrap(worker, call, SIZE)?,
         Op::Send(to, outer) => {
             node.send(worker, to, [&outer, nest].concat(), vec![outer.len() as u8])?;

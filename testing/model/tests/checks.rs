@@ -303,6 +303,20 @@ part!(long_bodies {
     largest: [nodes!(Start::Body, sends: 2, fetches: 1, exits: 1, expulsions: 1)],
 });
 
+part!(fused_puts {
+    small: [
+        nodes!(Start::Empty, fused_puts: 1, exits: 1, expulsions: 1) => {
+            a_message_must_wait_for_its_put: SendBeforeSaved;
+        },
+        nodes!(Start::Empty, fused_puts: 1, early_timers: 1, full_stores: 1, abandons: 1, exits: 1),
+    ],
+    large: [nodes!(Start::Empty, fused_puts: 1, exits: 1, deaths: 1)],
+    largest: [
+        nodes!(Start::Empty, fused_puts: 2, exits: 1, abandons: 1),
+        nodes!(AT_OWNER, fused_puts: 1, sends: 1, exits: 1, expulsions: 1),
+    ],
+});
+
 part!(puts_and_backups {
     small: [
         nodes!(Start::Empty, puts: 1, early_timers: 1, full_stores: 1, abandons: 1, expulsions: 1) => {

@@ -113,6 +113,14 @@ fn a_damaged_copy_is_mended_and_only_a_value_with_no_good_copy_is_lost() {
 }
 
 #[test]
+fn puts_that_are_sent_before_they_end_keep_the_promises() {
+    let fused = Options { actions: 1_000, fused: true, ..Options::default() };
+    let options = |seed: u64| Options { aimed: seed % 2 == 1, ambush: seed % 4 < 2, ..fused };
+    let total = all_pass((0..200).map(|seed| (seed, options(seed))).collect());
+    assert!(total.nodes_expelled > 100, "{total:?}");
+}
+
+#[test]
 fn faults_between_the_slices_of_a_pass_harm_nobody() {
     let sliced = Options { actions: 1_000, slices: true, ambush: true, ..Options::default() };
     let options = |seed: u64| Options { damage: seed % 2 == 1, plots: seed % 4 < 2, ..sliced };

@@ -8,7 +8,7 @@ use std::{
 };
 
 use moorings_ipc::{Call, Outcome};
-use moorings_types::WorkerId;
+use moorings_types::{CallId, WorkerId};
 
 use super::{Completion, Session, Step, Undo, lock};
 use crate::{Error, ErrorKind, Result, Wait};
@@ -33,6 +33,27 @@ impl Completer {
         let mut notices = session.notices();
         session.send_call(id, call)?;
         notices.in_background.insert(id, done);
+        tokens.send(()).expect("the thread outlives its senders");
+        Ok(())
+    }
+
+    /// The same for a call that has been sent, and perhaps answered.
+    pub fn adopt(
+        &self,
+        session: &Arc<Session>,
+        id: CallId,
+        done: impl FnOnce() -> Completion,
+    ) -> Result<()> {
+        session.check_not_inherited()?;
+        let (tokens, done) = (self.tokens(session)?, done());
+        let mut notices = session.notices();
+        match notices.answers.remove(&id) {
+            Some(answer) => {
+                notices.completed.push_back((done, answer));
+                session.shared.notice_signal().notify();
+            }
+            None => _ = notices.in_background.insert(id, done),
+        }
         tokens.send(()).expect("the thread outlives its senders");
         Ok(())
     }

@@ -30,6 +30,8 @@ enum State {
     Open,
     Abandoned,
     Answered,
+    /// Its answer is for another to take.
+    Detached,
 }
 
 impl Session {
@@ -43,7 +45,10 @@ impl Session {
     }
 
     pub fn start(&self, call: impl FnOnce() -> Result<Call>) -> Result<Pending<'_>> {
-        let id = self.new_call_id();
+        self.start_as(self.new_call_id(), call)
+    }
+
+    pub fn start_as(&self, id: CallId, call: impl FnOnce() -> Result<Call>) -> Result<Pending<'_>> {
         self.send_call(id, call)?;
         Ok(Pending { session: self, id, undo: Undo::Nothing, state: State::Open })
     }
@@ -60,14 +65,16 @@ impl Session {
         Ok(sent.map(|()| Pending { session: self, id, undo: Undo::Nothing, state: State::Open }))
     }
 
-    /// Makes a call after which the node begins a second, whose id `first` is given.
-    pub fn start_two(
-        &self,
-        first: impl FnOnce(CallId) -> Result<Call>,
-    ) -> Result<[Pending<'_>; 2]> {
-        let id = self.new_call_id();
-        let first = self.start(|| first(id))?;
+    /// Makes a call after which the node begins a second, under `id`.
+    pub fn start_two(&self, first: Call, id: CallId) -> Result<[Pending<'_>; 2]> {
+        let first = self.start(|| Ok(first))?;
         Ok([first, Pending { session: self, id, undo: Undo::Nothing, state: State::Open }])
+    }
+
+    /// The answer to a call that was [detached](Pending::detach). Giving up leaves the call as it is.
+    pub fn await_detached(&self, id: CallId, what: &str, wait: Wait) -> Result<Result<Outcome>> {
+        Pending { session: self, id, undo: Undo::Nothing, state: State::Detached }
+            .await_answer(what, wait)
     }
 
     pub fn call(&self, call: Call, what: &str, wait: Wait) -> Result<Outcome> {
@@ -127,6 +134,12 @@ impl Pending<'_> {
     pub fn spin(self, bytes: u64) -> Self {
         spin_until(bytes, || self.is_answered());
         self
+    }
+
+    /// Leaves the call open. The caller must take its answer, or give that up.
+    pub fn detach(mut self) -> CallId {
+        self.state = State::Detached;
+        self.id
     }
 
     pub fn is_answered(&self) -> bool {
@@ -202,7 +215,7 @@ impl Pending<'_> {
 
 impl Drop for Pending<'_> {
     fn drop(&mut self) {
-        if self.state == State::Answered || self.session.is_inherited() {
+        if matches!(self.state, State::Answered | State::Detached) || self.session.is_inherited() {
             return;
         }
         let mut notices = self.session.notices();

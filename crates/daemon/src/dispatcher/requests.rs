@@ -115,6 +115,7 @@ impl Dispatcher {
             }
             (Request::Call(id, call), _) => self.call_handler().on_call((worker, id), call)?,
             (Request::CancelShare(ticket), Some(node)) => node.cancel_share(worker, ticket),
+            (Request::Pledge(put), Some(node)) => node.pledge(worker, put)?,
             (Request::Overslept, _) => self.workers.look_at_once(),
             (Request::Abandon(id), _) => self.call_handler().abandon((worker, id)),
         }

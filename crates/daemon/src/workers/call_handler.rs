@@ -123,6 +123,7 @@ impl CallHandler<'_> {
                 let site = format!("{}-{}, put again", node.view().cluster, handle.value).into();
                 Waiting::Saving { blob, site, room_by, retry: Some((view, call)) }
             }
+            Call::Fetch { handle, .. } if !handle.has_value() => return Err(Misuse),
             Call::Fetch { handle, slab: None } if self.copies.is_only_on_disk(handle.value) => {
                 node.duplicate(worker, handle)?;
                 Waiting::part(handle, Slab::range(0..handle.size))
@@ -229,14 +230,26 @@ impl CallHandler<'_> {
     /// Ends the worker's membership, and leaves its session.
     pub fn remove_worker(&mut self, worker: WorkerId) {
         if self.workers.end_membership(worker) {
-            for waiting in self.calls.close_all_of(worker) {
+            let mut puts_to_come = Vec::new();
+            for (id, mut waiting) in self.calls.close_all_of(worker) {
                 if let Waiting::Change { change, .. } = waiting {
                     self.names.publications.abandon(self.host, change);
+                } else if let Waiting::Saving { retry, .. } = &mut waiting
+                    && self.host.node().is_some_and(|node| node.is_put_awaited(worker, id))
+                {
+                    // It goes on without its worker, whose pin a second try would need.
+                    *retry = None;
+                    self.wait((worker, id), waiting);
+                } else if matches!(waiting, Waiting::Room { then: UseOfRoom::Fill(_), .. })
+                    && self.host.node().is_some_and(|node| node.is_put_awaited(worker, id))
+                {
+                    puts_to_come.push(id);
+                    self.wait((worker, id), waiting);
                 }
             }
             self.names.release(worker, self.host);
             if let Some(node) = self.host.node_mut() {
-                node.dismiss_worker(worker);
+                node.dismiss_worker_before(worker, &puts_to_come);
             }
         }
     }
@@ -294,6 +307,8 @@ impl CallHandler<'_> {
         ) = self.calls.close(key)
             && self.on_call(key, call).is_err()
         {
+            // A put's pledge has stayed open for this try.
+            self.host.node_mut().into_iter().for_each(|node| node.abandon(key.0, key.1));
             self.answer(key, Err(failures::dropped_meanwhile()));
         }
     }
@@ -304,6 +319,15 @@ impl CallHandler<'_> {
             (Some(Waiting::Part { handle, .. }), Some(node), _) => {
                 _ = node.drop_handle(worker, handle)
             }
+            (Some(Waiting::Room { then: UseOfRoom::Fill(_), .. }), Some(node), Err(_)) => {
+                node.give_up_on_room(worker, id)
+            }
+            // A put's pledge has stayed open for another try.
+            (
+                Some(Waiting::Backup { call: Call::Put { .. } | Call::PutBytes { .. }, .. }),
+                Some(node),
+                _,
+            ) => node.abandon(worker, id),
             (
                 Some(Waiting::Room { then: UseOfRoom::LendAndPut(put), .. }),
                 _,

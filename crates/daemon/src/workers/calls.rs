@@ -283,11 +283,11 @@ impl Calls {
         Some(call.waiting)
     }
 
-    pub fn close_all_of(&mut self, worker: WorkerId) -> Vec<Waiting> {
+    pub fn close_all_of(&mut self, worker: WorkerId) -> Vec<(CallId, Waiting)> {
         let calls = self.by_worker.remove(&worker).unwrap_or_default().by_id;
         let close = |(id, mut call): (CallId, OpenCall)| {
             self.forget((worker, id), &mut call);
-            call.waiting
+            (id, call.waiting)
         };
         calls.into_iter().map(close).collect()
     }

@@ -6,6 +6,8 @@
 //! receiver and the link have room, or the receiver is gone. A receiver that follows a sender is told
 //! that it is exhausted only after the last of its parcels, and as soon as that is so.
 
+pub(crate) mod pledges;
+
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem::take,
@@ -34,6 +36,8 @@ pub(crate) struct Mail {
     awaiting_receipts: BTreeMap<CallKey, Receipts>,
     /// By sender and receiver, whether that sender has gone.
     followed: BTreeMap<(WorkerId, u32), bool>,
+    /// The sender has gone, but its node still has parcels that wait for their puts.
+    owed: BTreeSet<Pair>,
 }
 
 /// A receiver here, and a sender anywhere.
@@ -65,14 +69,19 @@ impl Mailbox {
 struct Flow {
     is_link_full: bool,
     congested: BTreeSet<u32>,
-    /// Both have pairs of a sender here and a receiver there.
+    /// These have pairs of a sender here and a receiver there.
     deferred: BTreeSet<(u32, u32)>,
     throttled: BTreeSet<(u32, u32)>,
+    /// Too many of their parcels wait here for a put.
+    backed_up: BTreeSet<(u32, u32)>,
 }
 
 impl Flow {
     fn blocks(&self, pair @ (_, receiver): (u32, u32)) -> bool {
-        self.is_link_full || self.congested.contains(&receiver) || self.deferred.contains(&pair)
+        self.is_link_full
+            || self.congested.contains(&receiver)
+            || self.deferred.contains(&pair)
+            || self.backed_up.contains(&pair)
     }
 }
 
@@ -140,9 +149,11 @@ impl Mail {
                 self.give_up_on(cx, pair);
             }
             self.update_flow(cx, node, |flow| {
-                (flow.is_link_full, flow.congested, flow.deferred) = Default::default()
+                (flow.is_link_full, flow.congested, flow.deferred, flow.backed_up) =
+                    Default::default()
             });
             self.flows.remove(&node);
+            self.owed.retain(|(_, sender)| sender.node != node);
             self.mailboxes.values_mut().for_each(|mailbox| _ = mailbox.warned.remove(&node));
             self.awaiting_receipts.retain(|key, receipts| {
                 let has_failed = receipts.is_flush() && receipts.awaited.contains(&node);
@@ -170,9 +181,10 @@ impl Mail {
 
     /// Entries in every table, but for the mailboxes.
     pub fn len(&self) -> usize {
-        let len = |f: &Flow| f.congested.len() + f.deferred.len() + f.throttled.len();
+        let len =
+            |f: &Flow| f.congested.len() + f.deferred.len() + f.throttled.len() + f.backed_up.len();
         let in_flows: usize = self.flows.values().map(len).sum();
-        let held_back = self.held_back.len() + self.awaited.len();
+        let held_back = self.held_back.len() + self.awaited.len() + self.owed.len();
         in_flows + held_back + self.awaiting_receipts.len() + self.followed.len()
     }
 }
@@ -282,6 +294,15 @@ impl Mail {
         self.tell_followers(cx, followers);
     }
 
+    pub fn set_backed_up(&mut self, cx: &mut Context, (sender, to): pledges::Route, is_so: bool) {
+        let (pair, Some(flow)) = ((sender, to.index), self.flows.get_mut(&to.node)) else { return };
+        if is_so {
+            flow.backed_up.insert(pair);
+        } else if flow.backed_up.remove(&pair) {
+            self.update_flow(cx, to.node, |_| ());
+        }
+    }
+
     pub fn set_link_full(&mut self, cx: &mut Context, peer: NodeId, is_full: bool) {
         self.update_flow(cx, peer, |flow| flow.is_link_full = is_full);
     }
@@ -360,6 +381,11 @@ impl Mail {
         }
     }
 
+    pub fn on_owes(&mut self, cx: &mut Context, pair @ (receiver, sender): Pair, owes: bool) {
+        _ = if owes { self.owed.insert(pair) } else { self.owed.remove(&pair) };
+        self.tell_followers(cx, (sender, receiver)..=(sender, receiver));
+    }
+
     pub fn on_inquiry(&self, cx: &mut Context, from: NodeId, worker: u32) {
         if !self.has_worker(worker) {
             cx.tell(from, Message::Gone { worker });
@@ -370,6 +396,7 @@ impl Mail {
         let exhausted = self.followed.range(among).filter(|&(&(sender, receiver), is_gone)| {
             (*is_gone || cx.view().has_expelled(sender.node))
                 && !self.held_back.contains_key(&(receiver, sender))
+                && !self.owed.contains(&(receiver, sender))
         });
         for key @ (sender, receiver) in exhausted.map(|(key, _)| *key).collect::<Vec<_>>() {
             self.followed.remove(&key);

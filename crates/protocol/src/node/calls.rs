@@ -27,16 +27,22 @@ impl Node {
 
     /// The same, but its handles stay until [`Self::release_departed`].
     pub fn dismiss_worker(&mut self, worker: WorkerId) {
+        self.dismiss_worker_before(worker, &[]);
+    }
+
+    /// The same, if the driver has yet to make these puts, which messages wait for.
+    pub fn dismiss_worker_before(&mut self, worker: WorkerId, puts: &[CallId]) {
         if !self.has_worker(worker) {
             return;
         }
+        self.leave_pledges(worker.index, puts);
         let (index, cx) = (worker.index, &mut self.cx);
         let unfinished: Vec<_> = self.mail.unfinished_shares_of(index).collect();
         for share in if cx.has(Flaw::NoWithdrawal) { Vec::new() } else { unfinished } {
             self.withdrawals.withdraw(cx, index, share);
         }
         self.mail.remove_worker(cx, index);
-        self.puts.abandon_all_of(cx, index);
+        self.puts.abandon_all_of(cx, index, |key| self.pledges.is_awaited(key));
         self.copies.abandon_all_of(cx, index);
         self.ticket_calls.remove_worker(cx, index);
         self.held_tickets.end_all_of(cx, index);
@@ -104,7 +110,10 @@ impl Node {
         size: u64,
         consumers: &[NodeId],
     ) -> Result<(), Misuse> {
-        let key = self.check_call(worker, call, &[])?;
+        let key = (worker.index, call);
+        if self.has_worker(worker) || self.puts.is_open(key) || !self.is_put_awaited(worker, call) {
+            self.check_call(worker, call, &[])?;
+        }
         self.puts.begin(&mut self.cx, key, size, consumers);
         self.route_signals();
         Ok(())
@@ -146,7 +155,13 @@ impl Node {
         body: impl Into<Body>,
     ) -> Result<(), Misuse> {
         let handles = handles.into();
-        self.check_holds(sender, &handles)?;
+        if self.check_holds(sender, &handles).is_err() {
+            self.check_holds(sender, &[])?;
+            handles.iter().try_for_each(|&handle| match handle.has_value() {
+                true => self.check_holds(sender, &[handle]).map(drop),
+                false => self.check_valueless(sender, handle),
+            })?;
+        }
         if handles.iter().rev().skip(1).any(|handle| handle.is_body) {
             return Err(Misuse);
         }
@@ -184,12 +199,18 @@ impl Node {
     }
 
     pub fn duplicate(&mut self, worker: WorkerId, handle: Handle) -> Result<(), Misuse> {
+        if !handle.has_value() {
+            return self.count_valueless(worker, handle, |count| count + 1);
+        }
         let holder = self.check_holds(worker, &[handle])?;
         self.acquire(handle, holder, HoldKind::Handle);
         Ok(())
     }
 
     pub fn drop_handle(&mut self, worker: WorkerId, handle: Handle) -> Result<(), Misuse> {
+        if !handle.has_value() {
+            return self.count_valueless(worker, handle, |count| count - 1);
+        }
         let holder = self.check_holds(worker, &[handle])?;
         self.release(handle, holder, HoldKind::Handle);
         self.route_signals();
@@ -199,7 +220,8 @@ impl Node {
     /// Ends a put, a fetch, a flush or the making of an open ticket now, and a load once its ticket is
     /// as it was. Others run to their end.
     pub fn abandon(&mut self, worker: WorkerId, call: CallId) {
-        if self.has_worker(worker) {
+        if self.has_worker(worker) || self.is_put_awaited(worker, call) {
+            self.void_if_idle((worker.index, call));
             let (key, cx) = ((worker.index, call), &mut self.cx);
             self.puts.abandon(cx, key);
             self.copies.abandon(cx, key);
@@ -211,7 +233,7 @@ impl Node {
 
     /// Ends a put if all that it waits for is room on its backups. One that is moving goes on.
     pub fn abandon_if_refused(&mut self, worker: WorkerId, call: CallId) {
-        if self.has_worker(worker) {
+        if self.has_worker(worker) || self.is_put_awaited(worker, call) {
             self.puts.abandon_if_refused(&mut self.cx, (worker.index, call));
             self.route_signals();
         }
@@ -238,7 +260,24 @@ impl Node {
         self.mail.await_receipts(&mut self.cx, key, awaited, shares);
     }
 
+    /// A ticket's parcels wait for no put, or its withdrawal could overtake them.
+    #[inline]
     fn post(&mut self, sender: u32, to: WorkerId, handles: Handles, content: Content) {
+        let must_wait = self.pledges.has_queue((sender, to))
+            || handles.iter().any(|handle| handle.value.pledged_put().is_some());
+        match must_wait && matches!(content, Content::Body(_) | Content::Probe(_)) {
+            true => self.post_in_turn((sender, to), handles, content),
+            false => self.post_now(sender, to, handles, content),
+        }
+    }
+
+    pub(super) fn post_now(
+        &mut self,
+        sender: u32,
+        to: WorkerId,
+        handles: Handles,
+        content: Content,
+    ) {
         if !self.cx.has(Flaw::NoHoldInTransit) {
             for &handle in &handles {
                 self.acquire(handle, Holder::Worker(sender), HoldKind::Transit);

@@ -5,6 +5,7 @@
 
 mod calls;
 mod description;
+mod fused;
 mod inspect;
 mod published;
 mod tickets;
@@ -21,7 +22,7 @@ use crate::{
     context::{Context, Signal},
     holder::{HoldKind, Holdings},
     keeper::Keeper,
-    mail::Mail,
+    mail::{Mail, pledges::Pledges},
     puts::Puts,
     replication::barrier::Gathering,
     replication::copies::Copies,
@@ -33,6 +34,7 @@ use crate::{
 pub struct Node {
     cx: Context,
     mail: Mail,
+    pledges: Pledges,
     holdings: Holdings,
     gathering: Gathering,
     copies: Copies,
@@ -59,6 +61,7 @@ impl Node {
         Self {
             cx: Context::new(me, Arc::new(View::empty(view.cluster, &settings)), settings),
             mail: Mail::default(),
+            pledges: Pledges::default(),
             holdings: Holdings::default(),
             gathering: Gathering::default(),
             copies,
@@ -339,6 +342,9 @@ impl Node {
                 self.mail.on_deferred(cx, sender, there(receiver), deferred);
             }
             Message::Gone { worker } => self.mail.on_gone(cx, there(worker)),
+            Message::Owes { sender, receiver, owes } => {
+                self.mail.on_owes(cx, (receiver, there(sender)), owes)
+            }
             Message::Inquire { worker } => self.mail.on_inquiry(cx, from, worker),
             Message::AwaitEntry(index) => cx.emit(Event::AwaitsEntry { peer: from, index }),
             Message::Applied(index) => cx.emit(Event::HasApplied { peer: from, index }),
@@ -397,7 +403,7 @@ impl Node {
         }
         for &handle in &parcel.handles {
             let handoff = self.holdings.receive_handoff(from);
-            if !has_receiver {
+            if !has_receiver || !handle.has_value() {
                 self.holdings.cover(&self.cx, handoff, handle.size);
                 continue;
             }
@@ -431,6 +437,9 @@ impl Node {
             Signal::SendAfterBooks(to, message) => {
                 self.holdings.flush_everything(cx, to);
                 cx.tell(to, message);
+            }
+            Signal::Done(key, result) if self.pledges.is_open(key) => {
+                self.on_pledged_put(key, result)
             }
             Signal::Done((index, call), result)
                 if index == NODE_ITSELF || self.mail.has_worker(index) =>
@@ -482,6 +491,7 @@ impl Node {
     fn acquire(&mut self, handle: Handle, holder: Holder, kind: HoldKind) {
         match handle.is_body {
             true => self.copies.acquire(handle, holder, kind),
+            false if !handle.has_value() => {}
             false => self.holdings.acquire(&self.cx, handle, holder, kind),
         }
     }

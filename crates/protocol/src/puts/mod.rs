@@ -25,7 +25,8 @@ use self::{
     sizes::{Sizes, are_twins, most_twins},
 };
 use crate::{
-    Change, Event, Group, GroupId, Handle, Health, Holder, NodeId, Outcome, Reason, Time, ValueId,
+    Change, Event, Group, GroupId, Handle, Health, Holder, NodeId, Outcome, Reason, Time, Unsaved,
+    ValueId,
     context::{CallKey, Context, Signal, calls_of},
     holder::HoldKind,
     replication::placement::{GROUPS_PER_NODE, MOST_GROUPS_PER_NODE, Placement},
@@ -133,6 +134,16 @@ impl Puts {
         value
     }
 
+    /// Makes the id that a failed put has in a message.
+    pub fn name_void(&mut self, cause: Unsaved) -> ValueId {
+        self.last_serial += 1;
+        ValueId::void(self.last_serial, cause)
+    }
+
+    pub fn first_attempt(&self, key: CallKey) -> Option<ValueId> {
+        self.puts.get(&key)?.attempts.first().copied()
+    }
+
     pub fn on_saved(&mut self, cx: &mut Context, value: ValueId) {
         if let Some(&key) = self.attempts.get(&value) {
             self.end(cx, key, Ok(value));
@@ -155,8 +166,14 @@ impl Puts {
         }
     }
 
-    pub fn abandon_all_of(&mut self, cx: &mut Context, worker: u32) {
-        for key in self.puts.range(calls_of(worker)).map(|(key, _)| *key).collect::<Vec<_>>() {
+    pub fn abandon_all_of(
+        &mut self,
+        cx: &mut Context,
+        worker: u32,
+        spare: impl Fn(CallKey) -> bool,
+    ) {
+        let keys = self.puts.range(calls_of(worker)).map(|(key, _)| *key);
+        for key in keys.filter(|key| !spare(*key)).collect::<Vec<_>>() {
             self.abandon(cx, key);
         }
     }

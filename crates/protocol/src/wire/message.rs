@@ -161,13 +161,21 @@ pub enum Message {
         barrier: u64,
     },
 
-    // Hosts handle the rest, whatever their views, and their nodes never see them.
+    // Hosts handle these three, whatever their views, and their nodes never see them.
     /// It only gives the receiver something to acknowledge.
     Probe,
     /// For the driver, which alone knows what it means.
     Aside(Vec<u8>),
     /// For the driver too: the bytes of a short value that it is about to be told to pull.
     Ahead(ValueId, Body),
+
+    /// Whether a sender that has gone has messages for this receiver which still wait for their puts.
+    /// It is for the node.
+    Owes {
+        sender: u32,
+        receiver: u32,
+        owes: bool,
+    },
 }
 
 impl Message {

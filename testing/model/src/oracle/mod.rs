@@ -37,6 +37,8 @@ pub(crate) struct Oracle {
     arrived: Vec<(WorkerId, WorkerId)>,
     /// Pairs of which that does not hold, since they have sent bytes that have to be pulled.
     pulling: BTreeSet<(WorkerId, WorkerId)>,
+    /// How many puts have been sent before they ended.
+    fused: u64,
     /// Some store has had no room.
     has_been_full: bool,
     /// How the last call of each worker ended. Only scripts keep these.
@@ -57,7 +59,20 @@ impl Oracle {
                 }
             }
             Op::Drop(handle) => remove_one(&mut self.handles, &(worker, *handle)),
-            Op::Exit => self.forget_workers(|other| other == worker),
+            Op::PutAndSend(to) => {
+                // A pledge outlasts its call, so that id is never used again.
+                self.fused += 1;
+                let call = CallId(1000 + self.fused);
+                insert_sorted(&mut self.mail, (worker, *to));
+                self.calls.insert((worker, call), op.clone());
+                return call;
+            }
+            Op::Exit => {
+                let mut sent = self.calls.clone();
+                sent.retain(|_, op| matches!(op, Op::PutAndSend(_)));
+                self.forget_workers(|other| other == worker);
+                self.calls.extend(sent);
+            }
             Op::Abandon(call) => _ = self.abandoned.insert((worker, *call)),
             _ => _ = self.calls.insert((worker, call), op.clone()),
         }
@@ -109,6 +124,12 @@ impl Cluster {
             Event::Deliver { receiver, sender, ref handles, ref body } => {
                 let was_sent = self.oracle.mail.contains(&(sender, receiver));
                 ensure(was_sent, || format!("{receiver} gets a message twice"))?;
+                let outer = handles[..body[0].into()].iter().copied();
+                let outer = Vec::from_iter(outer.filter(|it| it.value.why_void().is_none()));
+                ensure(
+                    outer.iter().all(|it| self.oracle.contents.contains_key(&it.value)),
+                    || format!("{receiver} gets a value that is not saved"),
+                )?;
                 self.oracle.edit(|oracle| {
                     let pair = (sender, receiver);
                     remove_one(&mut oracle.mail, &pair);
@@ -118,7 +139,7 @@ impl Cluster {
                     if !oracle.mail.contains(&pair) {
                         oracle.pulling.remove(&pair);
                     }
-                    oracle.give(receiver, &handles[..body[0].into()]);
+                    oracle.give(receiver, &outer);
                 });
             }
             Event::Bounced { receiver, .. } | Event::Gone(receiver) => {
@@ -191,7 +212,7 @@ impl Cluster {
             (Op::Put(inner), Outcome::Handle(new)) => {
                 self.note_saved(worker, *new, inner.clone())?
             }
-            (Op::PutTo(_) | Op::Wrap, Outcome::Handle(new)) => {
+            (Op::PutTo(_) | Op::PutAndSend(_) | Op::Wrap, Outcome::Handle(new)) => {
                 self.note_saved(worker, *new, Vec::new())?
             }
             (Op::Fetch(handle), Outcome::Fetched(value)) if *value == handle.value => {
@@ -219,7 +240,9 @@ impl Cluster {
             format!("{value} is called saved in a group of {keepers}")
         })?;
         self.oracle.edit(|oracle| {
-            oracle.give(worker, &[handle]);
+            if oracle.workers.contains(&worker) {
+                oracle.give(worker, &[handle]);
+            }
             ensure(oracle.contents.insert(value, inner).is_none(), || {
                 format!("{value} names two values")
             })
@@ -236,6 +259,9 @@ impl Cluster {
         ensure(self.has_cause(worker, call, op, reason), || {
             format!("{worker} gets {reason:?} for no cause in {op:?}")
         })?;
+        if matches!((op, reason), (Op::PutAndSend(_), Reason::NoBackup)) {
+            self.give(worker.node, &Input::Work(worker, call, &Op::Abandon(call), &[]))?;
+        }
         if matches!(op, Op::Put(_) | Op::Fetch(_)) {
             let nest = self.nest_for(worker, op);
             let was_held = self.give(worker.node, &Input::Release(worker, &nest))?;

@@ -371,7 +371,9 @@ impl Cluster {
         process.hearts.remove(&worker);
         process.host.node_mut().into_iter().for_each(|node| node.remove_worker(worker));
         self.settle(machine);
-        self.process(machine).drafts.retain(|(writer, _), _| *writer != worker);
+        let process = self.process(machine);
+        let is_sent = |call| process.host.node().is_some_and(|it| it.is_put_awaited(worker, call));
+        process.drafts.retain(|&(writer, call), _| writer != worker || is_sent(call));
     }
 
     /// A real node reads its clock many times a second, so it knows when a pause began.
@@ -567,6 +569,12 @@ impl Cluster {
             Event::Done { worker, call, ref result } => {
                 let process = self.process(machine);
                 process.drafts.remove(&(worker, call));
+                // No put is made again here, so a message must wait no longer for one that has failed.
+                if let Some(node) =
+                    process.host.node_mut().filter(|it| it.is_put_awaited(worker, call))
+                {
+                    node.abandon(worker, call);
+                }
                 let bytes = match result {
                     Ok(Outcome::Fetched(value)) => process.store.get(value).copied(),
                     _ => None,

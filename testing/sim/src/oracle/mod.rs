@@ -8,6 +8,7 @@
 mod calls;
 mod damage;
 mod expulsions;
+mod fused;
 mod keeping;
 mod reclaiming;
 mod recoveries;
@@ -21,7 +22,7 @@ use std::{
     time::Duration,
 };
 
-use moorings_protocol::{Event, GroupId, NodeId, TicketId, Time, ValueId, WorkerId};
+use moorings_protocol::{CallId, Event, GroupId, NodeId, TicketId, Time, ValueId, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::cluster::{Cluster, Notice};
@@ -90,6 +91,9 @@ pub struct Oracle {
     /// Those whose node still takes them for its workers.
     pub workers: BTreeMap<WorkerId, Worker>,
     pub mail: Mail,
+    sent_puts: BTreeMap<(WorkerId, CallId), fused::SentPut>,
+    /// The numbers of the messages whose puts have failed.
+    void_letters: BTreeSet<u64>,
     pub tickets: Vec<TicketState>,
     pub troubles: Vec<Trouble>,
     /// The two machines of each cut, in either order, and when it was.
@@ -145,6 +149,7 @@ impl Oracle {
                 self.on_delivery(cluster, sender, receiver, &handles, &body)?;
             }
             Notice::ForWorker(Event::Done { worker, call, result }, bytes) => {
+                self.end_fused(cluster, (worker, call), &result)?;
                 self.on_done(cluster, worker, call, result, bytes)?;
             }
             Notice::ForWorker(Event::Throttle { sender, receiver }, _) => {

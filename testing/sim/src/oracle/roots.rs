@@ -142,13 +142,14 @@ impl Oracle {
         cluster: &Cluster,
         sender: WorkerId,
         receiver: WorkerId,
-        handles: &[Handle],
+        mut handles: &[Handle],
         body: &[u8],
     ) -> Verdict {
         if !self.workers.contains_key(&receiver) {
             return Ok(());
         }
         let number = number_of(body);
+        self.check_fused(number, &mut handles)?;
         let due = self.mail.get_mut(&(sender, receiver)).and_then(VecDeque::pop_front);
         let is_due = due.as_ref().is_some_and(|due| due.0 == number && due.1.all().eq(handles));
         ensure!(is_due, OnceInOrder, "{receiver} got {number}, {handles:?}, and not {due:?}");
@@ -170,6 +171,9 @@ impl Oracle {
                 }
                 attempts.extend(call.attempts.iter().filter(|_| may));
             }
+        }
+        for (_, put) in self.sent_puts.iter().filter(|(key, _)| may && !self.is_lost(key.0.node)) {
+            attempts.extend(&put.attempts);
         }
         for (_, letters) in self.mail.iter().filter(|((from, to), _)| self.is_owed(*from, *to)) {
             roots.extend(letters.iter().flat_map(|(_, bundle)| &bundle.outer));

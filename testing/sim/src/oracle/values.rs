@@ -59,19 +59,25 @@ impl Oracle {
         call: CallId,
         id: ValueId,
     ) -> Verdict {
+        let sent = self.sent_puts.get_mut(&(worker, call)).map(|put| {
+            put.attempts.push(id);
+            (&put.goal, &[][..])
+        });
         let call = self.workers.get_mut(&worker).and_then(|worker| worker.calls.get_mut(&call));
-        let Some(Call { goal: Goal::Put { bytes, size, is_body }, handles, attempts, .. }) = call
-        else {
+        let call = call.map(|Call { goal, handles, attempts, .. }| {
+            attempts.push(id);
+            (&*goal, &handles[..])
+        });
+        let Some((Goal::Put { bytes, size, is_body }, handles)) = call.or(sent) else {
             ensure!(false, RightBytes, "{id} was made for no put");
             return Ok(());
         };
-        attempts.push(id);
         let value = Value {
             bytes: *bytes,
             listed_size: (!*is_body).then_some(*size),
             damaged_on: 0,
             fate: Fate::Sound,
-            inner: handles.clone(),
+            inner: handles.to_vec(),
             copies: Vec::new(),
             ever_stored_on: 0,
             touched: 0,

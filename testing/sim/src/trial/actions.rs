@@ -1,6 +1,8 @@
 //! What workers do. Each tells the oracle first, and then makes the real call.
 
-use moorings_protocol::{CallId, Handle, Misuse, Node, Ticket, TicketId, TicketKind, WorkerId};
+use moorings_protocol::{
+    CallId, Handle, Misuse, Node, Ticket, TicketId, TicketKind, ValueId, WorkerId,
+};
 
 use super::{ClientFlaw, Trial, client::Unpacking};
 use crate::{
@@ -264,10 +266,23 @@ impl Trial {
 
     pub(super) fn put(&mut self, actor: Actor, inner: Vec<Handle>) -> Verdict {
         let (bytes, size) = self.new_bytes();
+        let is_fused = self.shape.is_fused && inner.is_empty() && self.rng.bool();
         let call = self.begin_put(actor, bytes, size, false, inner);
         self.hold_nests(actor, Unpacking::default())?;
         let consumers = self.aim(actor.1, size);
-        self.call(actor, |node| node.put_to(actor.0, call, size, &consumers))
+        let Some(to) = is_fused.then(|| self.any_receiver(actor)).flatten() else {
+            return self.call(actor, |node| node.put_to(actor.0, call, size, &consumers));
+        };
+        let (id, number) = (actor.0, self.next_serial());
+        self.log(format_args!("{id} sends {number} to {}: that put", to.0));
+        self.oracle.note_fused((id, call), to, number);
+        let pledge = Handle { value: ValueId::pledge(call), size, is_body: false };
+        self.call(actor, |node| {
+            node.pledge(id, call)?;
+            node.put_to(id, call, size, &[&[to.0.node], &consumers[..]].concat())?;
+            node.send(id, to.0, vec![pledge], number.to_le_bytes().to_vec())?;
+            node.drop_handle(id, pledge)
+        })
     }
 
     pub(super) fn fetch(&mut self, actor: Actor, handle: Handle) -> Verdict {

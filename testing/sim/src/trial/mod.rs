@@ -96,6 +96,11 @@ pub struct Options {
     /// A mesh has at most one to four hosts, so barriers are gathered, and some clusters cross that limit.
     #[arg(long)]
     pub gathered: bool,
+    // Gains faults at each step of a fused put. Off, since older seeds would run differently. Turn it
+    // on after a change to puts or mail. See journal/fused.md.
+    /// Send half of the puts before they have ended.
+    #[arg(long, conflicts_with = "steady")]
+    pub fused: bool,
     // Gains an exact replay of those seeds; there is nothing to measure. Off, since it checks less.
     // Turn it on only for them. See journal/test-changes.md.
     /// End without loading open tickets first, as trials did when the older failed seeds were found.
@@ -132,6 +137,7 @@ impl Default for Options {
             slow: false,
             slices: false,
             gathered: false,
+            fused: false,
             plain_ending: false,
             flaw: None,
             client_flaw: None,
@@ -259,6 +265,7 @@ impl Trial {
         if options.laggards {
             shape.faults.extend(faults::Fault::OF_LAGGARDS);
         }
+        shape.is_fused = options.fused;
         if options.slices {
             shape.settings.slice_limit = rng.usize(1..=8);
         }

@@ -31,6 +31,7 @@ pub struct Shape {
     /// The chance that a message is large enough to help fill a link.
     pub large_bodies: f64,
     pub is_aimed: bool,
+    pub is_fused: bool,
     /// The chance that damage follows an action.
     pub damage_chance: f64,
     /// Only larger values can be damaged.
@@ -66,6 +67,7 @@ impl Shape {
             largest_value: log_uniform(rng, 1e5, 2e9),
             large_bodies: if rng.u8(..20) == 0 { 0.005 } else { 0.0 },
             is_aimed: false,
+            is_fused: false,
             damage_chance: 0.0,
             small_bytes: u64::MAX,
             slow: Vec::new(),

@@ -1,0 +1,45 @@
+"""What lets the future of a put stand for its handle in a message."""
+
+from __future__ import annotations
+
+import threading
+from typing import Any
+
+from . import _pickling
+from ._native import Handle
+from .errors import Refused
+
+
+class _Thread(threading.local):
+    is_sending = False
+
+
+_thread = _Thread()
+
+
+class Sendable:
+    """A base of the futures that `put_async` gives."""
+
+    _pledge: Handle | None = None
+    """Stands for the handle, unless the put has succeeded."""
+
+    def _stand_in(self) -> Handle:
+        raise NotImplementedError
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        if not _thread.is_sending:
+            raise Refused("only send takes the future of a put; use its result here")
+        return _itself, (self._stand_in(),)
+
+
+def _itself(handle: Handle) -> Handle:
+    return handle
+
+
+def dump_message(body: object) -> tuple[bytes, list[Handle]]:
+    was_sending = _thread.is_sending
+    try:
+        _thread.is_sending = True
+        return _pickling.dump(body)
+    finally:
+        _thread.is_sending = was_sending

@@ -204,3 +204,9 @@ def test_a_program_may_have_static_locals_and_the_module_says_that_it_may_not(
     for number in 1, 2:
         text, [handle] = a.recv(timeout=60).body
         assert (text.decode(), handle.fetch()) == (handle.id, number)
+
+
+def test_sections_are_put_without_waiting_and_fetched_in_place(tools, tmp_path, a):
+    program = tools.compile_fortran(PROGRAMS / "requests.f90", tmp_path)
+    tools.run(program, a.address)
+    await_empty(a)

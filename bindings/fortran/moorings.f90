@@ -8,6 +8,7 @@ module moorings
   private
   public :: moorings_connect, moorings_close, moorings_id, moorings_last_error
   public :: moorings_put, moorings_shape, moorings_fetch, moorings_unpin, moorings_drop
+  public :: moorings_iput, moorings_ifetch, moorings_wait, moorings_fetch_into
   public :: moorings_send, moorings_recv, moorings_flush
   public :: moorings_watch, moorings_is_gone, moorings_workers
   public :: moorings_dumps, moorings_loads, moorings_decline, moorings_cancel, moorings_refuse
@@ -67,6 +68,23 @@ module moorings
   interface moorings_fetch
     module procedure fetch_bool, fetch_int8, fetch_int16, fetch_int32, fetch_int64, fetch_float32, &
       fetch_float64, fetch_complex64, fetch_complex128
+  end interface
+
+  !> call moorings_iput(worker, array, request [, c_order, site, timeout, stat, to])
+  !>
+  !> Returns once the array has been copied. request%handle can be sent at once, and has its other
+  !> uses after moorings_wait. Drop it as usual, which also ends the request.
+  interface moorings_iput
+    module procedure iput_bool, iput_int8, iput_int16, iput_int32, iput_int64, &
+      iput_float32, iput_float64, iput_complex64, iput_complex128
+  end interface
+
+  !> call moorings_fetch_into(handle, array [, timeout, stat])
+  !>
+  !> Copies the value into an array or a section, which must have its kind and shape.
+  interface moorings_fetch_into
+    module procedure into_bool, into_int8, into_int16, into_int32, into_int64, &
+      into_float32, into_float64, into_complex64, into_complex128
   end interface
 
 contains
@@ -412,11 +430,12 @@ contains
 
   include "moorings_kinds.inc"
 
-  subroutine put(worker, elements, dtype, handle, c_order, site, timeout, stat, to)
+  subroutine put(worker, elements, dtype, c_order, site, timeout, stat, to, handle, request)
     type(moorings_worker), intent(in) :: worker
     type(elements_t), intent(in) :: elements
     integer(c_int), intent(in) :: dtype
-    type(moorings_handle), intent(out) :: handle
+    type(moorings_handle), intent(out), optional :: handle
+    type(moorings_request), intent(out), optional :: request
     logical, intent(in), optional :: c_order
     character(*), intent(in), optional :: site, to(:)
     real(c_double), intent(in), optional :: timeout
@@ -425,8 +444,8 @@ contains
     type(moorings_message), target :: names
     type(c_ptr), allocatable :: name_starts(:)
     integer(c_size_t) :: count
-    integer(c_int8_t), allocatable, target :: packed(:)
     type(c_ptr) :: data, site_start
+    integer(c_intptr_t) :: strides(max_rank)
     type(layout_t) :: layout
     integer(c_int) :: status
 
@@ -435,11 +454,12 @@ contains
       call report(status, stat)
       return
     end if
-    call make_contiguous(elements, packed, data)
-    layout = layout_t(dtype, order_fortran, elements%rank, 0)
-    layout%shape(:layout%rank) = max(elements%extents(:layout%rank), 0_c_int64_t)
+    data = transfer(elements%start, c_null_ptr)
+    layout = layout_of(elements, dtype)
+    strides = elements%strides
     if (present(c_order)) then
       if (c_order) layout%order = order_c
+      if (c_order) strides(:layout%rank) = strides(layout%rank:1:-1)
       if (c_order) layout%shape(:layout%rank) = layout%shape(layout%rank:1:-1)
     end if
     call to_c(site, site_text, site_start)
@@ -447,45 +467,50 @@ contains
     count = 0
     if (present(to)) call all_to_c(to, names%text, name_starts)
     if (present(to)) count = size(to)
-    call report(c_put(worker, data, layout, name_starts, count, site_start, seconds(timeout), &
-      handle), stat)
+    if (present(handle)) status = c_put(worker, data, layout, strides, name_starts, &
+      count, site_start, seconds(timeout), handle)
+    if (present(request)) status = c_iput(worker, data, layout, strides, name_starts, &
+      count, site_start, seconds(timeout), request)
+    call report(status, stat)
   end subroutine
 
-  !> `data` points at the elements themselves, or into `packed` if there are gaps between them.
-  subroutine make_contiguous(elements, packed, data)
+  pure type(layout_t) function layout_of(elements, dtype) result(layout)
     type(elements_t), intent(in) :: elements
-    integer(c_int8_t), allocatable, intent(out), target :: packed(:)
-    type(c_ptr), intent(out) :: data
-    integer(c_int64_t) :: run_bytes, filled_bytes
-    integer :: first_gap
+    integer(c_int), intent(in) :: dtype
 
-    data = transfer(elements%start, data)
-    if (any(elements%extents <= 0)) return
-    run_bytes = elements%element_bytes
-    do first_gap = 1, elements%rank
-      if (elements%extents(first_gap) > 1 .and. elements%strides(first_gap) /= run_bytes) exit
-      run_bytes = run_bytes * elements%extents(first_gap)
-    end do
-    if (first_gap > elements%rank) return
-    allocate(packed(elements%element_bytes * product(elements%extents)))
-    filled_bytes = 0
-    call copy_runs(elements%rank, elements%start)
-    data = c_loc(packed)
-  contains
-    recursive subroutine copy_runs(axis, start)
-      integer, intent(in) :: axis
-      integer(c_intptr_t), intent(in) :: start
-      integer(c_int64_t) :: i
+    layout = layout_t(dtype, order_fortran, elements%rank, 0)
+    layout%shape(:layout%rank) = max(elements%extents(:layout%rank), 0_c_int64_t)
+  end function
 
-      do i = 0, elements%extents(axis) - 1
-        if (axis > first_gap) then
-          call copy_runs(axis - 1, start + i * elements%strides(axis))
-        else
-          call c_memcpy(packed(filled_bytes + 1), start + i * elements%strides(axis), run_bytes)
-          filled_bytes = filled_bytes + run_bytes
-        end if
-      end do
-    end subroutine
+  subroutine fetch_into(handle, elements, dtype, timeout, stat)
+    type(moorings_handle), intent(in) :: handle
+    type(elements_t), intent(in) :: elements
+    integer(c_int), intent(in) :: dtype
+    real(c_double), intent(in), optional :: timeout
+    integer, intent(out), optional :: stat
+    integer(c_int) :: status
+
+    status = check_size_is_known(elements%extents(:elements%rank))
+    if (status == moorings_ok) status = c_fetch_into(handle, transfer(elements%start, c_null_ptr), &
+      layout_of(elements, dtype), elements%strides, seconds(timeout))
+    call report(status, stat)
+  end subroutine
+
+  !> Starts to bring a value to this host. After moorings_wait, a fetch finds it here.
+  subroutine moorings_ifetch(handle, request, timeout, stat)
+    type(moorings_handle), intent(in) :: handle
+    type(moorings_request), intent(out) :: request
+    real(c_double), intent(in), optional :: timeout
+    integer, intent(out), optional :: stat
+    call report(c_ifetch(handle, seconds(timeout), request), stat)
+  end subroutine
+
+  !> Ends a request, with the status of its put or fetch. After a timeout it is still open.
+  subroutine moorings_wait(request, timeout, stat)
+    type(moorings_request), intent(in) :: request
+    real(c_double), intent(in), optional :: timeout
+    integer, intent(out), optional :: stat
+    call report(c_wait(request, seconds(timeout), c_null_ptr), stat)
   end subroutine
 
   !> The last extent of an assumed-size array is -1. gfortran gives an empty section such as a(3:1)

@@ -26,6 +26,12 @@ type, bind(c), public :: moorings_handle
   integer(c_int64_t), private :: number = 0
 end type
 
+!> A put or a fetch that has started. Only a put has a `handle`.
+type, bind(c), public :: moorings_request
+  integer(c_int64_t) :: number = 0
+  type(moorings_handle) :: handle
+end type
+
 !> Keeps a fetched array valid until moorings_unpin.
 type, bind(c), public :: moorings_pin
   integer(c_int64_t), private :: number = 0
@@ -112,13 +118,6 @@ interface
     type(c_ptr), value :: text
   end function
 
-  subroutine c_memcpy(to, from, nbytes) bind(c, name="memcpy")
-    import
-    integer(c_int8_t), intent(out) :: to(*)
-    integer(c_intptr_t), value :: from
-    integer(c_size_t), value :: nbytes
-  end subroutine
-
   !> From the compiler's ISO_Fortran_binding.h. The subscripts count from 0.
   integer(c_intptr_t) function c_address(array, subscripts) bind(c, name="CFI_address")
     import
@@ -173,16 +172,54 @@ interface
     type(moorings_worker), value :: worker
   end subroutine
 
-  integer(c_int) function c_put(worker, data, layout, to, to_count, site, timeout, handle) &
-      bind(c, name="moorings_put_to")
+  integer(c_int) function c_put(worker, data, layout, strides, to, to_count, site, timeout, &
+      handle) bind(c, name="moorings_put_section")
     import
     type(moorings_worker), value :: worker
     type(c_ptr), value :: data, site
     type(layout_t), intent(in) :: layout
+    integer(c_intptr_t), intent(in) :: strides(*)
     type(c_ptr), intent(in) :: to(*)
     integer(c_size_t), value :: to_count
     real(c_double), value :: timeout
     type(moorings_handle), intent(out) :: handle
+  end function
+
+  integer(c_int) function c_iput(worker, data, layout, strides, to, to_count, site, timeout, &
+      request) bind(c, name="moorings_iput")
+    import
+    type(moorings_worker), value :: worker
+    type(c_ptr), value :: data, site
+    type(layout_t), intent(in) :: layout
+    integer(c_intptr_t), intent(in) :: strides(*)
+    type(c_ptr), intent(in) :: to(*)
+    integer(c_size_t), value :: to_count
+    real(c_double), value :: timeout
+    type(moorings_request), intent(out) :: request
+  end function
+
+  integer(c_int) function c_ifetch(handle, timeout, request) bind(c, name="moorings_ifetch")
+    import
+    type(moorings_handle), value :: handle
+    real(c_double), value :: timeout
+    type(moorings_request), intent(out) :: request
+  end function
+
+  integer(c_int) function c_wait(request, timeout, array) bind(c, name="moorings_wait")
+    import
+    type(moorings_request), value :: request
+    real(c_double), value :: timeout
+    type(c_ptr), value :: array
+  end function
+
+  integer(c_int) function c_fetch_into(handle, data, layout, strides, timeout) &
+      bind(c, name="moorings_fetch_into")
+    import
+    type(moorings_handle), value :: handle
+    type(c_ptr), value :: data
+    type(layout_t), intent(in) :: layout
+    integer(c_intptr_t), intent(in) :: strides(*)
+    real(c_double), value :: timeout
   end function
 
   integer(c_int) function c_describe(handle, layout) bind(c, name="moorings_describe")

@@ -178,6 +178,13 @@ typedef struct {
   uint64_t shape[MOORINGS_MAX_RANK];
 } moorings_layout;
 
+// A put or a fetch that has started.
+typedef struct {
+  uint64_t number;
+  // Only of a put.
+  moorings_handle handle;
+} moorings_request;
+
 // A fetched value, in this host's shared memory. It must not be written to.
 typedef struct {
   const void *data;
@@ -296,6 +303,27 @@ moorings_status moorings_published(moorings_worker worker,
                                    double timeout,
                                    moorings_names *names);
 
+// Starts a `moorings_put_section`, and returns once the array has been copied.
+//
+// The request's `handle` can be sent at once: the message arrives when the value is saved. Any other
+// use must follow `moorings_wait`. Drop it as usual, which also ends the request.
+moorings_status moorings_iput(moorings_worker worker,
+                              const void *data,
+                              const moorings_layout *layout,
+                              const int64_t *strides,
+                              const char *const *to,
+                              size_t to_count,
+                              const char *site,
+                              double timeout,
+                              moorings_request *request);
+
+// Starts a `moorings_fetch`, which goes on even if the handle is dropped. Wait for it.
+moorings_status moorings_ifetch(moorings_handle handle, double timeout, moorings_request *request);
+
+// Ends a request with the status of its put or fetch. After MOORINGS_TIMEOUT it is still open, so a
+// `timeout` of 0 polls. A fetch gives its `array`, to unpin, unless that is null.
+moorings_status moorings_wait(moorings_request request, double timeout, moorings_array *array);
+
 // The message of the last call that failed on this thread. It lasts until another fails.
 const char *moorings_last_error(void);
 
@@ -322,6 +350,26 @@ moorings_status moorings_put_to(moorings_worker worker,
                                 const char *site,
                                 double timeout,
                                 moorings_handle *handle);
+
+// The same for a section of an array. `data` is its first element, and `strides` has the bytes from
+// one element to the next on each axis. Null means that it is contiguous.
+moorings_status moorings_put_section(moorings_worker worker,
+                                     const void *data,
+                                     const moorings_layout *layout,
+                                     const int64_t *strides,
+                                     const char *const *to,
+                                     size_t to_count,
+                                     const char *site,
+                                     double timeout,
+                                     moorings_handle *handle);
+
+// Copies the whole value into the caller's array, or a section of it as in `moorings_put_section`.
+// `layout` must be the value's, or have the other order and the shape reversed.
+moorings_status moorings_fetch_into(moorings_handle handle,
+                                    void *data,
+                                    const moorings_layout *layout,
+                                    const int64_t *strides,
+                                    double timeout);
 
 // The value's type and shape, without a fetch. MOORINGS_REFUSED if only Python can read it.
 moorings_status moorings_describe(moorings_handle handle, moorings_layout *layout);

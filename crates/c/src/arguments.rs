@@ -17,9 +17,13 @@ use crate::status::{Result, refused};
 pub const MOORINGS_FOREVER: f64 = -1.0;
 
 /// Any other negative time is a deadline that has passed, as when it was computed from a clock.
-pub fn wait(timeout: f64) -> Wait<'static> {
+pub fn limit(timeout: f64) -> Option<Duration> {
     let seconds = (timeout != MOORINGS_FOREVER).then_some(timeout.max(0.0));
-    Wait::new(seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok()))
+    seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok())
+}
+
+pub fn wait(timeout: f64) -> Wait<'static> {
+    Wait::new(limit(timeout))
 }
 
 pub fn required<T>(argument: Option<T>, name: &str) -> Result<T> {

@@ -129,13 +129,9 @@ impl moorings_layout {
 
     /// The layout of these elements by themselves, and where they lie in a value of this layout.
     pub fn slab(mut self, start: &[u64], stop: &[u64], step: &[u64]) -> Result<(Self, Slab)> {
-        let mut fastest_first: Vec<usize> = (0..self.lengths()?.len()).collect();
-        if self.order()? == Order::C {
-            fastest_first.reverse();
-        }
         let element_bytes = self.element()?.1;
         let (mut first_byte, mut stride, mut axes) = (0u64, element_bytes, Vec::new());
-        for axis in fastest_first {
+        for axis in self.fastest_first()? {
             let (start, stop, step, length) =
                 (start[axis], stop[axis], step[axis], self.shape[axis]);
             if start > stop || stop > length || step == 0 {
@@ -155,7 +151,21 @@ impl moorings_layout {
         Ok((self, slab))
     }
 
-    fn element(&self) -> Result<(&'static str, u64)> {
+    pub fn fastest_first(&self) -> Result<Vec<usize>> {
+        let mut fastest_first: Vec<usize> = (0..self.lengths()?.len()).collect();
+        if self.order()? == Order::C {
+            fastest_first.reverse();
+        }
+        Ok(fastest_first)
+    }
+
+    /// The type, and the lengths with the fastest first. Bytes are 8-bit integers, as to Fortran.
+    pub fn in_memory(&self) -> Result<(&'static str, Vec<u64>)> {
+        let dtype = Some(self.element()?.0).filter(|code| !code.is_empty()).unwrap_or("|i1");
+        Ok((dtype, self.fastest_first()?.into_iter().map(|axis| self.shape[axis]).collect()))
+    }
+
+    pub fn element(&self) -> Result<(&'static str, u64)> {
         let known = TYPES.iter().find(|known| known.0 as c_int == self.dtype);
         let known = known.ok_or_else(|| refused(format!("{} is no moorings_type", self.dtype)))?;
         Ok((known.1, known.2))

@@ -6,9 +6,11 @@
 
 mod arguments;
 mod body;
+mod elements;
 mod layout;
 mod messages;
 mod published;
+mod requests;
 mod status;
 mod tables;
 mod values;

@@ -12,7 +12,10 @@ use std::{
 use moorings_client::{Handle, Worker, postpone_forks};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::status::{Error, Result, moorings_status::*, refused};
+use crate::{
+    requests::Request,
+    status::{Error, Result, moorings_status::*, refused},
+};
 
 /// Room for the id of any worker or value, with its terminating zero.
 pub const MOORINGS_ID_BYTES: usize = 80;
@@ -40,6 +43,15 @@ pub struct moorings_pin {
     pub number: u64,
 }
 
+/// A put or a fetch that has started.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+pub struct moorings_request {
+    pub number: u64,
+    /// Only of a put.
+    pub handle: moorings_handle,
+}
+
 /// Names one worker or value in every language, and is never reused.
 #[repr(C)]
 pub struct moorings_id {
@@ -63,6 +75,7 @@ impl moorings_id {
 
 static WORKERS: Table<Worker> = Table::new();
 static HANDLES: Table<Arc<Handle>> = Table::new();
+static REQUESTS: Table<Request> = Table::new();
 static PINS: Table<Box<dyn Any + Send>> = Table::new();
 
 /// Nothing waits, and nothing is dropped, under a table's lock. No child is forked with it held.
@@ -107,6 +120,7 @@ impl moorings_worker {
             let own = all.extract_if(|_, handle| *handle.worker() == worker);
             own.map(|(_, handle)| handle).collect()
         });
+        drop(REQUESTS.with(|all| Vec::from_iter(all.extract_if(|_, it| it.worker == worker))));
         Some((worker, handles))
     }
 }
@@ -132,8 +146,30 @@ impl moorings_handle {
         })
     }
 
+    /// Swaps a put's pledge for its handle, unless it has been dropped.
+    pub fn replace(self, saved: Handle) {
+        let mut spare = Arc::new(saved);
+        HANDLES.with(|all| all.get_mut(&self.number).map(|it| std::mem::swap(it, &mut spare)));
+    }
+
+    /// A put's request has the same number, and goes too.
     pub fn take(self) -> Option<Arc<Handle>> {
+        drop(REQUESTS.remove(self.number));
         HANDLES.remove(self.number)
+    }
+}
+
+impl moorings_request {
+    pub fn new(request: Request) -> Self {
+        Self { number: REQUESTS.insert(request), ..Self::default() }
+    }
+
+    pub fn keep(self, request: Request) {
+        REQUESTS.with(|all| all.insert(self.number, request));
+    }
+
+    pub fn take(self) -> Option<Request> {
+        REQUESTS.remove(self.number)
     }
 }
 

@@ -6,8 +6,9 @@ use moorings_client::{Buffer, Slab, Value};
 
 use crate::{
     arguments::{c_string, items, required, wait, workers},
+    elements::Elements,
     layout::{MOORINGS_MAX_RANK, moorings_layout},
-    status::{Out, answer, guard, moorings_status, refused},
+    status::{Out, Result, answer, guard, moorings_status, refused},
     tables::{moorings_handle, moorings_id, moorings_pin, moorings_worker},
 };
 
@@ -22,7 +23,7 @@ pub struct moorings_array {
 }
 
 impl moorings_array {
-    fn new(buffer: Buffer, layout: moorings_layout) -> Self {
+    pub(crate) fn new(buffer: Buffer, layout: moorings_layout) -> Self {
         let (data, nbytes) = (buffer.as_ptr().cast(), buffer.len());
         Self { data, nbytes, layout, pin: moorings_pin::new(buffer) }
     }
@@ -68,17 +69,83 @@ pub unsafe extern "C" fn moorings_put_to(
     handle: *mut moorings_handle,
 ) -> moorings_status {
     // SAFETY: the caller's promise.
-    let handle = unsafe { Out::new(handle) };
-    answer(handle, || {
-        // SAFETY: the caller's promise.
-        let to = unsafe { workers(to, to_count)? };
-        let layout = required(layout, "layout")?;
-        let (meta, nbytes) = (layout.description()?.to_meta(), layout.nbytes()? as usize);
-        // SAFETY: the caller's promise.
-        let (bytes, site) = unsafe { (items(data.cast::<u8>(), nbytes, "data")?, c_string(site)) };
-        let site = site.map(CStr::to_string_lossy).unwrap_or_default();
-        let value = Value { parts: &[bytes], inner: &[], meta: &meta, site: &site, to: &to };
-        Ok(moorings_handle::new(worker.get()?.put(value, wait(timeout))?))
+    unsafe {
+        moorings_put_section(
+            worker,
+            data,
+            layout,
+            std::ptr::null(),
+            to,
+            to_count,
+            site,
+            timeout,
+            handle,
+        )
+    }
+}
+
+/// The same for a section of an array. `data` is its first element, and `strides` has the bytes from
+/// one element to the next on each axis. Null means that it is contiguous.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorings_put_section(
+    worker: moorings_worker,
+    data: *const c_void,
+    layout: Option<&moorings_layout>,
+    strides: *const i64,
+    to: *const *const c_char,
+    to_count: usize,
+    site: *const c_char,
+    timeout: f64,
+    handle: *mut moorings_handle,
+) -> moorings_status {
+    let put = |value: Value| Ok(moorings_handle::new(worker.get()?.put(value, wait(timeout))?));
+    // SAFETY: the caller's promise.
+    unsafe {
+        answer(Out::new(handle), || with_value(data, layout, strides, (to, to_count), site, put))
+    }
+}
+
+/// The arguments of a put, as its value.
+pub(crate) unsafe fn with_value<T>(
+    data: *const c_void,
+    layout: Option<&moorings_layout>,
+    strides: *const i64,
+    (to, to_count): (*const *const c_char, usize),
+    site: *const c_char,
+    put: impl FnOnce(Value) -> Result<T>,
+) -> Result<T> {
+    // SAFETY: the caller's promise.
+    let (to, site) = unsafe { (workers(to, to_count)?, c_string(site)) };
+    let (layout, site) =
+        (required(layout, "layout")?, site.map(CStr::to_string_lossy).unwrap_or_default());
+    let meta = layout.description()?.to_meta();
+    // SAFETY: the caller's promise.
+    let elements = unsafe { Elements::new(data, layout, strides)? };
+    elements.read(|parts| put(Value { parts, inner: &[], meta: &meta, site: &site, to: &to }))
+}
+
+/// Copies the whole value into the caller's array, or a section of it as in `moorings_put_section`.
+/// `layout` must be the value's, or have the other order and the shape reversed.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorings_fetch_into(
+    handle: moorings_handle,
+    data: *mut c_void,
+    layout: Option<&moorings_layout>,
+    strides: *const i64,
+    timeout: f64,
+) -> moorings_status {
+    guard(|| {
+        let (handle, layout) = (handle.get()?, required(layout, "layout")?);
+        let (value, array) = (moorings_layout::of(&handle)?.in_memory()?, layout.in_memory()?);
+        if value != array {
+            return Err(refused(format!(
+                "the value is {} {:?} with the fastest index first, but the array is {} {:?}",
+                value.0, value.1, array.0, array.1
+            )));
+        }
+        // SAFETY: the caller's promise. What is fetched is read-only, and so is not the caller's array.
+        unsafe { Elements::new(data, layout, strides)?.fill(&handle.fetch(wait(timeout))?.buffer) };
+        Ok(())
     })
 }
 

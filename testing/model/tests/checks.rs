@@ -310,8 +310,9 @@ part!(fused_puts {
         },
         nodes!(Start::Empty, fused_puts: 1, early_timers: 1, full_stores: 1, abandons: 1, exits: 1),
     ],
-    large: [nodes!(Start::Empty, fused_puts: 1, exits: 1, deaths: 1)],
+    large: [nodes!(Start::Empty, fused_puts: 1, deaths: 1)],
     largest: [
+        nodes!(Start::Empty, fused_puts: 1, exits: 1, deaths: 1),
         nodes!(Start::Empty, fused_puts: 2, exits: 1, abandons: 1),
         nodes!(AT_OWNER, fused_puts: 1, sends: 1, exits: 1, expulsions: 1),
     ],

@@ -4,14 +4,15 @@
 //! so does all that its sender sends to the same receiver meanwhile.
 //!
 //! Invariants: no pledge leaves this node. A parcel goes, in its order, as soon as all its puts have
-//! ended. A pledge holds its value for as long as its worker has it, or a parcel here does.
+//! ended, and is given up as soon as its receiver is known to have gone.
+//! A pledge holds its value for as long as its worker has it, or a parcel here does.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use smallvec::smallvec;
 
 use crate::{
-    Handle, Holder, NodeId, Parcel, ValueId, WorkerId,
+    Handle, Holder, Message, NodeId, Parcel, ValueId, WorkerId,
     context::{CallKey, Context, Signal, calls_of},
     holder::HoldKind,
 };
@@ -45,6 +46,8 @@ struct Queue {
     parcels: VecDeque<Parcel>,
     /// So many handles of the first are known to wait for nothing.
     ready: usize,
+    /// Whether the receiver is still there has been asked.
+    has_asked: bool,
 }
 
 fn key_of(worker: u32, handle: Handle) -> Option<CallKey> {
@@ -121,6 +124,18 @@ impl Pledges {
     pub fn receivers_of(&self, sender: u32) -> impl Iterator<Item = WorkerId> {
         let routes = self.queues.range((sender, WorkerId { node: NodeId(0), index: 0 })..);
         routes.take_while(move |(route, _)| route.0 == sender).map(|(route, _)| route.1)
+    }
+
+    pub fn routes_to(&self, test: impl Fn(WorkerId) -> bool) -> Vec<Route> {
+        self.queues.keys().copied().filter(|route| test(route.1)).collect()
+    }
+
+    /// For a queue that may be all that holds a value. Its receiver may have gone before it began.
+    pub fn ask_after_receiver(&mut self, cx: &mut Context, route @ (_, to): Route) {
+        if self.queues.get_mut(&route).is_some_and(|it| !std::mem::replace(&mut it.has_asked, true))
+        {
+            cx.tell(to.node, Message::Inquire { worker: to.index });
+        }
     }
 
     /// The caller has acquired its values in transit.

@@ -3,7 +3,7 @@
 use super::Node;
 use crate::{
     CallId, Content, Event, Flaw, Handle, Handles, Holder, Message, Misuse, Outcome, Parcel,
-    Reason, Unsaved, WorkerId, context::CallKey, holder::HoldKind, mail::pledges::Route,
+    Reason, Unsaved, ValueId, WorkerId, context::CallKey, holder::HoldKind, mail::pledges::Route,
 };
 
 impl Node {
@@ -61,8 +61,35 @@ impl Node {
         for &handle in &handles {
             self.acquire(handle, Holder::Worker(sender), HoldKind::Transit);
         }
+        let holds_values = handles.iter().any(|handle| handle.has_value());
         self.pledges.enqueue(route, Parcel { sender, receiver, handles, content });
         self.post_ready(route);
+        if holds_values {
+            self.pledges.ask_after_receiver(&mut self.cx, route);
+        }
+    }
+
+    /// Returns what waits to go to workers that have gone, and ends the puts that were only for them.
+    pub(super) fn give_up_routes(&mut self, has_gone: impl Fn(WorkerId) -> bool) {
+        for route @ (sender, to) in self.pledges.routes_to(has_gone) {
+            let (cx, puts) = (&mut self.cx, self.pledges.keys_of(sender));
+            while let Some(parcel) =
+                self.pledges.take_ready(cx, route, |key| Some(ValueId::pledge(key.1)))
+            {
+                match parcel.content {
+                    Content::Probe(call) => self.mail.on_receipt(cx, (sender, call), to.node),
+                    _ => self.mail.on_bounced(cx, sender, to),
+                }
+            }
+            for key in puts.into_iter().filter(|_| !self.mail.has_worker(sender)) {
+                if self.puts.is_open(key) && !self.pledges.is_awaited(key) {
+                    self.puts.abandon(cx, key);
+                    let result = Err(Reason::Abandoned);
+                    cx.emit(Event::Done { worker: cx.worker(sender), call: key.1, result });
+                }
+            }
+            self.post_ready(route);
+        }
     }
 
     /// A put with an open pledge has ended.
@@ -103,7 +130,8 @@ impl Node {
             }
             self.pledges.set_held(&mut self.cx, key, |_| 0);
         }
-        for to in self.pledges.receivers_of(sender) {
+        for to in Vec::from_iter(self.pledges.receivers_of(sender)) {
+            self.pledges.ask_after_receiver(&mut self.cx, (sender, to));
             self.cx.tell(to.node, Message::Owes { sender, receiver: to.index, owes: true });
         }
     }

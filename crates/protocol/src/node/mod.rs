@@ -117,6 +117,9 @@ impl Node {
             }
         }
         self.mail.install(cx);
+        let view = cx.view().clone();
+        self.give_up_routes(|to| view.has_expelled(to.node));
+        let cx = &mut self.cx;
         self.keeper.install(cx);
         self.puts.install(cx);
         self.ticket_calls.install(cx);
@@ -341,7 +344,10 @@ impl Node {
             Message::Deferred { sender, receiver, deferred } => {
                 self.mail.on_deferred(cx, sender, there(receiver), deferred);
             }
-            Message::Gone { worker } => self.mail.on_gone(cx, there(worker)),
+            Message::Gone { worker } => {
+                self.mail.on_gone(cx, there(worker));
+                self.give_up_routes(|to| to == there(worker));
+            }
             Message::Owes { sender, receiver, owes } => {
                 self.mail.on_owes(cx, (receiver, there(sender)), owes)
             }

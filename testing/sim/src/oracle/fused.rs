@@ -29,7 +29,9 @@ impl Oracle {
     ) -> Verdict {
         let Some(SentPut { to, number, .. }) = self.sent_puts.remove(&put) else { return Ok(()) };
         let &Ok(Outcome::Handle(saved)) = result else {
-            let has_cause = *result != Err(Reason::Abandoned) || self.workers.contains_key(&put.0);
+            let has_cause = *result != Err(Reason::Abandoned)
+                || self.workers.contains_key(&put.0)
+                || !self.is_live(to.0);
             ensure!(has_cause, Cause, "{put:?} was sent, and ended with its worker");
             self.void_letters.insert(number);
             return Ok(());

@@ -49,7 +49,7 @@ async def cut_short(call, seconds):
 
 
 def test_it_has_every_call_of_the_blocking_worker():
-    names = {name for name in dir(moorings.Worker) if not name.startswith("_")} - {"put_async"}
+    names = {name for name in dir(moorings.Worker) if not name.startswith("_")}
     assert names <= set(dir(aio.Worker))
     for name in (name for name in names if callable(getattr(moorings.Worker, name))):
         ours, theirs = (

@@ -297,6 +297,12 @@ impl Cluster {
                             < view.copies.min(2)
                     })
             }
+            // Nobody is left to have its value.
+            (Op::PutAndSend(to), Reason::Abandoned)
+                if !self.oracle.workers.contains(&worker) && !self.is_live(*to) =>
+            {
+                true
+            }
             (_, Reason::Abandoned | Reason::BackupFull) => {
                 self.oracle.abandoned.contains(&(worker, call))
             }

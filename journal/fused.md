@@ -24,7 +24,8 @@ One run, two nodes on eight cores of a very busy machine, the four forms in turn
 | asyncio, aimed | 845 | 1,964 | 9,826 | 38,214 |
 | asyncio, fused | 989 | 1,990 | 11,165 | 38,995 |
 
-It saves one wake-up of the sender. At 4 KB it probably loses that again by asking for room, which a blocking put no longer does: a put must have its room before it can outlast its worker.
+It saves one wake-up of the sender. In that run a short `put_async` still asked for room, so that it could simply outlast its worker.
+It now goes through the ring like a blocking put, and the node keeps it in the line for room after the worker has gone.
 
 ## Delivery by the backup: not built
 

@@ -145,3 +145,17 @@ def test_cancelling_does_not_stop_an_asyncio_put_that_was_sent(cluster, a, neigh
 
     asyncio.run(main())
     await_empty(a)
+
+
+def test_a_sent_put_that_waits_for_room_outlasts_its_worker(start, connect):
+    node = start(1, copies=1, memory="4M").nodes[0]
+    sender, receiver, ballast = connect(node), connect(node), []
+    with pytest.raises(moorings.StoreFull):
+        while True:
+            ballast.append(receiver.put(bytes(30_000), timeout=1))
+    sender.send(receiver, sender.put_async(b"x" * 30_000))
+    sender.close()
+    for handle in ballast:
+        handle.drop()
+    assert receiver.recv().body.fetch() == b"x" * 30_000
+    await_empty(receiver)

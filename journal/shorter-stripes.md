@@ -45,6 +45,14 @@ they gained nothing in one exchange: aimed 1 MB took 1.39 and 1.28 ms before, an
 | Ray | 5.82 | 18.8 | 101 | 1,514 |
 | MPI | 0.25 | 3.9 | 37 | |
 
+One later run there, with the fused send, over a socket that took 0.019, 0.21, 3.8 and 38 ms. We can't explain the aimed figure at 4 KB.
+
+| | 4 KB | 1 MB | 16 MB | 128 MB |
+| --- | --- | --- | --- | --- |
+| plain | 47 | 9.4 | 1.9 | 1.6 |
+| aimed | 9.7 | 5.5 | 1.7 | 1.1 |
+| fused | 29 | 6.0 | 1.7 | 1.4 |
+
 ## What it costs
 
 A broadcast to 12 hosts, on links of 400 Mbit/s, is a little slower. The slowest host of three rounds, in transfers' times: 16 MB took 2.29, 2.06 and 2.06 before, and 2.28, 2.20 and 2.21 after.

@@ -19,10 +19,13 @@ def consume(work: Work, address: str) -> None:
             worker.send("producer", ended)
 
 
-def run(work: Work, poll: bool = False, **aim: str) -> dict:
+def run(work: Work, fused: bool = False, poll: bool = False, **aim: str) -> dict:
     def exchange(array) -> float:
-        with worker.put(array, **aim) as handle:
-            worker.send("consumer", handle)
+        if fused:
+            worker.send("consumer", worker.put_async(array, **aim))
+        else:
+            with worker.put(array, **aim) as handle:
+                worker.send("consumer", handle)
         return worker.recv(timeout=TIMEOUT_S).body
 
     with (

@@ -1,7 +1,7 @@
-"""The aimed pair, on a cluster that polls."""
+"""The fused pair, on a cluster that polls."""
 
 from pair import main
 from pair_moorings import run
 
 if __name__ == "__main__":
-    main(lambda work: run(work, poll=True, to="consumer"))
+    main(lambda work: run(work, fused=True, poll=True, to="consumer"))

@@ -4,6 +4,7 @@
 
 That runs two builds in turn. The work is that of by_size.py, back to back, and every byte is
 compared. The rows for Ray and MPI need the environment that `make compare-sizes` makes.
+`polling` is the fused exchange with `--poll`. For a build that has neither: `--rows plain aimed`.
 """
 
 import argparse
@@ -13,7 +14,7 @@ from statistics import median
 
 from launch import ROOT, network, run_pair
 
-OURS = {"plain": "moorings", "aimed": "aimed", "polling": "polling"}
+OURS = {"plain": "moorings", "aimed": "aimed", "fused": "fused", "polling": "polling"}
 PEERS = ("ray", "mpi")
 UNITS = {"KB": 10, "MB": 20, "GB": 30}
 SOCKET = "one socket"

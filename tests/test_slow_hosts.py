@@ -230,10 +230,13 @@ def test_nothing_is_sent_twice_when_every_link_is_as_slow(tmp_path, size_mb, cou
 def test_a_fetch_does_not_queue_behind_a_repair_whose_sources_have_changed(tmp_path):
     source, newcomer, dead = hosts = start_hosts(tmp_path, 3)
     count, size = 1000, 30_000
-    held = [
-        source.hand(source.worker.put(noise(size), to=dead.worker.id), newcomer)
-        for _ in range(count)
-    ]
+    held = []
+    while len(held) < count:
+        puts = (source.worker.put(noise(size), to=dead.worker.id) for _ in range(50))
+        batch = [source.hand(handle, newcomer) for handle in puts]
+        # After a stall, puts go round that host for a while.
+        if source.backup_of(batch[-1]) == dead.address:
+            held += batch
     kept = [handle for handle in held[::-50] if source.backup_of(handle) == dead.address]
     source.limit()
     before = newcomer.received()

@@ -54,8 +54,21 @@ TLS handshakes. The logs had 19,845 stalled links and 2,710 false walls, and no 
 At 60 hosts a node has 242 sockets, and 0.36% of a core, against 0.44 to 0.51% at 120. When a tenth of 120 pause and die, the others' CPU over the next 40 s rose 2.5 times before, and now 1.8 times.
 Their worst wait was 0.32 s, and is 0.22. Nobody live was expelled either time. With 2,400 names of each kind on 120 hosts, `connect`, `publish` and `lookup` took 5.4, 5.9 and 5.1 ms.
 
+With every change, on 32 quiet cores, in one run each:
+
+| 512 hosts | figure | target |
+| --- | --- | --- |
+| start, until all know each other | 4.4 s | 25 s |
+| an idle node's sockets and CPU, over those at 60 hosts | 48 over 242; 0.49% over 0.37% | 1.5 times |
+| a tenth pause and die: live hosts expelled, and errors | none | none |
+| the others' worst wait; their CPU | **24 s; 4.3 times** (18.5 cores over 4.3) | 1 s; 3 times |
+| `connect`, `publish` and `lookup`, with 10,240 names of each kind | **13.8**, 4.6 and **5.3** ms | 5 each |
+
 ## What is left
 
+- A failure among 512 still feeds on itself: that run had 9,778 stalled links between live hosts, and each node lost the leader about ten times. It was not profiled. Stalled links' redials and the log's
+  searches have no budget yet, and each take-over is a view and a barrier. The run on busy cores has not been repeated since the collapse.
+- Most nodes warn that there is no leader while 512 start.
 - An all-to-all costs a node 1.1 ms a value at 12 hosts and 4.2 ms at 120, where it made 241 views. Twins, and puts that have tried every group on busy cores, are the suspects. Neither was touched.
 - No link is closed for being idle, so the first 64 hosts keep their mesh.
 - `status`, a rejoin, a shut-off host's notice and `expel --dead` still go from one to all, or all to one.

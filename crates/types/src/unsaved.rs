@@ -20,6 +20,9 @@ pub enum Unsaved {
 const CAUSES: [Unsaved; 5] =
     [Unsaved::NoBackup, Unsaved::BackupFull, Unsaved::Draining, Unsaved::Overdue, Unsaved::NoRoom];
 
+/// The cause has the lowest bits to itself, since a serial wraps round.
+const CAUSE_BITS: u32 = CAUSES.len().next_power_of_two().ilog2();
+
 impl ValueId {
     /// Stands for the value of this put, between a worker and its own node.
     pub fn pledge(put: CallId) -> Self {
@@ -28,7 +31,7 @@ impl ValueId {
 
     /// Stands for a value that was never saved. It holds nothing.
     pub fn void(serial: u64, cause: Unsaved) -> Self {
-        Self::new(VOIDS, serial * CAUSES.len() as u64 + cause as u64)
+        Self::new(VOIDS, serial << CAUSE_BITS | cause as u64)
     }
 
     /// The put, if this is a pledge.
@@ -40,7 +43,8 @@ impl ValueId {
     /// The cause, if this is void.
     #[inline]
     pub fn why_void(self) -> Option<Unsaved> {
-        (self.group() == VOIDS).then(|| CAUSES[self.serial() as usize % CAUSES.len()])
+        let cause = self.serial() as usize % (1 << CAUSE_BITS);
+        (self.group() == VOIDS).then(|| CAUSES[cause % CAUSES.len()])
     }
 }
 
@@ -49,5 +53,19 @@ impl Handle {
     #[inline]
     pub fn has_value(self) -> bool {
         self.value.group() < PLEDGES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_void_id_keeps_its_cause_whatever_its_serial() {
+        for serial in [0, 1, 1 << 38, (1 << 39) - 1, u64::MAX] {
+            for cause in CAUSES {
+                assert_eq!(ValueId::void(serial, cause).why_void(), Some(cause));
+            }
+        }
     }
 }

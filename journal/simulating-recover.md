@@ -18,11 +18,11 @@ again, its open tickets may be in force or not: that keeper can't know what was 
 **What it found,** in 10 of 2,500 seeds from 4,000,000:
 
 - Seven (such as 4001822): a message made in a lost view waited at a survivor, and was delivered once the view's number had jumped past it. Its handle was of a value
-  that the restored keepers never had. A host now drops what was made in a view that it saw a recovery skip. One that passes the recovery by a snapshot does not yet.
+  that the restored keepers never had. A host now drops what was made in a view that a recovery has skipped. The table has those numbers, so a snapshot brings them too.
 - Three (such as 4001568): a dead voter had no id, and a live member had its address. `--without` named both, so `recover` was refused for ever. The address now means only the voter.
 
-**Open.** Of 2,500 seeds from 4,100,000 with `--voters --ambush --laggards --actions 1000`, seed 4100317 fails, as it did before these changes. The log stood still for 47 s,
-and 24 s after that a member has no lease, though beats hear it. The cause is not known.
+**A fault of the simulator.** Of 2,500 seeds from 4,100,000 with `--voters --ambush --laggards --actions 1000`, seed 4100317 failed, as it did before these changes. The log stood still for 47 s,
+and 24 s after that a member has no lease, though beats hear it. A pause that was lengthened had reordered the entries on their way from its log's thread, which a real channel can't do. They now keep their order.
 
 **Not covered.** Names, and a live node that is left out of a recovery. `crates/control/tests/log` and `hosts/names.rs` have those.
 

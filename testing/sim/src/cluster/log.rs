@@ -358,7 +358,9 @@ impl Cluster {
         *fed_at =
             (*fed_at).max(self.now + if self.now < slow_until { delay } else { Duration::ZERO });
         let after = *fed_at - self.now;
-        self.plan(place, after, Input::Log(input));
+        let Some(process) = &mut self.machines[place].process else { return };
+        process.from_log.push_back(input);
+        self.plan(place, after, Input::Log);
     }
 
     /// Whoever is first to be given an entry says what it is, and all others must be given the same.

@@ -151,6 +151,8 @@ pub struct Machine {
 /// All that a crash takes away.
 pub struct Process {
     pub host: Host,
+    /// A pause that is lengthened reorders the agenda, and a real node's channel keeps its order.
+    from_log: VecDeque<FromLog>,
     pub lease_until: Time,
     pub store: FxHashMap<ValueId, Tag>,
     /// Those in the store that no peer is given.
@@ -190,7 +192,8 @@ enum Input {
     Beat,
     Segment(network::Shared, Vec<u8>),
     Reset(network::Shared),
-    Log(FromLog),
+    /// The next of `Process::from_log` is due.
+    Log,
     Pull(bytes::Request, bytes::Answer),
     LookAtPull(ValueId, u64),
     SeekRoom,
@@ -426,6 +429,7 @@ impl Cluster {
             is_leaving: false,
             hearts: BTreeMap::new(),
             silence: Silence::new(&self.settings),
+            from_log: VecDeque::new(),
             drafts: FxHashMap::default(),
             pulls: FxHashMap::default(),
             peers: FxHashMap::default(),
@@ -454,7 +458,10 @@ impl Cluster {
             }
             Input::Segment(connection, bytes) => self.read_segment(machine, &connection, &bytes),
             Input::Reset(connection) => self.on_reset(machine, &connection),
-            Input::Log(input) => self.process(machine).host.on_log(input),
+            Input::Log => {
+                let Process { host, from_log, .. } = self.process(machine);
+                host.on_log(from_log.pop_front().expect("each is planned once"));
+            }
             Input::Pull(request, answer) => self.on_pull_answered(request, answer),
             Input::SeekRoom => self.seek_room_again(machine),
             Input::LookAtPull(value, pull) => self.look_at_pull(machine, value, pull),

@@ -204,7 +204,7 @@ impl Host {
     pub(super) fn handle_incoming(&mut self, from: NodeId) {
         let (Some(node), Some(link)) = (&mut self.node, self.links.get_mut(&from)) else { return };
         while let Some((view, message)) = link.incoming.pop_front() {
-            if self.lost_views.iter().any(|lost| lost.contains(&view)) {
+            if self.table.as_ref().is_some_and(|table| table.has_lost_view(view)) {
                 continue;
             }
             if let Err(message) = node.receive(from, view, message) {

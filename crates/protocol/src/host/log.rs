@@ -103,9 +103,6 @@ impl Host {
                 let view = table.view.number;
                 let effects = table.apply(index, &entry);
                 let is_new_view = table.view.number != view;
-                if is_new_view && matches!(*entry, Entry::Recovered { .. }) {
-                    self.lost_views.push(view + 1..table.view.number);
-                }
                 let is_news = !effects.is_empty() || matches!(*entry, Entry::Batches(_));
                 // What is said of names must come after the view.
                 let has_skipped = is_news && std::mem::take(&mut self.upcoming_view) > view;

@@ -65,8 +65,6 @@ pub struct Host {
     table: Option<Table>,
     /// Views before this one are skipped.
     upcoming_view: u64,
-    /// The numbers that recoveries have skipped. What was made in such a view rests on lost entries.
-    lost_views: Vec<std::ops::Range<u64>>,
     membership: Membership,
     wishes: Wishes,
     proposer: Proposer,
@@ -110,7 +108,6 @@ impl Host {
             now: Time::ZERO,
             table: None,
             upcoming_view: 0,
-            lost_views: Vec::new(),
             wishes: Wishes::default(),
             proposer,
             to_log: VecDeque::new(),

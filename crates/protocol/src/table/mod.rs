@@ -15,7 +15,7 @@ pub mod published;
 pub mod roster;
 mod sequencer;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 pub use difference::Difference;
 pub use exchange::{Batch, Changes, FromLog, Join, Order, Renewal, Report, Request, ToLog};
@@ -37,6 +37,8 @@ pub struct Table {
     pub published: published::Published,
     /// A recovery may have lost entries, and no operator has accepted that yet.
     pub is_in_doubt: bool,
+    /// The numbers that operators' recoveries have skipped.
+    lost_views: Vec<Range<u64>>,
     /// The number of each member's last batch, and what came of it.
     receipts: BTreeMap<NodeId, (u64, Vec<OpResult>)>,
     /// How many requests for changes each member has had carried out.
@@ -104,6 +106,7 @@ impl Table {
             names: names::Names::default(),
             published: published::Published::default(),
             is_in_doubt: false,
+            lost_views: Vec::new(),
             receipts: BTreeMap::new(),
             settled: BTreeMap::new(),
         }
@@ -129,7 +132,9 @@ impl Table {
                 self.liveness.restart_silences();
                 if !is_whole {
                     self.is_in_doubt = true;
-                    self.install(Arc::new(self.view.skipping_ids()), &mut effects);
+                    let view = self.view.skipping_ids();
+                    self.lost_views.push(self.view.number.saturating_add(1)..view.number);
+                    self.install(Arc::new(view), &mut effects);
                 }
                 self.names.skip_lost_claims();
             }
@@ -141,6 +146,11 @@ impl Table {
     /// The number of that member's last batch, and what came of each of its operations.
     pub fn receipt(&self, node: NodeId) -> (u64, &[OpResult]) {
         self.receipts.get(&node).map_or((0, &[]), |(number, results)| (*number, results))
+    }
+
+    /// What was made in such a view rests on lost entries.
+    pub fn has_lost_view(&self, number: u64) -> bool {
+        self.lost_views.iter().any(|lost| lost.contains(&number))
     }
 
     pub fn changes_settled(&self, node: NodeId) -> u64 {

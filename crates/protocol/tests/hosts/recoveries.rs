@@ -24,11 +24,13 @@ fn only_a_recovery_that_may_have_lost_entries_skips_ids_and_leaves_the_table_in_
         let value = hosts.put(0);
         let ticket = hosts.leave_in_ticket(0, &[value]);
         let unseen = hosts.view().after([Change::Join(profile(9))]);
+        let unseen_view = unseen.number;
         let unseen: GroupId = *unseen.groups.keys().next_back().unwrap();
         hosts.log.append(Entry::Recovered { is_whole });
         hosts.elect(Duration::ZERO);
         assert_eq!(hosts.view().lost.contains(&unseen), !is_whole);
         assert_eq!(hosts.log.table.is_in_doubt, !is_whole);
+        assert_eq!(hosts.log.table.has_lost_view(unseen_view), !is_whole);
         let new = hosts.start(profile(3));
         hosts.run(seconds(2));
         assert_eq!(hosts.all[new].id(), Some(NodeId(if is_whole { 4 } else { 4 + 65_536 })));

@@ -36,6 +36,7 @@ nav:
       - docs/reference.md
       - docs/promises.md
       - docs/limits.md
+      - docs/known-issues.md
       - docs/performance.md
       - docs/glossary.md
       - CHANGELOG.md

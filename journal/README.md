@@ -15,8 +15,12 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Names on the log](names-on-the-log.md): claims and publishes as entries, and readers that never write.
 - [The log in the node](the-log-in-the-node.md): its thread and connections, refusals at a join, and sleeping for a lease.
 - [Launchers on the log](launchers-on-the-log.md): one arbiter beside the launcher, and faults aimed at a leader.
+- [Rolling restarts](rolling-restarts.md): why the ready line waits for repairs, and asks every member.
+- [Repairs in few round trips](repairs-in-few-round-trips.md): a wait that was blamed on elections, and bundles of short values.
 - [Reading the log](reading-the-log.md): eight faults in starting and stopping, and what held.
 - [Simulating the log](simulating-the-log.md): a real log for seeds and a perfect one for searches.
+- [Simulating `recover`](simulating-recover.md): an operator in the simulator, and the two faults that it found.
+- [Checking the log](checking-the-log.md): what the checker lacked, and the times of elections. [Earlier checks](earlier-promise-checks.md) were of the registry.
 - [Test changes for the log](test-changes-for-the-log.md): a verdict on each fault test and judge that the two redesigns changed.
 
 ## The client's rules
@@ -29,6 +33,20 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Carried in the handle](carried-in-the-handle.md): why nodes know nothing of carrying, and how two full hosts swap.
 - [Dask stops growing](dask-stops-growing.md): inner pickles, scattered tickets, the shuffle's fallback, and versions.
 - [Reading the client](reading-the-client.md): four faults that a second reading found, and what held.
+
+## The exchange, and scale
+
+- [Cold handoffs](cold-handoffs.md): the CPU of a handoff at full load, its roofline, and why 21 cores needs another protocol.
+- [Bursts](burst.md): ranks that step together: the load, its floors and its profile.
+- [Admission](admission.md): who gets room, as one part of the protocol.
+- [Short puts](short-puts.md): one call, bytes on the link, and why no room is leased ahead.
+- [Sealing drafts](sealing-drafts.md): cold addresses until the seal, then warm pages.
+- [Passed-over bodies](passed-over-bodies.md): a long message that stayed in the store.
+- [Shorter stripes](shorter-stripes.md): stripes from 4 MiB, and why not eight of them.
+- [Polling](polling.md): who spins with `--poll`, and what it gains.
+- [Sending a put](fused.md): how a put's future travels, and what early delivery needs.
+- [Many values](many-values.md): every long pass in slices, and what still grows with the load.
+- [Many hosts](many-hosts.md): what went from all to all, and how 512 nodes collapsed on busy cores.
 
 ## The protocol
 

@@ -218,5 +218,6 @@ def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():
     rust = "".join(file.read_text() for file in files)
     marked = re.findall(r'xfail\([^)]*reason="bug (\d+)"', python)
     marked += re.findall(r"/// .*[Bb]ug (\d+).*\n(?:///.*\n)*#\[test]\n#\[should_panic", rust)
-    listed = re.findall(r"(?m)^\| \[(\d+)]\(journal/bug-", (ROOT / "README.md").read_text())
+    page = (ROOT / "docs/known-issues.md").read_text()
+    listed = re.findall(r"(?m)^\| \[(\d+)]\(\.\./journal/bugs/", page)
     assert set(listed) == set(marked)

@@ -14,13 +14,11 @@ use crate::{
     Config, Stopper,
     admin::{asking::ANSWER_WITHIN, survey::Question},
     control::{Log, RESIGN_WITHIN},
-    inbox::{Answer, Inbox, Input},
+    inbox::{Inbox, Input},
     listener::Listener,
+    report::{Answer, NOBODY},
     startup,
 };
-
-/// What an arbiter calls itself when it puts a question to members. No member has this id.
-pub const NOBODY: NodeId = NodeId(0);
 
 pub struct Arbiter {
     transport: Arc<Transport>,
@@ -41,7 +39,7 @@ impl Arbiter {
         let (inbox, inputs) = Inbox::new(&Poll::new()?)?;
         let (transport, profile, log) = startup::open_port(&config, &inbox)?;
         let listener = Listener::open(&config, None, log.log.clone(), inbox.clone())?;
-        let log = log.start(&config, profile, transport.clone(), inbox.clone())?;
+        let log = log.start(&config, profile, transport.clone(), inbox.sender())?;
         let (view, readers, last_read, stop_by) = Default::default();
         Ok(Self { transport, log, listener, inbox, inputs, view, readers, last_read, stop_by })
     }

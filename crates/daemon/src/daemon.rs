@@ -74,7 +74,7 @@ impl Daemon {
         let host = Host::new(settings, profile.clone());
         let listener =
             Listener::open(&config, Some((&store, &doorbell)), log.log.clone(), inbox.clone())?;
-        let log = log.start(&config, profile, transport.clone(), inbox.clone())?;
+        let log = log.start(&config, profile, transport.clone(), inbox.sender())?;
         let dispatcher = Dispatcher::new(
             &config,
             host,

@@ -11,8 +11,13 @@ use moorings_ipc::{Failure, Outcome};
 use moorings_protocol::{Change, NodeId, SentMail, View, table::FromLog};
 
 use crate::{
-    admin::survey::Question, commander::Commander, control::names::Claim, poller::Source,
-    store::spills::DiskEvent, workers::Attached,
+    admin::survey::Question,
+    commander::Commander,
+    control::News,
+    poller::Source,
+    report::Answer,
+    store::spills::DiskEvent,
+    workers::{Attached, names::Claim},
 };
 
 pub enum Input {
@@ -55,8 +60,15 @@ pub enum Input {
     Fail(String),
 }
 
-/// A node's JSON, if it came in time.
-pub type Answer = (NodeId, Option<Vec<u8>>);
+impl From<News> for Input {
+    fn from(news: News) -> Self {
+        match news {
+            News::ForHost(message) => Self::Log(message),
+            News::Changed => Self::LogChanged,
+            News::Fatal(why) => Self::Fail(why),
+        }
+    }
+}
 
 /// Makes the node leave the cluster, and its `run` return.
 #[derive(Clone)]
@@ -88,11 +100,14 @@ impl Inbox {
         _ = self.waker.wake();
     }
 
-    /// With one wake-up for them all.
-    pub fn send_all(&self, mut inputs: Vec<Input>) {
-        if let Some(last) = inputs.pop() {
-            inputs.into_iter().for_each(|input| _ = self.sender.send(input));
-            self.send(last);
+    /// For a part that has its own type of message. It wakes the loop once for each batch.
+    pub fn sender<T: Into<Input>>(&self) -> impl Fn(Vec<T>) + Send + use<T> {
+        let inbox = self.clone();
+        move |mut inputs| {
+            if let Some(last) = inputs.pop() {
+                inputs.into_iter().for_each(|input| _ = inbox.sender.send(input.into()));
+                inbox.send(last.into());
+            }
         }
     }
 

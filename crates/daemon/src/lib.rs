@@ -4,8 +4,8 @@
 //! on the protocol's events. All else has other threads, which reach it as an `Input`: every transfer
 //! of a value, the disk, the cluster's log, and each new connection to the Unix socket.
 //!
-//! `daemon` sleeps and `dispatcher` takes a turn. Each other module has one type that owns its state,
-//! and knows nothing of those two.
+//! `daemon` sleeps and `dispatcher` takes a turn. The other folders know nothing of those two, and each
+//! uses only those before it: `control`, `peers`, `store`, `workers`, `admin`.
 
 mod admin;
 mod arbiter;

@@ -28,13 +28,13 @@ use crate::{
     Config,
     admin::operations,
     commander::Commander,
-    control::{
-        Log,
-        names::{Claim, LOG_WAIT},
-    },
+    control::Log,
     failures::{not_a_member, refused},
     inbox::{Inbox, Input},
-    workers::{Newcomer, mailbox_body_bytes},
+    workers::{
+        Newcomer, mailbox_body_bytes,
+        names::{Claim, LOG_WAIT},
+    },
 };
 
 const MAX_HELLO_BYTES: usize = 4096;

@@ -7,6 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::store::spare_room::SpareRoom;
 
+/// What an arbiter calls itself when it puts a question to members. No member has this id.
+pub const NOBODY: NodeId = NodeId(0);
+
+/// A node's JSON, if it came in time.
+pub type Answer = (NodeId, Option<Vec<u8>>);
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Status {
     pub cluster: String,

@@ -2,7 +2,6 @@
 //!
 //! It has a thread of its own, so that a busy loop delays no vote. All its decisions are `Control`'s.
 
-pub mod names;
 mod standing;
 pub mod stops;
 mod thread;
@@ -16,7 +15,7 @@ use std::{
 use moorings_control::{Command, Control, Outcome, Refusal};
 use moorings_protocol::{
     Profile,
-    table::{Table, ToLog},
+    table::{FromLog, Table, ToLog},
 };
 use moorings_shm::boottime;
 use moorings_transport::{ControlEvent, Transport};
@@ -25,7 +24,7 @@ pub use self::{
     standing::{Standing, with_trouble},
     thread::survives_panic,
 };
-use crate::{Config, Start, inbox::Inbox};
+use crate::{Config, Start};
 
 /// How long a node that is stopping waits for another to take its vote.
 pub const RESIGN_WITHIN: Duration = Duration::from_secs(2);
@@ -41,7 +40,16 @@ enum Order {
     Look(Box<dyn FnOnce(&Table) + Send>),
 }
 
-/// What the thread has to say reaches the loop as an `Input`.
+/// What the thread tells the loop.
+pub enum News {
+    ForHost(FromLog),
+    /// [`Log::standing`] is not what it was.
+    Changed,
+    /// The node must stop at once, for this reason.
+    Fatal(String),
+}
+
+/// The way to reach the thread.
 #[derive(Clone)]
 pub struct Log {
     orders: mpsc::Sender<Order>,
@@ -65,7 +73,7 @@ impl Unstarted {
         config: &Config,
         profile: Profile,
         transport: Arc<Transport>,
-        inbox: Inbox,
+        tell: impl Fn(Vec<News>) + Send + 'static,
     ) -> io::Result<Log> {
         let own = moorings_control::Config {
             profile,
@@ -79,7 +87,7 @@ impl Unstarted {
             Start::Join => Control::new(boottime(), own),
             Start::Found { voters } => Control::found(boottime(), own, voters),
         };
-        let driver = thread::Driver::new(control, seeds, transport, inbox, &self.log);
+        let driver = thread::Driver::new(control, seeds, transport, Box::new(tell), &self.log);
         std::thread::Builder::new().name("control".into()).spawn(|| driver.run(self.orders))?;
         Ok(self.log)
     }

@@ -19,7 +19,7 @@ use moorings_protocol::{NodeId, Settings};
 use moorings_shm::{awake_time, boottime};
 use serde::{Deserialize, Serialize};
 
-use crate::inbox::Answer;
+use crate::report::Answer;
 
 const RUNS_REMEMBERED: usize = 64;
 

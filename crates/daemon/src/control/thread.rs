@@ -17,7 +17,7 @@ use moorings_transport::{self as transport, ControlEvent, DialFailure, Transport
 use tracing::{error, info, warn};
 
 use super::{Log, Order, Standing, Verdict};
-use crate::inbox::{Inbox, Input};
+use crate::control::News;
 
 /// Taken between two polls, so that a flood of packets holds up no timer.
 const MOST_ORDERS: usize = 256;
@@ -37,7 +37,7 @@ pub struct Driver {
     control: Control,
     seeds: Seeds,
     transport: Arc<Transport>,
-    inbox: Inbox,
+    tell: Box<dyn Fn(Vec<News>) + Send>,
     standing: Arc<Mutex<Standing>>,
     last: Standing,
     commands: HashMap<u64, mpsc::Sender<Verdict>>,
@@ -76,11 +76,11 @@ impl Driver {
         control: Control,
         seeds: Seeds,
         transport: Arc<Transport>,
-        inbox: Inbox,
+        tell: Box<dyn Fn(Vec<News>) + Send>,
         log: &Log,
     ) -> Self {
         let (standing, (last, commands, last_command)) = (log.standing.clone(), Default::default());
-        Self { control, seeds, transport, inbox, standing, last, commands, last_command }
+        Self { control, seeds, transport, tell, standing, last, commands, last_command }
     }
 
     pub(super) fn run(mut self, orders: mpsc::Receiver<Order>) {
@@ -124,7 +124,7 @@ impl Driver {
                     && let Some(why) =
                         self.seeds.note(&address, outcome, self.control.is_at_join_address())
                 {
-                    self.inbox.send(Input::Fail(why));
+                    (self.tell)(vec![News::Fatal(why)]);
                 }
             }
             Order::Host(message) => self.control.on_host(now, message),
@@ -150,7 +150,7 @@ impl Driver {
                     };
                     self.transport.send_control(to, packet);
                 }
-                Output::Host(message) => for_host.push(Input::Log(message)),
+                Output::Host(message) => for_host.push(News::ForHost(message)),
                 Output::Done(id, verdict) => {
                     // Whoever has the answer may look at once.
                     self.note_status();
@@ -162,7 +162,7 @@ impl Driver {
         if self.is_in_doubt() != self.last.is_in_doubt {
             self.note_status();
         }
-        self.inbox.send_all(for_host);
+        (self.tell)(for_host);
     }
 
     fn note_status(&mut self) {
@@ -179,13 +179,13 @@ impl Driver {
             return;
         }
         if let Some(halt @ Halt::Settings(_)) = &standing.status.halt {
-            self.inbox.send(Input::Fail(halt.to_string()));
+            (self.tell)(vec![News::Fatal(halt.to_string())]);
         } else {
             log_change(&self.last, &standing);
         }
         self.standing.lock().expect("nothing panics under this lock").clone_from(&standing);
         self.last = standing;
-        self.inbox.send(Input::LogChanged);
+        (self.tell)(vec![News::Changed]);
     }
 }
 

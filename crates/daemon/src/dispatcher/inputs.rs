@@ -12,9 +12,10 @@ use crate::{
         operations,
         survey::{self, Question},
     },
-    inbox::{Answer, Input},
+    inbox::Input,
     pacing::Share,
     peers,
+    report::Answer,
 };
 
 impl Dispatcher {

@@ -30,14 +30,16 @@ use self::{steps::Step, upkeep::Upkeep};
 use crate::{
     Config,
     admin::questions::Questions,
-    control::{Log, names::Names},
+    control::Log,
     failures,
     inbox::Input,
     pacing::{Rest, Share},
     peers::{dial_backs::DialBacks, links::Links, short_values::ShortValues, slow_peers::Steering},
     poller::{Poller, Source},
     store::copies::Copies,
-    workers::{Workers, call_handler::CallHandler, calls::Calls, inherited_pins::Heirs},
+    workers::{
+        Workers, call_handler::CallHandler, calls::Calls, inherited_pins::Heirs, names::Names,
+    },
 };
 
 /// How often anything that waits is looked at again.
@@ -289,7 +291,7 @@ impl Dispatcher {
             self.step(Step::SeekRoom { value, unsaved_bytes });
         }
         self.step(Step::ReviewPulls);
-        self.steering.look(&self.calls);
+        self.steering.look(|call| self.calls.is_open(call));
         self.steering.look_for_walls(&self.host);
         for (deadline, call) in self.calls.deadlines(self.now) {
             self.step(Step::Advance(call));

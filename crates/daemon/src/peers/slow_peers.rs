@@ -4,11 +4,11 @@
 
 use std::{sync::Arc, time::Instant};
 
-use moorings_protocol::{Host, NodeId, ValueId};
+use moorings_protocol::{CallId, Host, NodeId, ValueId, WorkerId};
 use moorings_transport::{Stopwatch, Transport};
 use rustc_hash::FxHashMap;
 
-use crate::workers::calls::{CallKey, Calls};
+type CallKey = (WorkerId, CallId);
 
 pub struct Steering {
     transport: Arc<Transport>,
@@ -40,8 +40,8 @@ impl Steering {
     }
 
     /// Notices the puts that are late, and forgets those whose workers have gone.
-    pub fn look(&mut self, calls: &Calls) {
-        self.puts.retain(|call, _| calls.is_open(*call));
+    pub fn look(&mut self, is_open: impl Fn(CallKey) -> bool) {
+        self.puts.retain(|call, _| is_open(*call));
         self.puts.values_mut().flat_map(|(_, stopwatches)| stopwatches).for_each(Stopwatch::look);
     }
 

@@ -10,12 +10,12 @@ use moorings_protocol::{
 use moorings_shm::{Blob, BlobMut};
 
 use crate::{
-    control::names::Names,
     failures, peers,
     store::copies::Copies,
     workers::{
         Workers,
         calls::{CallKey, Calls, NextPut, ROOM_WAIT, UseOfRoom, Waiting},
+        names::Names,
         session::PinUse,
     },
 };

@@ -16,7 +16,10 @@ use moorings_shm::Blob;
 use moorings_transport::{Pull, PullId};
 use rustc_hash::FxHashMap;
 
-use crate::{control::names::LOG_WAIT, store::reading::Reading, workers::session::PinUse};
+use crate::{
+    store::reading::Reading,
+    workers::{names::LOG_WAIT, session::PinUse},
+};
 
 /// Beyond the time to expel a silent host: enough to fail over, and for memory to come back.
 pub const TIME_TO_RECOVER: Duration = Duration::from_secs(15);

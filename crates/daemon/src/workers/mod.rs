@@ -4,6 +4,7 @@ pub mod call_handler;
 pub mod calls;
 pub mod inherited_pins;
 pub mod name_calls;
+pub mod names;
 pub mod session;
 pub mod waker;
 pub mod watches;

@@ -9,10 +9,10 @@ use moorings_transport::Transport;
 
 use super::{Cluster, POLL_INTERVAL, Result};
 use crate::{
-    arbiter::NOBODY,
     control::RESIGN_WITHIN,
     failures::{not_a_member, refused},
     inbox::Input,
+    report::NOBODY,
 };
 
 /// Longer than a silent host stays a member by default, so that only a lasting wall ends a drain.

@@ -28,14 +28,14 @@ use crate::{
         out_of_reach::{Held, Reach},
         survey::{Cancellation, Question, Share, Topic},
     },
-    arbiter::NOBODY,
     commander::Commander,
     control::Log,
     failures::{not_a_member, refused},
     inbox::{Inbox, Input},
     report::{
         AbsentKeeper, BrokenPair, Counts, HolderKind, Holding, HostStatus, Inventory, Member,
-        OutOfReach, PAGE, Repair, Roll, Status, Ticket, Value, Why, page_of, walled_off_pairs,
+        NOBODY, OutOfReach, PAGE, Repair, Roll, Status, Ticket, Value, Why, page_of,
+        walled_off_pairs,
     },
     store::spare_room,
 };

@@ -191,11 +191,11 @@ async def receive_all_between_cancels(a, b):
         received += [message.body[0] for message in got]
     await sending
     assert received == list(range(count))
-    return cancelled
     del got
     # A `wait_for` that ended at its deadline leaves its result in a callback until the next turn.
     await asyncio.sleep(0)
     await_empty(a)
+    return cancelled
 
 
 @on_a_loop

@@ -152,6 +152,7 @@ class Hosts:
             self.addresses.append((address, PORT))
             words = [*enter, "prlimit", "--nofile=512", MOORINGS, "node", "--memory=512MiB", *flags]
             words += [f"--listen={address}:{PORT}", f"--join={self.arbiter.listen}"]
+            words.append("--print-joined")  # So a restart does not wait for repairs.
             words += [f"--socket=/run/{number}.sock", f"--secret-file={directory}/secret"]
             if attacker:
                 port = attacker.stand_before(lambda address=address: (address, PORT))

@@ -129,7 +129,7 @@ impl Oracle {
     pub fn check_groups_are_whole(
         &self,
         cluster: &Cluster,
-        fits_no_other: impl Fn(GroupId, &Group) -> bool,
+        is_excused: impl Fn(GroupId, &Group) -> bool,
     ) -> Verdict {
         let (view, copies) = (&cluster.log.view, cluster.settings.copies);
         let stays = |node: &&NodeId| view.members.get(node).is_some_and(|member| !member.draining);
@@ -138,8 +138,7 @@ impl Oracle {
             let is_whole = group.keepers.iter().filter(stays).count() == due
                 && group.keepers.iter().all(|keeper| !self.is_lost(*keeper))
                 && (group.newcomer.is_none() || cluster.tries_another_rack_again(group));
-            let is_filling = group.newcomer.is_some() && fits_no_other(*id, group);
-            ensure!(is_whole || is_filling, Progress, "{id:?} is not whole: {group:?}");
+            ensure!(is_whole || is_excused(*id, group), Progress, "{id:?} is not whole: {group:?}");
         }
         self.check_mended(cluster)
     }

@@ -386,13 +386,18 @@ impl Trial {
         self.oracle.check_healed(&self.cluster)?;
         self.oracle.check_covered(&self.cluster)?;
         self.outlast_dead_members()?;
-        self.check_groups_are_whole()
+        self.check_groups_are_whole(|_| false)
     }
 
     /// A process whose join landed after its successor's first read is struck by nobody, and may be a
-    /// group's only keeper. The oracle bounds the time to its expulsion.
+    /// group's only keeper. Such a group has until that one's expulsion, and no other has more time.
     fn outlast_dead_members(&mut self) -> Verdict {
+        let limit = self.cluster.now + self.cluster.settings.expel_after;
         while self.cluster.log.view.members.keys().any(|node| !self.cluster.is_alive(*node)) {
+            ensure!(self.cluster.now < limit, SilentExpelled, "a dead node is still a member");
+            self.check_groups_are_whole(|group| {
+                !group.keepers.iter().any(|keeper| self.cluster.is_alive(*keeper))
+            })?;
             self.wait_for_calm(self.cluster.now)?;
         }
         Ok(())

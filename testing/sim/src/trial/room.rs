@@ -20,8 +20,10 @@ impl Trial {
         }
     }
 
-    pub(super) fn check_groups_are_whole(&self) -> Verdict {
-        self.oracle.check_groups_are_whole(&self.cluster, |id, group| self.fits_no_other(id, group))
+    pub(super) fn check_groups_are_whole(&self, has_time: impl Fn(&Group) -> bool) -> Verdict {
+        self.oracle.check_groups_are_whole(&self.cluster, |id, group| {
+            has_time(group) || group.newcomer.is_some() && self.fits_no_other(id, group)
+        })
     }
 
     /// A keeper confirms only bytes that it has, and is dropped only for a replacement. So if

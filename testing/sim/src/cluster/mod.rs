@@ -121,6 +121,8 @@ pub struct Cluster {
     pub reports_stalls: bool,
     /// How often a driver has said that it has no room. Unlike the daemon, it does at every try.
     pub refusals: u64,
+    /// How many of those each node has been told of.
+    pub refusals_heard: FxHashMap<NodeId, u64>,
     /// The values that it has said so of.
     pub refused: FxHashSet<ValueId>,
     pub word_of_damage: word_of_damage::WordOfDamage,
@@ -214,6 +216,7 @@ impl Cluster {
             waits_for_room: 0,
             reports_stalls: false,
             refusals: 0,
+            refusals_heard: FxHashMap::default(),
             refused: FxHashSet::default(),
             word_of_damage: Default::default(),
             trace: false,

@@ -142,6 +142,9 @@ impl Cluster {
                     }
                     read += length;
                     self.word_of_damage.on_frame(now, (from, connection.to), &frame);
+                    if let Some(moorings_protocol::Message::NoRoom(_)) = frame.message {
+                        *self.refusals_heard.entry(connection.to).or_default() += 1;
+                    }
                     let process = self.process(machine);
                     let peer = process.peers.entry(from).or_default();
                     if frame.received > peer.acknowledged {

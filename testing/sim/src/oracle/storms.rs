@@ -25,6 +25,7 @@ struct Look {
     at: Time,
     messages: u64,
     refusals: u64,
+    heard: u64,
 }
 
 impl Storms {
@@ -37,10 +38,11 @@ impl Storms {
             let Some(node) = host.node().map(|node| node.id()) else { continue };
             let (looks, messages) = (self.0.entry(node).or_default(), host.bookkeeping().messages);
             looks.retain(|look| look.at + SPAN >= now);
-            looks.push_back(Look { at: now, messages, refusals });
+            let heard = cluster.refusals_heard.get(&node).copied().unwrap_or(0);
+            looks.push_back(Look { at: now, messages, refusals, heard });
             let sent = messages - looks[0].messages;
-            // Each refusal is a message from one node, and may be acknowledged by another.
-            let most = allowed + refusals - looks[0].refusals;
+            // Each refusal is a message from one node, and may be acknowledged by another when it arrives.
+            let most = allowed + (refusals - looks[0].refusals).max(heard - looks[0].heard);
             ensure!(sent <= most, NoStorm, "{node} has sent {sent} messages in {SPAN:?}");
         }
         Ok(())

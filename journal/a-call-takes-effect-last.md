@@ -2,8 +2,8 @@
 
 **The problem.** Moorings promised that any interrupted call is undone. Python raises a signal's exception as a call returns, and throws the result away, so
 the promise needed a way to see how a call ends from inside it. That took a trace function, an audit hook on `find_class`, a C handler that held signals back,
-and a walk of tracebacks to tell a handler's exception from a body's. Bugs [317](bug-317-interrupted-after-an-inner-pickle.md) and
-[332](bug-332-signal-in-the-last-step.md) stayed open through four series of fixes, and every program paid, even for pickles with no handle in them.
+and a walk of tracebacks to tell a handler's exception from a body's. Bugs [317](bugs/317-interrupted-after-an-inner-pickle.md) and
+[332](bugs/332-signal-in-the-last-step.md) stayed open through four series of fixes, and every program paid, even for pickles with no handle in them.
 
 **The choice.** A call waits, encodes and decodes, looks for signals, and then has its one effect. A signal after that is the caller's, as with `socket.send`.
 Nothing is undone, so nothing has to be watched. With [the refusal of inner pickles](never-inside-bytes.md), it removed 2,300 lines from the extension and the package.

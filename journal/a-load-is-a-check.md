@@ -24,7 +24,7 @@ Its first allowance covered any fault on any host, and one of its own tests show
 
 ## Lost tickets
 
-Bytes that are lost look like bytes on their way ([bug 96](bug-096-node-dies-in-ticket-call.md), [bug 97](bug-097-failed-pickle-leaks.md)), so no rule can end just those. They are a limit, and not fixed.
+Bytes that are lost look like bytes on their way ([bug 96](bugs/096-node-dies-in-ticket-call.md), [bug 97](bugs/097-failed-pickle-leaks.md)), so no rule can end just those. They are a limit, and not fixed.
 `--ticket-ttl` gives open and addressed tickets a default deadline. It is off, since it also ends a ticket that is merely late, such as a task in a long queue. Reusable tickets end with their makers, and get none.
 
 ## The checks

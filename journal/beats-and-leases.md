@@ -1,8 +1,8 @@
 # Beats, leases and cluster time
 
 **The problem.** With a registry, every node read every lease each second and judged every other by its own clock. Each bug about time added a kind of lease (missed, lapsed, revoked) or an excuse,
-until `silence.rs` kept three counts for each peer and `membership.rs` had 791 lines. Four bugs were still open: [59](bug-059-stranded-worker-keeps-its-handles.md), [109](bug-109-pause-of-over-30-seconds.md),
-[863](bug-863-a-pause-that-begins-with-a-long-outage.md) and [1571](bug-1571-a-suspension-just-after-a-cut.md). All came from one lack: no clock that everybody shares, and that stands still when the job does.
+until `silence.rs` kept three counts for each peer and `membership.rs` had 791 lines. Four bugs were still open: [59](bugs/059-stranded-worker-keeps-its-handles.md), [109](bugs/109-pause-of-over-30-seconds.md),
+[863](bugs/863-a-pause-that-begins-with-a-long-outage.md) and [1571](bugs/1571-a-suspension-just-after-a-cut.md). All came from one lack: no clock that everybody shares, and that stands still when the job does.
 
 **The choice.** The leader appends a beat twice a second, with the renewals that it has heard and a cluster time. [The protocol](../docs/protocol.md#membership) has the rules. The old scenes were ported first, and these are their figures,
 with five real hosts, a real table and sequencer, steps of 25 ms and 20 phases of the beat:

@@ -657,11 +657,11 @@ We took it that one keeper was cut off, and that the other's answer missed its 2
 
 ## From seed 3,000,000 on, and two others
 
-**Twins that were none.** In seed 3000927 an owner kept opening twins of a short group. [Bug 14](bug-014-sizing-rule.md) has the mend.
+**Twins that were none.** In seed 3000927 an owner kept opening twins of a short group. [Bug 14](bugs/014-sizing-rule.md) has the mend.
 
-**A join that overtook a revocation.** Seed 4102 was the oracle's mistake, as [bug 59](bug-059-stranded-worker-keeps-its-handles.md) explains.
+**A join that overtook a revocation.** Seed 4102 was the oracle's mistake, as [bug 59](bugs/059-stranded-worker-keeps-its-handles.md) explains.
 
-**A late free.** Seed 2680 of `--ambush` found it, and it is mended. [Bug 35](bug-035-failed-load-spends-ticket.md) has the cause.
+**A late free.** Seed 2680 of `--ambush` found it, and it is mended. [Bug 35](bugs/035-failed-load-spends-ticket.md) has the cause.
 
 ## Two failures that we could not repeat
 

@@ -4,8 +4,8 @@
 
 A carried value used to stay in its host's store, and nodes moved it with each message. So a message could need room for thousands of values
 at once, and its sender's room was free only when they had all gone. Full hosts then waited for each other
-([530](bug-530-two-full-hosts-swap-messages.md), [840](bug-840-full-hosts-that-all-send-to-all.md), [1220](bug-1220-a-swap-that-ended-now-hangs.md)),
-and what was built against that broke the bound on memory ([941](bug-941-what-is-set-aside-has-no-bound.md), [1350](bug-1350-a-tiny-store-passes-its-bound.md)).
+([530](bugs/530-two-full-hosts-swap-messages.md), [840](bugs/840-full-hosts-that-all-send-to-all.md), [1220](bugs/1220-a-swap-that-ended-now-hangs.md)),
+and what was built against that broke the bound on memory ([941](bugs/941-what-is-set-aside-has-no-bound.md), [1350](bugs/1350-a-tiny-store-passes-its-bound.md)).
 Each fix had brought the next bug: enclosures, a plan for room, setting aside, vouching, a claim of precedence. [The first measurements](carrying.md) had not even shown that carrying was faster.
 
 ## The options
@@ -59,7 +59,7 @@ Two runs of three suggest a gain where all read, and the third none. These runs 
 - Only the first MiB that a worker fetches is carried. The rest stay listed, and depend on their keepers.
 - Carried values of over 32 KiB in all make a long body. That is lost with its sender's host until it has been pulled, as enclosures were only past 32 MiB.
 - A `send` of over 1 MiB of carried values, which the worker must have received or loaded, waits for backups as a put does.
-- Keepers no longer note the first id of a value that was put again, so `moorings why` on the id that its handles show finds nothing ([400](bug-400-why-calls-a-held-value-freed.md)).
-  It says so, and `moorings ls` gives that id as the new value's site. The search of all hosts went with that ([690](bug-690-many-whys-swamp-a-node.md)).
+- Keepers no longer note the first id of a value that was put again, so `moorings why` on the id that its handles show finds nothing ([400](bugs/400-why-calls-a-held-value-freed.md)).
+  It says so, and `moorings ls` gives that id as the new value's site. The search of all hosts went with that ([690](bugs/690-many-whys-swamp-a-node.md)).
 - The simulator's `--relics` brought a lost value's bytes back through a carried handle, which no node sees now. The rule that `ValueLost` is final stays, since an aimed put's bytes can come late.
   Traps in `traps/lost.rs` test it, but no seed is now required to catch `TakeBackLost`.

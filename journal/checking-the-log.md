@@ -34,7 +34,7 @@ On `8ad7be5e`, with the machine overloaded, 14 deaths gave 1.01 to 2.98 s, and 0
 
 Through three elections, a host that was paused for 29 s kept its workers, and one that was paused for 30.2 s lost them. The others expelled one that stayed away after 34.1 s, and 34.2 s on the later commit.
 
-After three voters of five had died, `recover` brought back every value with a live keeper, whether it came before or after the leases ran out. That scene found [bug 1900](bug-1900-puts-with-no-leader.md), and fails until that is mended.
+After three voters of five had died, `recover` brought back every value with a live keeper, whether it came before or after the leases ran out. That scene found [bug 1900](bugs/1900-puts-with-no-leader.md), and fails until that is mended.
 
 ## What it can't see
 

@@ -10,7 +10,7 @@ a cache in the class, so two sends of one member of an enumeration arrived unequ
 
 | option | result |
 | --- | --- |
-| More normal forms | 800 lines already, with 21 cases expected to fail. [Bug 1023](bug-1023-dask-and-a-notebooks-editions.md) shows that no rule can both keep versions apart and share classes with Dask. |
+| More normal forms | 800 lines already, with 21 cases expected to fail. [Bug 1023](bugs/1023-dask-and-a-notebooks-editions.md) shows that no rule can both keep versions apart and share classes with Dask. |
 | Plain cloudpickle and nothing else | Not built. A forked worker would get a second class that fails `isinstance`, and an instance that came home would rewind its class. Tests of both exist. |
 | cloudpickle's identity, with those two exceptions | Chosen. 454 lines, of which half match a script's own functions and classes. All 21 cases pass, and so does the enumeration on 3.14. |
 

@@ -63,13 +63,13 @@ This is the first check. The early free of bug 35, and bug 137, have been fixed 
 
 | bug | promises | what was seen |
 | --- | --- | --- |
-| [35](bug-035-failed-load-spends-ticket.md) | P3, P8, P21, P50, P53 | A `loads` raises `Expelled`, yet its open ticket is spent and the value freed. Once when a node was killed, and 18 times at once when a cut of 30 s healed just as the host was expelled. |
-| [20](bug-020-node-starts-on-an-old-registry.md) | P7, P75 | Spot: a node that restarts on an old registry while the others are paused raises `NotFound` for a confirmed checkpoint. Since `a36f743`, only if it has lost its own file too. |
-| [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) | P63 | 81 messages, in nine runs, went to a name's replaced holder while the sender's host or the registry was troubled. |
-| [140](bug-140-names-on-an-old-registry.md) | P43, P63 | New, and fixed since. On an emptied registry a live worker's name raised `PeerGone`, 44 times in three runs, and could be given to a second worker. Three runs after the fix had no such error. |
-| [96](bug-096-node-dies-in-ticket-call.md) | P5, P55 | Eight tickets that nobody had outlived their makers' nodes. At least three were addressed ones. |
-| [97](bug-097-failed-pickle-leaks.md) | P5 | A plain `pickle.dumps` that fails keeps its values, in the one run that tried it. |
-| [109](bug-109-pause-of-over-30-seconds.md) | P4, P60 | Spot: of six hosts that were paused with their workers for 30.3 s, five kept their handles. None did after 33.5 s. |
+| [35](bugs/035-failed-load-spends-ticket.md) | P3, P8, P21, P50, P53 | A `loads` raises `Expelled`, yet its open ticket is spent and the value freed. Once when a node was killed, and 18 times at once when a cut of 30 s healed just as the host was expelled. |
+| [20](bugs/020-node-starts-on-an-old-registry.md) | P7, P75 | Spot: a node that restarts on an old registry while the others are paused raises `NotFound` for a confirmed checkpoint. Since `a36f743`, only if it has lost its own file too. |
+| [137](bugs/137-sender-that-cannot-learn-of-a-take-over.md) | P63 | 81 messages, in nine runs, went to a name's replaced holder while the sender's host or the registry was troubled. |
+| [140](bugs/140-names-on-an-old-registry.md) | P43, P63 | New, and fixed since. On an emptied registry a live worker's name raised `PeerGone`, 44 times in three runs, and could be given to a second worker. Three runs after the fix had no such error. |
+| [96](bugs/096-node-dies-in-ticket-call.md) | P5, P55 | Eight tickets that nobody had outlived their makers' nodes. At least three were addressed ones. |
+| [97](bugs/097-failed-pickle-leaks.md) | P5 | A plain `pickle.dumps` that fails keeps its values, in the one run that tried it. |
+| [109](bugs/109-pause-of-over-30-seconds.md) | P4, P60 | Spot: of six hosts that were paused with their workers for 30.3 s, five kept their handles. None did after 33.5 s. |
 
 One alarm was the judge's own. After two hosts had died at once, it reported a lost value whose keepers lived. The handle had been carried and then saved again by an open ticket,
 and the listings show that copy on just those two hosts. The judge looks up only the first keepers, and has been left so.
@@ -81,7 +81,7 @@ The project's ruling is that only `flush` confirms a message, as [the reference]
 
 ## The repeat
 
-The check was repeated on `b15ffd1`, after the fixes of bugs [35](bug-035-failed-load-spends-ticket.md) and [137](bug-137-sender-that-cannot-learn-of-a-take-over.md), by someone who wrote none of the code. The judge was the same, but bug 137 was no longer allowed. No run was repeated or cut short.
+The check was repeated on `b15ffd1`, after the fixes of bugs [35](bugs/035-failed-load-spends-ticket.md) and [137](bugs/137-sender-that-cannot-learn-of-a-take-over.md), by someone who wrote none of the code. The judge was the same, but bug 137 was no longer allowed. No run was repeated or cut short.
 
 There were 23 runs, each on two cores of its own, with 4,406 s of load: 1.6 million calls, 271,000 puts, and 441 faults with 90 deaths of nodes. They were of the kinds above, but for the run of pickles that fail, so bug 97 was not tried.
 In two runs a worker was once scheduled late. All 26 spot checks of the usual set held, and the judge named each of the 25 spoilt records.
@@ -90,12 +90,12 @@ In two runs a worker was once scheduled late. All 26 spot checks of the usual se
 
 | bug | promises | what was seen |
 | --- | --- | --- |
-| [35](bug-035-failed-load-spends-ticket.md), the early free | P3, P8, P21, P50, P53 | Not seen. A load raised `Expelled` for 1,178 open tickets and pickles, and 1,095 of them were loaded later. No ticket in force raised `HandleExpired`. The script that first showed it passes. |
-| [137](bug-137-sender-that-cannot-learn-of-a-take-over.md) | P63 | Not seen. None of 48,926 messages to a contested name went to a replaced holder, allowing 1.5 s. |
-| [140](bug-140-names-on-an-old-registry.md) | P43, P63 | Not seen, and its script passes. The loss of just the moment of a claim was not tried. |
-| [96](bug-096-node-dies-in-ticket-call.md) | P5, P55 | 22 values, in seven runs, were kept by tickets that nobody had. For 20, the maker's node died during `dumps`. The other two are below. |
-| [20](bug-020-node-starts-on-an-old-registry.md) | P7, P75 | Spot: still `NotFound`, if the node has lost its own file too. With the file it held. |
-| [109](bug-109-pause-of-over-30-seconds.md) | P4, P60 | Spot: of six hosts that were paused with their workers for 30.3 s, three kept their handles. |
+| [35](bugs/035-failed-load-spends-ticket.md), the early free | P3, P8, P21, P50, P53 | Not seen. A load raised `Expelled` for 1,178 open tickets and pickles, and 1,095 of them were loaded later. No ticket in force raised `HandleExpired`. The script that first showed it passes. |
+| [137](bugs/137-sender-that-cannot-learn-of-a-take-over.md) | P63 | Not seen. None of 48,926 messages to a contested name went to a replaced holder, allowing 1.5 s. |
+| [140](bugs/140-names-on-an-old-registry.md) | P43, P63 | Not seen, and its script passes. The loss of just the moment of a claim was not tried. |
+| [96](bugs/096-node-dies-in-ticket-call.md) | P5, P55 | 22 values, in seven runs, were kept by tickets that nobody had. For 20, the maker's node died during `dumps`. The other two are below. |
+| [20](bugs/020-node-starts-on-an-old-registry.md) | P7, P75 | Spot: still `NotFound`, if the node has lost its own file too. With the file it held. |
+| [109](bugs/109-pause-of-over-30-seconds.md) | P4, P60 | Spot: of six hosts that were paused with their workers for 30.3 s, three kept their handles. |
 | [unflushed](#unflushed-messages) | P3, P40 | 570 messages ended with their senders' hosts, 456 of them in one partition of 31 s. None left a gap. |
 
 The judge reported two values as a new break of P5, and has been left so. One open ticket held both, from the call to the last listing 71 s later. Its maker's host was cut off 4 ms before `dumps` began,
@@ -126,7 +126,7 @@ Every node, worker and member of etcd was a process. No run was repeated. **No f
 The known cases were not run, and the runs did not aim at what the last fixes changed: firewalls, the races of a restore, Dask and a notebook's classes. Nor were there separate machines, a load near Tidewater's, load with the default 30 s, or `make audit`.
 Churn, fights, floods, sudden deaths, bystanders and runs of suspensions were not repeated, nor was load with damaged files or with plain pickles that fail. Where a verdict names those, it rests on earlier checks.
 The spot checks were also narrower than some verdicts say. They had no Fortran or notebook, no replayed or reordered traffic, no second user, no token for the page, no compaction, no shortage of memory, and no process that wakes beside its successor.
-The judge of the storms excuses no loss, since each death waits until `status` calls everything whole. But it asks no cause of `Timeout` or `Unavailable`, and lets an interrupted `publish` take effect, so it can't see bug [1400](bug-1400-a-refused-change-was-made.md). The judge of the load has the blind spots [of the first](#how-it-was-checked).
+The judge of the storms excuses no loss, since each death waits until `status` calls everything whole. But it asks no cause of `Timeout` or `Unavailable`, and lets an interrupted `publish` take effect, so it can't see bug [1400](bugs/1400-a-refused-change-was-made.md). The judge of the load has the blind spots [of the first](#how-it-was-checked).
 
 ### The check on `185ccbe0`
 
@@ -138,9 +138,9 @@ No fetch gave wrong bytes, no saved value was lost within the promises, and none
 | alarm | promises | cause |
 | --- | --- | --- |
 | 127 messages ended with their senders' hosts. None left a gap. | P3, P40 | They were [not flushed](#unflushed-messages). |
-| 8 values were kept by the ticket of a `dumps` that did not return. In the 7 that were traced, its process and node both died. | P5, P11, P55 | Bug [96](bug-096-node-dies-in-ticket-call.md). |
+| 8 values were kept by the ticket of a `dumps` that did not return. In the 7 that were traced, its process and node both died. | P5, P11, P55 | Bug [96](bugs/096-node-dies-in-ticket-call.md). |
 | 2 more were kept where only the worker was killed, within 5 ms of starting `dumps`. | P5, P11, P55 | That fits W19. The record can't tell it from a call that had returned. |
-| Outside the load, a `publish` that raised `Refused` or was interrupted had changed the name. | P74, P125 | Bug [1400](bug-1400-a-refused-change-was-made.md), which was new. Its `Refused` has been fixed. |
+| Outside the load, a `publish` that raised `Refused` or was interrupted had changed the name. | P74, P125 | Bug [1400](bugs/1400-a-refused-change-was-made.md), which was new. Its `Refused` has been fixed. |
 | 4 `publish` calls passed a timeout of 3 s with no fault, in one run. | none counted | Probably too few cores: a worker was 0.6 s late, and etcd logged slow requests. The same seed then held. |
 
 The project's own `make audit AUDIT=full` also held on `185ccbe0`, in both its runs, with 1,024 workers and about 3 million handles. It took 11 minutes on 32 cores.
@@ -167,9 +167,9 @@ No run was repeated, and no worker of the load was scheduled late. **No fetch ga
 | alarm | promises | cause |
 | --- | --- | --- |
 | 40 messages of the load, in 4 runs, and 42 of the floods, ended with their senders' hosts. None left a gap. | P3, P40 | They were [not flushed](#unflushed-messages). |
-| 3 values were kept by tickets of `dumps` calls whose process and node both died. | P5, P11, P55 | Bug [96](bug-096-node-dies-in-ticket-call.md). |
-| A node with a store of 32 MiB took 3.1 to 3.3 times that, in 3 runs of 3. These ran on `771165b`, a few commits earlier. | P37 | Bug [1350](bug-1350-a-tiny-store-passes-its-bound.md), which was new. |
-| The first script of bug [1000](bug-1000-a-publish-confirmed-one-copy.md) still ends in `ValueLost` in its case with no room. | none counted | Its `publish` now times out. A listing showed the old checkpoint's body on just the two hosts that die, and the third has no room to repair that group (W7). |
+| 3 values were kept by tickets of `dumps` calls whose process and node both died. | P5, P11, P55 | Bug [96](bugs/096-node-dies-in-ticket-call.md). |
+| A node with a store of 32 MiB took 3.1 to 3.3 times that, in 3 runs of 3. These ran on `771165b`, a few commits earlier. | P37 | Bug [1350](bugs/1350-a-tiny-store-passes-its-bound.md), which was new. |
+| The first script of bug [1000](bugs/1000-a-publish-confirmed-one-copy.md) still ends in `ValueLost` in its case with no room. | none counted | Its `publish` now times out. A listing showed the old checkpoint's body on just the two hosts that die, and the third has no room to repair that group (W7). |
 
 Of these two checks, only that on `76aa8d6` had load on two hosts, with full stores, with no room for a repair, with keepers that die in turn, with damaged files, beside a dead node's memory, or with plain pickles that fail.
 Neither had separate machines, a load near Tidewater's or a real shortage of memory, and neither aimed at the known races of a restore. No restore of the load was refused for a newcomer.
@@ -184,11 +184,11 @@ No fetch gave wrong bytes, and no value was lost unless `--copies` hosts died be
 | alarm | promises | cause |
 | --- | --- | --- |
 | 115 messages of the load, and 235 of the floods, ended with their senders' hosts. None left a gap. | P3, P40 | They were [not flushed](#unflushed-messages). |
-| 1 value was kept by a `dumps` that did not return, and 2 by a ticket whose loader's host was cut off and killed just after the load. | P5, P11, P50, P52, P55 | Bug [96](bug-096-node-dies-in-ticket-call.md). |
-| 68 values were kept, in the run that makes plain pickles fail. | P5 | Bug [97](bug-097-failed-pickle-leaks.md). For 4 the record can't tell that from bug 96. |
-| A checkpoint was confirmed between two deaths, and lost to the second. | P8, P50, P72, P120 | Bug [1000](bug-1000-a-publish-confirmed-one-copy.md), which was new. |
-| Puts failed on a host whose detours worked. | P12, P48 | Bug [1001](bug-1001-detours-shut-a-sound-host-off.md), which was new, and has been fixed. |
-| Five holders lost a name to take-overs that all raised. | none counted | Bug [921](bug-921-a-reader-costs-a-holder-its-name.md), or the loss of a quorum. The record can't tell which. |
+| 1 value was kept by a `dumps` that did not return, and 2 by a ticket whose loader's host was cut off and killed just after the load. | P5, P11, P50, P52, P55 | Bug [96](bugs/096-node-dies-in-ticket-call.md). |
+| 68 values were kept, in the run that makes plain pickles fail. | P5 | Bug [97](bugs/097-failed-pickle-leaks.md). For 4 the record can't tell that from bug 96. |
+| A checkpoint was confirmed between two deaths, and lost to the second. | P8, P50, P72, P120 | Bug [1000](bugs/1000-a-publish-confirmed-one-copy.md), which was new. |
+| Puts failed on a host whose detours worked. | P12, P48 | Bug [1001](bugs/1001-detours-shut-a-sound-host-off.md), which was new, and has been fixed. |
+| Five holders lost a name to take-overs that all raised. | none counted | Bug [921](bugs/921-a-reader-costs-a-holder-its-name.md), or the loss of a quorum. The record can't tell which. |
 | In one flood, values stayed until the receivers closed. | none counted | Probably the harness, which had not cancelled the tickets in lost messages. That record was not kept. With that mended, 17 clusters held. |
 
 16 earlier suspensions are not counted, since the harness took a poll's rightful `Timeout` for a failure.
@@ -209,8 +209,8 @@ No run was repeated, and no worker was scheduled late, though other scripts at t
 | alarm | promises | cause |
 | --- | --- | --- |
 | 19 messages, in 4 runs, ended with their senders' hosts. None left a gap. | P3, P40 | They were [not flushed](#unflushed-messages). |
-| 2 values were kept by the tickets of a `dumps` whose process and node both died. | P5, P11, P55 | Bug [96](bug-096-node-dies-in-ticket-call.md). |
-| 18 values were kept, in the run that makes plain pickles fail. | P5 | Bug [97](bug-097-failed-pickle-leaks.md). For one of them the record can't tell that from bug 96. |
+| 2 values were kept by the tickets of a `dumps` whose process and node both died. | P5, P11, P55 | Bug [96](bugs/096-node-dies-in-ticket-call.md). |
+| 18 values were kept, in the run that makes plain pickles fail. | P5 | Bug [97](bugs/097-failed-pickle-leaks.md). For one of them the record can't tell that from bug 96. |
 
 That is all that this check saw break. The known cases were not run, but for bug 893: their verdicts rest on the README, or on the reports of those who found them.
 Nor were the judge's own test, separate machines, or a load near Tidewater's. There was no time for load with the default 30 s, with random faults beside full stores, or with keepers that die in turn.
@@ -242,7 +242,7 @@ Other testers showed these on real processes. [The list of bugs](bug-list.md) an
 
 Another tester made 26 runs of load, with 947,726 calls, and 330 faults with 65 deaths of nodes. There were also 95 clusters of churn and 40 spot checks, and the judge named each of 19 spoilt records.
 Then 54 promises held, 52 were broken, of which 12 were seen to break, and 13 were narrowed. Other testers' finds on that commit named 16 of those that had held.
-No fetch gave wrong bytes, and no saved value was lost unless all its keepers died at once. It saw unflushed messages, bugs [96](bug-096-node-dies-in-ticket-call.md) and [97](bug-097-failed-pickle-leaks.md) and probably 620, and found bugs [800](bug-800-a-nodes-pause-spares-its-worker.md), [701](bug-701-a-closed-worker-drops-withdrawals.md) and [702](bug-702-an-exit-reopens-loads.md).
+No fetch gave wrong bytes, and no saved value was lost unless all its keepers died at once. It saw unflushed messages, bugs [96](bugs/096-node-dies-in-ticket-call.md) and [97](bugs/097-failed-pickle-leaks.md) and probably 620, and found bugs [800](bugs/800-a-nodes-pause-spares-its-worker.md), [701](bugs/701-a-closed-worker-drops-withdrawals.md) and [702](bugs/702-an-exit-reopens-loads.md).
 
 ### The check on `b3f7996`
 
@@ -263,9 +263,9 @@ The judge named 17 of 19 spoilt copies of one record. It missed the two for P4, 
 | --- | --- | --- |
 | 41 messages, in two runs, ended with their senders' hosts. None left a gap. | P3, P40 | They were [not flushed](#unflushed-messages). |
 | Two clusters of churn each left one open ticket that nobody had. Its maker's node had been killed, and its process lived on. | P5, P55 | Probably bug 620, which was new, and has been fixed since. |
-| The script of bug [400](bug-400-why-calls-a-held-value-freed.md) failed. | none | Its own mistake. `why` named the holder, but it looks for the handle's id in the `id` of `ls`, where the fix gives `first_id`. A copy that looks there passed. |
+| The script of bug [400](bugs/400-why-calls-a-held-value-freed.md) failed. | none | Its own mistake. `why` named the holder, but it looks for the handle's id in the `id` of `ls`, where the fix gives `first_id`. A copy that looks there passed. |
 
-**Bug 620** is a hole in the fix of bug [96](bug-096-node-dies-in-ticket-call.md). A node is killed while `dumps` waits for an owner that is briefly paused, and the process withdraws the ticket through another of its workers.
+**Bug 620** is a hole in the fix of bug [96](bugs/096-node-dies-in-ticket-call.md). A node is killed while `dumps` waits for an owner that is briefly paused, and the process withdraws the ticket through another of its workers.
 The owner reads that withdrawal before the dead node's request, and so keeps the ticket until `moorings cancel`. A script showed it in three runs of three, and in none of five trials in which the withdrawal came second.
 Both records of churn fit that, one with a paused host and one with a slow link, but they don't prove it.
 
@@ -275,39 +275,39 @@ The load met no crafted attack, slow disk, shortage of memory or signal that rai
 
 ### Found after `b3f7996`
 
-Testers who attacked the newest fixes showed these on real processes, and bugs [518](bug-518-a-restore-passes-over-a-changed-name.md) and [519](bug-519-a-sweep-closes-the-wrong-discard.md) are as recent. This check met none of them. [The README](../README.md#known-issues) says what is still open.
+Testers who attacked the newest fixes showed these on real processes, and bugs [518](bugs/518-a-restore-passes-over-a-changed-name.md) and [519](bugs/519-a-sweep-closes-the-wrong-discard.md) are as recent. This check met none of them. [The README](../README.md#known-issues) says what is still open.
 
 | bug | in the fix of | what happens on `b3f7996` |
 | --- | --- | --- |
-| 544 | [400](bug-400-why-calls-a-held-value-freed.md) | `why` calls a value freed, if it was saved again and its keepers are silent. |
-| 550 | [445](bug-445-a-late-claim.md) | Two take-overs are called off. The holder is refused, and never told. |
-| 551, 555 | [140](bug-140-names-on-an-old-registry.md) | A replaced worker publishes after a rollback, if the host that was told of the take-over has restarted, or new hosts made its quorum. |
-| 552 | [140](bug-140-names-on-an-old-registry.md) | A take-over that loses its quorum has the name for 10 s, and then raises. Meanwhile the holder is refused, and messages to the name are lost. |
-| 553 | [335](bug-335-restore-without-a-successor-that-left.md) | A restore that mends the view too leaves a damaged name out, until a second restore. |
-| 554 | [443](bug-443-a-respelled-registry.md) | A node founds a second cluster on an emptied registry whose old path no longer resolves. |
-| [556](bug-556-a-restore-misses-a-late-answer.md) | | A restore misses a view whose answer is on its way, and the stall goes on until a second restore. |
-| 560 | [421](bug-421-list-of-scalar-handles.md) | Pandas takes every handle for a scalar. |
-| 562 | [425](bug-425-dask-shuffle-leaves-tickets.md) | A node's restart frees the values in a Dask shuffle. |
-| 564 | [323](bug-323-dask-worker-dies-in-run.md) | A Dask worker with a contact address keeps what it returns from `run`. |
-| 565 | [430](bug-430-dask-void-result-hangs-its-dependents.md) | A passing error turns a Dask result into a lasting `LostHandle`. |
-| [600](bug-600-a-rollback-during-a-restore.md), [601](bug-601-a-name-comes-back-from-an-earlier-run.md) | [513](bug-513-a-failed-unpublish-strikes-later.md), [512](bug-512-late-news-displaces-an-edition.md) | A name that was unpublished is back after a restore, and raises `ValueLost`. |
-| 602 | [517](bug-517-a-backup-of-an-undone-commit.md) | A restore frees a confirmed edition for one that was undone, whose keepers have died. |
-| 603, 604 | [511](bug-511-an-older-edition-for-a-lost-one.md) | A restore gives an older edition in place of a lost one. |
-| 605 | [242](bug-242-restore-frees-a-republished-checkpoint.md) | Hosts that restart in turn, while the names are unsettled, forget an `unpublish`. |
-| 606 | [513](bug-513-a-failed-unpublish-strikes-later.md) | A host that joins makes the open part of that bug last longer. |
-| 630 | [481](bug-481-puts-starve-a-message.md) | Beside a message that waits for room, a fetch can wait 5 s again and again, or time out. |
+| 544 | [400](bugs/400-why-calls-a-held-value-freed.md) | `why` calls a value freed, if it was saved again and its keepers are silent. |
+| 550 | [445](bugs/445-a-late-claim.md) | Two take-overs are called off. The holder is refused, and never told. |
+| 551, 555 | [140](bugs/140-names-on-an-old-registry.md) | A replaced worker publishes after a rollback, if the host that was told of the take-over has restarted, or new hosts made its quorum. |
+| 552 | [140](bugs/140-names-on-an-old-registry.md) | A take-over that loses its quorum has the name for 10 s, and then raises. Meanwhile the holder is refused, and messages to the name are lost. |
+| 553 | [335](bugs/335-restore-without-a-successor-that-left.md) | A restore that mends the view too leaves a damaged name out, until a second restore. |
+| 554 | [443](bugs/443-a-respelled-registry.md) | A node founds a second cluster on an emptied registry whose old path no longer resolves. |
+| [556](bugs/556-a-restore-misses-a-late-answer.md) | | A restore misses a view whose answer is on its way, and the stall goes on until a second restore. |
+| 560 | [421](bugs/421-list-of-scalar-handles.md) | Pandas takes every handle for a scalar. |
+| 562 | [425](bugs/425-dask-shuffle-leaves-tickets.md) | A node's restart frees the values in a Dask shuffle. |
+| 564 | [323](bugs/323-dask-worker-dies-in-run.md) | A Dask worker with a contact address keeps what it returns from `run`. |
+| 565 | [430](bugs/430-dask-void-result-hangs-its-dependents.md) | A passing error turns a Dask result into a lasting `LostHandle`. |
+| [600](bugs/600-a-rollback-during-a-restore.md), [601](bugs/601-a-name-comes-back-from-an-earlier-run.md) | [513](bugs/513-a-failed-unpublish-strikes-later.md), [512](bugs/512-late-news-displaces-an-edition.md) | A name that was unpublished is back after a restore, and raises `ValueLost`. |
+| 602 | [517](bugs/517-a-backup-of-an-undone-commit.md) | A restore frees a confirmed edition for one that was undone, whose keepers have died. |
+| 603, 604 | [511](bugs/511-an-older-edition-for-a-lost-one.md) | A restore gives an older edition in place of a lost one. |
+| 605 | [242](bugs/242-restore-frees-a-republished-checkpoint.md) | Hosts that restart in turn, while the names are unsettled, forget an `unpublish`. |
+| 606 | [513](bugs/513-a-failed-unpublish-strikes-later.md) | A host that joins makes the open part of that bug last longer. |
+| 630 | [481](bugs/481-puts-starve-a-message.md) | Beside a message that waits for room, a fetch can wait 5 s again and again, or time out. |
 
 ### The check on `5aaf425`
 
 Another tester made 28 runs of load, with 946,000 calls, and 337 faults with 64 deaths of nodes. There were also 173 clusters of churn and 40 spot checks, and the judge named each of 19 spoilt records.
 Then 54 promises held, 52 were broken, of which 14 were seen to break, and 13 were narrowed. No fetch gave wrong bytes, and the load lost no saved value unless two hosts died at once.
-It saw unflushed messages and bug [96](bug-096-node-dies-in-ticket-call.md), and found bugs [400](bug-400-why-calls-a-held-value-freed.md), [401](bug-401-valuelost-is-taken-back-after-an-expulsion.md), [402](bug-402-publish-confirms-a-value-lost-on-disk.md) and [403](bug-403-a-slow-keeper-as-its-own-newcomer.md).
+It saw unflushed messages and bug [96](bugs/096-node-dies-in-ticket-call.md), and found bugs [400](bugs/400-why-calls-a-held-value-freed.md), [401](bugs/401-valuelost-is-taken-back-after-an-expulsion.md), [402](bugs/402-publish-confirms-a-value-lost-on-disk.md) and [403](bugs/403-a-slow-keeper-as-its-own-newcomer.md).
 
 ### The check on `39e0266`
 
 It had 17 runs of load, with 667,000 calls, and 176 faults with 39 deaths of nodes, beside 14 clusters of churn and 31 spot checks.
 Then 56 promises held, 47 were broken, of which 8 were seen to break, 13 were narrowed and 3 were not checked. No fetch gave wrong bytes, and no saved value was lost unless all its keepers died at once.
-It saw unflushed messages and bugs [54](bug-054-a-lost-checkpoint-was-not-counted.md), [96](bug-096-node-dies-in-ticket-call.md) and [228](bug-228-second-pickling-leaks.md), and found bug [365](bug-365-a-new-hosts-worker-is-called-gone.md), once under load. The judge raised [its old false alarm](#what-broke) for two values.
+It saw unflushed messages and bugs [54](bugs/054-a-lost-checkpoint-was-not-counted.md), [96](bugs/096-node-dies-in-ticket-call.md) and [228](bugs/228-second-pickling-leaks.md), and found bug [365](bugs/365-a-new-hosts-worker-is-called-gone.md), once under load. The judge raised [its old false alarm](#what-broke) for two values.
 
 ### An earlier check of the same kind
 
@@ -316,10 +316,10 @@ Then 47 promises held, 69 were broken or narrowed, of which 22 were seen to brea
 
 | bug | what was seen | now |
 | --- | --- | --- |
-| [200](bug-200-late-retirement.md) | Confirmed values were wiped after a drain was undone, with no death. | fixed |
-| [201](bug-201-replaced-worker-is-never-told.md) | A replaced worker kept its name, and could overwrite a checkpoint. | fixed |
-| [202](bug-202-signal-in-the-wrapper-of-dumps.md) | A signal in `dumps` left a ticket for good. | fixed |
-| [203](bug-203-half-arrived-message.md) | A message that had half arrived stopped every fetch on a nearly full host. | partly open |
+| [200](bugs/200-late-retirement.md) | Confirmed values were wiped after a drain was undone, with no death. | fixed |
+| [201](bugs/201-replaced-worker-is-never-told.md) | A replaced worker kept its name, and could overwrite a checkpoint. | fixed |
+| [202](bugs/202-signal-in-the-wrapper-of-dumps.md) | A signal in `dumps` left a ticket for good. | fixed |
+| [203](bugs/203-half-arrived-message.md) | A message that had half arrived stopped every fetch on a nearly full host. | partly open |
 
 Its churn also once found an open ticket that nobody had, with no death. About 1,000 aimed tries did not bring that back, nor did the check of `39e0266`, and it is unexplained.
 

@@ -1,7 +1,7 @@
 # A handle never silently passes for its elements
 
 **The problem.** NumPy takes a handle for its array, so programs come to treat it as one. But `handle == -999` was plain `False`, and
-`np.nanmean(np.where(handle == -999, np.nan, handle))` of `[10., -999., 20.]` gave -323 and not 15. A handle to `False` was true ([bug 856](bug-856-a-handle-to-a-numpy-scalar-is-true.md)).
+`np.nanmean(np.where(handle == -999, np.nan, handle))` of `[10., -999., 20.]` gave -323 and not 15. A handle to `False` was true ([bug 856](bugs/856-a-handle-to-a-numpy-scalar-is-true.md)).
 
 | option | result |
 | --- | --- |
@@ -21,6 +21,6 @@ A scalar is stored as a pickle, so its description gains a mark of one byte. `bo
 Also, PyO3 derives `!=` from the truth of `==`, which raises for an array, so the handle answers both itself.
 
 **What is left.** Both are NumPy's own, and `tests/test_numpy.py` shows each with an object that is no handle. An array of text stores any object as it prints.
-`array_equal` says False of whatever it can't make an array of ([bug 1552](bug-1552-array-equal-hides-other-errors.md)). For a list of handles to scalars it now raises,
+`array_equal` says False of whatever it can't make an array of ([bug 1552](bugs/1552-array-equal-hides-other-errors.md)). For a list of handles to scalars it now raises,
 which came free: NumPy keeps each handle as an element, and compares that with a number.
-A list of handles to arrays of no dimensions still raises NumPy's error for numbers and times ([bug 421](bug-421-list-of-scalar-handles.md)).
+A list of handles to arrays of no dimensions still raises NumPy's error for numbers and times ([bug 421](bugs/421-list-of-scalar-handles.md)).

@@ -2,7 +2,7 @@
 
 **The problem.** An object may pickle a handle for itself, in `__getstate__`. The outer pickler then sees only bytes. Moorings promised to hold such a handle anyway, so it gave each a
 mark and a ticket, and searched every later pickle for marks, through zlib, gzip, bzip2, xz and base 64. That cost 2.5 s for each GiB of compressed data, and stopped event loops
-([bug 853](bug-853-the-search-stops-the-loop.md)). An encoding of the object's own defeated it, so a container could silently fail to hold a value ([bug 58](bug-058-handle-in-an-inner-pickle.md)).
+([bug 853](bugs/853-the-search-stops-the-loop.md)). An encoding of the object's own defeated it, so a container could silently fail to hold a value ([bug 58](bugs/058-handle-in-an-inner-pickle.md)).
 Nine rows of the known issues came from it.
 
 | option | verdict |

@@ -17,7 +17,7 @@ Under each promise is its latest verdict, by a tester that wrote none of the sto
 ## The brief, as written
 
 - **P1.** A put is saved once the owner and one backup host acknowledge it. It survives the loss of either.
-  - **Broken** on `29b41d7a` in a known case, by bug [912](bug-912-two-walled-hosts.md): a copy behind a firewall counts, though others may not reach it. Otherwise it held in the audit on `8ad7be5e`.
+  - **Broken** on `29b41d7a` in a known case, by bug [912](bugs/912-two-walled-hosts.md): a copy behind a firewall counts, though others may not reach it. Otherwise it held in the audit on `8ad7be5e`.
 - **P2.** A fetch through a handle returns exactly the bytes that were written, or an explicit error. It never returns other, partial or freed data.
   - **Held** in the audit on `8ad7be5e`. Damage to a host's own memory was not tried, and is outside what the documents promise.
 - **P3.** No value is freed while a live, unexpelled worker holds a handle to it, or while a message carrying that handle is still in flight.
@@ -42,7 +42,7 @@ Under each promise is its latest verdict, by a tester that wrote none of the sto
 ## Everywhere
 
 - **P12.** An error or an expulsion needs a cause. One that no fault explains breaks the promises. [promises, brief]
-  - **Broken** on `29b41d7a` by bug [1900](bug-1900-puts-with-no-leader.md), which the scenes show, and in known cases by bug [155](bug-155-sixty-nodes-on-four-cores-congest.md). No other error lacked a cause, but for [waits on an overloaded machine](#what-the-judges-objected-to).
+  - **Broken** on `29b41d7a` by bug [1900](bugs/1900-puts-with-no-leader.md), which the scenes show, and in known cases by bug [155](bugs/155-sixty-nodes-on-four-cores-congest.md). No other error lacked a cause, but for [waits on an overloaded machine](#what-the-judges-objected-to).
 - **P13.** Every error derives from `moorings.Error`, and says what happened and what to do. [api]
   - **Held** in the audit on `8ad7be5e`. The wording of messages was not judged.
 - **P14.** If a node's process dies, its workers are expelled: their calls raise `Expelled`, and they can connect again. [promises, api]
@@ -67,11 +67,11 @@ Under each promise is its latest verdict, by a tester that wrote none of the sto
 ## Saving
 
 - **P20.** `put`, a future of `put_async` and `seal` return only once `--copies` hosts have every byte. The value then survives any `--copies` − 1 deaths at once. [promises, api, cluster]
-  - **Broken** on `29b41d7a` in a known case, by bug [912](bug-912-two-walled-hosts.md): a copy behind a firewall counts, though others may not reach it. Otherwise it held in the audit on `8ad7be5e`.
+  - **Broken** on `29b41d7a` in a known case, by bug [912](bugs/912-two-walled-hosts.md): a copy behind a firewall counts, though others may not reach it. Otherwise it held in the audit on `8ad7be5e`.
 - **P21.** No cut, pause or expulsion loses a value or an open ticket, however long it lasts and however many hosts it hits. [promises]
   - **Held** in the audit on `8ad7be5e`.
 - **P22.** When a keeper falls silent, fetches move to another, and puts go round it if `--copies` hosts answer. After about 2 s its values are copied to a new keeper, so two hosts can die 10 s apart if the first's data can be copied in 5 s. [promises]
-  - **Broken** on `29b41d7a` in a known case, by bug [912](bug-912-two-walled-hosts.md): a copy behind a firewall counts, though others may not reach it. Otherwise it held in the audit on `8ad7be5e`.
+  - **Broken** on `29b41d7a` in a known case, by bug [912](bugs/912-two-walled-hosts.md): a copy behind a firewall counts, though others may not reach it. Otherwise it held in the audit on `8ad7be5e`.
 - **P23.** After `moorings drain` has returned, that host can stop and nothing is lost. While it drains, its puts raise `NotSaved`. [promises, cluster]
   - **Held** in the audit on `29b41d7a` and in a spot check on `29b41d7a`.
 - **P24.** With all of a value's keepers silent, a fetch raises `Timeout` or `Unavailable`; with all expelled, `Unavailable` at once; and it works again when one is back. [promises]
@@ -187,9 +187,9 @@ Under each promise is its latest verdict, by a tester that wrote none of the sto
 - **P60.** A host that is paused or cut off for 30 s is expelled with its workers, and one that is paused for 29 s or cut off for 27 s is not, even through elections. The others expel it within 33 s, or 37 s if the leader changes. So it is for one that reaches only the log. Its node joins again by itself. [promises, cluster]
   - **Held** in the scenes on `8ad7be5e`. Cuts of 27 to 30 s were not tried.
 - **P61.** A job that is suspended together with its nodes loses nothing, however long, and no call fails for it. Together means within 26 s in all. [promises, cluster]
-  - **Broken** on `29b41d7a` in a known case, by bug [1572](bug-1572-a-short-fetch-after-a-suspension.md). Otherwise it held in the scenes on `8ad7be5e`.
+  - **Broken** on `29b41d7a` in a known case, by bug [1572](bugs/1572-a-short-fetch-after-a-suspension.md). Otherwise it held in the scenes on `8ad7be5e`.
 - **P62.** A node that is restarted on the same machine and port, with no reboot, replaces its old self at once, and starts empty. [promises, api]
-  - **Broken** on `29b41d7a` in a known case, by bug [155](bug-155-sixty-nodes-on-four-cores-congest.md), in its time. Otherwise it held in the scenes on `8ad7be5e`.
+  - **Broken** on `29b41d7a` in a known case, by bug [155](bugs/155-sixty-nodes-on-four-cores-congest.md), in its time. Otherwise it held in the scenes on `8ad7be5e`.
 - **P63.** A worker's name belongs to one live worker at a time. With `replace=True` senders switch within a second, and the old holder keeps its handles. [api]
   - **Held** in the audit on `8ad7be5e`.
 - **P64.** `watch` completes only when that worker has left or been expelled: at once if its process ends, and after 30 s if it or its host falls silent. [api]
@@ -200,15 +200,15 @@ Under each promise is its latest verdict, by a tester that wrote none of the sto
 ## Memory
 
 - **P66.** Reclaimed means as the operating system counts it, on every host that had a copy. Only 16 MB stays for good, beside `--reserve` and the one local copy of an array that a program keeps. [promises, brief]
-  - **Broken** on `29b41d7a` in a known case, by bug [94](bug-094-a-killed-nodes-memory.md). Otherwise it held in the audit on `8ad7be5e`.
+  - **Broken** on `29b41d7a` in a known case, by bug [94](bugs/094-a-killed-nodes-memory.md). Otherwise it held in the audit on `8ad7be5e`.
 - **P67.** Values that a silent host owns, backs up or may hold are freed within 15 s of its return or expulsion. Every other value is freed on time. A host that was away frees its own copies within 15 s of its return. [promises, brief]
   - **Held** in the audit on `8ad7be5e`.
 - **P68.** `close`, a normal exit, a crash, garbage collection and the end of `with` all let go as `drop` does. [api, start]
   - **Held** in a spot check on `29b41d7a`.
 - **P69.** A worker that is paused until it is expelled keeps only its arrays and drafts, and loses the room of its unfinished calls. [limits]
-  - **Broken** on `29b41d7a` in a known case, by bug [94](bug-094-a-killed-nodes-memory.md). Otherwise it was not checked.
+  - **Broken** on `29b41d7a` in a known case, by bug [94](bugs/094-a-killed-nodes-memory.md). Otherwise it was not checked.
 - **P70.** If a node is killed, its workers free its memory around the arrays that they keep. [limits]
-  - **Broken** on `29b41d7a` in a known case, by bug [94](bug-094-a-killed-nodes-memory.md). Otherwise it was not checked.
+  - **Broken** on `29b41d7a` in a known case, by bug [94](bugs/094-a-killed-nodes-memory.md). Otherwise it was not checked.
 - **P71.** `moorings ls` shows every held value that is not carried, as long as one keeper answers, and none that is past its 15 s. `moorings why` names every holder, and `stats()` counts each value once. [promises, watching]
   - **Held** in the scenes on `ebdde04a` and in a spot check on `29b41d7a`. Later, on the overloaded machine, some listings left out values that were still there.
 - **P118.** Freed pages go back at once when the host or its cgroup is short of memory, and `--reserve` never goes back. [cluster]
@@ -236,7 +236,7 @@ Under each promise is its latest verdict, by a tester that wrote none of the sto
 ## The log
 
 - **P78.** While the log has no leader, nothing is lost and nobody is expelled. Puts, fetches, messages and tickets go on for 30 s, and then every call waits. [cluster]
-  - **Broken** on `29b41d7a` by bug [1900](bug-1900-puts-with-no-leader.md), which the scenes show: a put can't go round three dead backups. Nothing was lost.
+  - **Broken** on `29b41d7a` by bug [1900](bugs/1900-puts-with-no-leader.md), which the scenes show: a put can't go round three dead backups. Nothing was lost.
 - **P79.** No host that still answers is expelled while the leader hears fewer than half of the nodes. [promises]
   - **Held** in the check on `29b41d7a`.
 - **P144.** With five voters, calls about names work again within 3 s of the leader's death. One that needs that host's copies may also wait as in P56. [requirements]
@@ -261,7 +261,7 @@ Under each promise is its latest verdict, by a tester that wrote none of the sto
 - **P102.** Hosts can join at any time, and a restart brings a drained host back. [cluster]
   - **Held** in the audit on `8ad7be5e`.
 - **P103.** A capped link, lost packets or a starved node need no action to keep the other hosts going. The slow host keeps what it has. [cluster]
-  - **Broken** on `29b41d7a` in a known case, by bug [912](bug-912-two-walled-hosts.md): a copy behind a firewall counts, though others may not reach it. Otherwise it held in the audit on `ebdde04a`.
+  - **Broken** on `29b41d7a` in a known case, by bug [912](bugs/912-two-walled-hosts.md): a copy behind a firewall counts, though others may not reach it. Otherwise it held in the audit on `ebdde04a`.
 - **P104.** `moorings run` passes signals on, and its nodes stay up while the command deals with them. If a node's process ends, the others carry on, and are told that it is dead. [cluster]
   - **Not checked.**
 - **P115.** `status`, `stats()` and the metrics count the values that are short of a backup, unavailable or lost, and name absent keepers, broken pairs and slow hosts. [watching]
@@ -271,7 +271,7 @@ Under each promise is its latest verdict, by a tester that wrote none of the sto
 - **P121.** An operator's command that has failed or was interrupted is not carried out later, unless it says that its outcome is unknown. [cluster]
   - **Held** in a spot check on `29b41d7a`. Only a refused `expel --dead` was tried.
 - **P122.** A host that can't be dialled, or can't dial, is warned of within about 9 s. Its copies move, no put or drain relies on it, its own puts raise `NotSaved`, and it is used again once that is mended. [cluster]
-  - **Broken** on `29b41d7a` in a known case, by bug [912](bug-912-two-walled-hosts.md). Otherwise it was not checked.
+  - **Broken** on `29b41d7a` in a known case, by bug [912](bugs/912-two-walled-hosts.md). Otherwise it was not checked.
 - **P123.** A drain that is refused is undone. Any other lasts, even through an expulsion, until the node is restarted. [cluster]
   - **Held** in a spot check on `29b41d7a`. An expulsion was not tried.
 - **P124.** A process that wakes to find a new node at its address exits, and harms nothing. [cluster]
@@ -317,7 +317,7 @@ Under each promise is its latest verdict, by a tester that wrote none of the sto
 - **P109.** Lambdas, and a notebook's functions and classes, travel with their definitions and the handles in them. Running a cell again stops the clusters that it started before. [notebooks]
   - **Held** in a spot check on `29b41d7a`. That was not in a notebook.
 - **P110.** C and Fortran store the elements that they are given, even of a section with gaps, and share messages, tickets and names with Python. [c-and-fortran]
-  - **Broken** on `29b41d7a` in a known case, by bugs [30](bug-030-fortran-argument-forms.md) and [429](bug-429-fortran-forms.md) and [1424](bug-1424-an-empty-fortran-expression.md). Otherwise it was not checked.
+  - **Broken** on `29b41d7a` in a known case, by bugs [30](bugs/030-fortran-argument-forms.md) and [429](bugs/429-fortran-forms.md) and [1424](bugs/1424-an-empty-fortran-expression.md). Otherwise it was not checked.
 - **P111.** With `moorings.dask`, a task's arguments live until Dask forgets the task, and its result until Dask releases it. A handle that could not be passed on never gives another value's bytes. [dask]
   - **Not checked.**
 - **P112.** With `moorings.mpi`, a message keeps its values until it is received or its receiver is gone. A send to a rank that has gone raises `PeerGone`. [mpi]
@@ -385,7 +385,7 @@ Not run: the full load, separate machines, `--poll`, and anything that came afte
 | runs | objection | cause |
 | --- | --- | --- |
 | Rolling restarts, before `0010f76a` | 140 failed fetches and loads with one arbiter, and 463 with five voters | Bug 1701, since fixed. Both runs were clean on `f6fc6688`. |
-| `voters-lost`, each time | Puts fail while the log has no leader. | [Bug 1900](bug-1900-puts-with-no-leader.md) |
+| `voters-lost`, each time | Puts fail while the log has no leader. | [Bug 1900](bugs/1900-puts-with-no-leader.md) |
 | `full-hosts` on `0010f76a` | 35 waits, of up to 10 s | Probably overload. The machine's load was about 100, and the median put took 0.8 s with no host's fault, but under 0.02 s during a later cut. That record has no figure for starvation. The run on `f6fc6688` was clean. |
 | Eight runs on `8ad7be5e`, and seven on `29b41d7a` | Calls took 5 to 14 s, or timed out. In three runs, listings left out values, none of which was lost. | Overload, at a load of 150 to 1,700 on 32 cores. Three separate clusters were late in the same 14 s. In the scenes that we traced, nodes mostly waited for a core in a fifth to all of the seconds before each objection. **These runs are not clean, and show nothing about times.** Once the machine was quiet, we ran the check, `arbiter-restarts` and `leaders-killed` once more on `29b41d7a`, unchanged, and all three were clean. |
 | Three scenes and the check on `29b41d7a` | They ended early, with no whole verdict. | The same overload. In the scenes, `status` named no leader for 5 s. In the check, a drain took 24 s, so its node was restarted while the old one still had the port. |

@@ -244,7 +244,7 @@ The 600 hosts with faults also passed on `fe862d5`, with `--seed 1 --values 1000
 
 ## The campaign after the fixes
 
-Each row begins at `--first 3000000`, which makes 20,500 runs. They were made on `cbf0a79`, and again with the mend below and the new checks of [bug 59](bug-059-stranded-worker-keeps-its-handles.md) and [bug 108](bug-108-most-hosts-dead.md).
+Each row begins at `--first 3000000`, which makes 20,500 runs. They were made on `cbf0a79`, and again with the mend below and the new checks of [bug 59](bugs/059-stranded-worker-keeps-its-handles.md) and [bug 108](bugs/108-most-hosts-dead.md).
 
 | options | seeds | failed on `cbf0a79` | failed afterwards |
 | --- | --- | --- | --- |
@@ -259,8 +259,8 @@ Each row begins at `--first 3000000`, which makes 20,500 runs. They were made on
 | `--laggards --aimed --ambush --actions 1500` | 1,000 | none | none |
 | `--laggards` | 500 | none | none |
 
-Seed 3000927 opened [twins of a short group](bug-014-sizing-rule.md) again and again, which is mended.
-Outside the campaign, seed 2680 of `--ambush` failed by [a late free](bug-035-failed-load-spends-ticket.md), since mended.
+Seed 3000927 opened [twins of a short group](bugs/014-sizing-rule.md) again and again, which is mended.
+Outside the campaign, seed 2680 of `--ambush` failed by [a late free](bugs/035-failed-load-spends-ticket.md), since mended.
 
 ## Forty thousand more
 
@@ -275,7 +275,7 @@ The second ran with that of bug 329 too, before and after `2c4edb4`.
 | 4100000 | `--laggards --aimed --ambush --actions 1500` | 4100378 | passes |
 | 4100000 | `--aimed --tight --actions 1500` | 4100301 | **fails** |
 
-None lost a value or gave a wrong answer. The four that now pass revoked the lease of a paused host that had been stranded earlier, which is [mended](bug-059-stranded-worker-keeps-its-handles.md).
+None lost a value or gave a wrong answer. The four that now pass revoked the lease of a paused host that had been stranded earlier, which is [mended](bugs/059-stranded-worker-keeps-its-handles.md).
 The other two are the oracle's mistakes, as a second reader found from their replays. The oracle has not been changed, so they still fail.
 
 - In 4000942, a tangle cut a host off from four of seven members for 30 s, and the three that answered the revoker all doubted it. So it was stranded, in the view that the revoker had.

@@ -4,21 +4,21 @@ What was suspected and not shown, and what became of it.
 
 ## With three copies, a keeper may be replaced by one whose spilled copy is bad
 
-True, and with two copies too: [bug 270](bug-270-newcomers-old-spilled-copy.md), which was shown on real processes. A newcomer that found such damage while it filled was also promoted, which went with [bug 9](bug-009-read-errors.md).
-The other doubt on [that page](unreadable-copies.md), that a mended copy could be given up, was true as well: [bug 271](bug-271-mended-copy-given-up.md).
+True, and with two copies too: [bug 270](bugs/270-newcomers-old-spilled-copy.md), which was shown on real processes. A newcomer that found such damage while it filled was also promoted, which went with [bug 9](bugs/009-read-errors.md).
+The other doubt on [that page](unreadable-copies.md), that a mended copy could be given up, was true as well: [bug 271](bugs/271-mended-copy-given-up.md).
 
 ## rustix's raw `mmap` passes by the hooks that end RDMA registrations
 
-True: [bug 260](bug-260-rdma-registrations-outlive-their-pages.md). A listener on UCX's hooks heard nothing when a draft was sealed or dropped. Nor did it for a fetched array, which is never unmapped at all.
+True: [bug 260](bugs/260-rdma-registrations-outlive-their-pages.md). A listener on UCX's hooks heard nothing when a draft was sealed or dropped. Nor did it for a fetched array, which is never unmapped at all.
 There was no RDMA card on which to see a stale page sent.
 
 ## A message of many carried values may starve under a steady stream of puts
 
-True: [bug 481](bug-481-puts-starve-a-message.md).
+True: [bug 481](bugs/481-puts-starve-a-message.md).
 
 ## One open ticket was left over in a run of random faults with no death
 
-Pauses alone could leave one: [bug 480](bug-480-a-withdrawal-is-forgotten.md). There is no record of that run, so we can't tell whether this was its cause.
+Pauses alone could leave one: [bug 480](bugs/480-a-withdrawal-is-forgotten.md). There is no record of that run, so we can't tell whether this was its cause.
 
 ## `gather(send, flush)` can let the flush overtake a send that has not returned
 
@@ -34,35 +34,35 @@ The file's other cases passed there, and with 28 loops on four cores. The first 
 
 ## A `publish` may be confirmed while the owner is finding out whether a value is lost
 
-True: [bug 790](bug-790-a-publish-during-an-inquiry.md).
+True: [bug 790](bugs/790-a-publish-during-an-inquiry.md).
 
 ## `status` may miss a value that several backups lack
 
-True: [bug 792](bug-792-status-misses-what-every-backup-lacks.md).
+True: [bug 792](bugs/792-status-misses-what-every-backup-lacks.md).
 
 ## A read-only spill disk may count as room
 
-True: [bug 793](bug-793-a-read-only-disk-counted-as-room.md).
+True: [bug 793](bugs/793-a-read-only-disk-counted-as-room.md).
 
 ## Spill files may use up a node's descriptors
 
-True: [bug 794](bug-794-a-descriptor-for-each-spill-file.md).
+True: [bug 794](bugs/794-a-descriptor-for-each-spill-file.md).
 
 ## A lossy newcomer that is promoted while it lacks a value may never be replaced
 
-True: [bug 795](bug-795-a-lossy-backup-is-never-replaced.md).
+True: [bug 795](bugs/795-a-lossy-backup-is-never-replaced.md).
 
 ## A fork at the limit on mappings aborted its parent once
 
-True: [bug 261](bug-261-fork-at-the-limit-on-mappings.md). It happened every time with 20,000 arrays and no mapping to spare, because the heap can't grow there.
+True: [bug 261](bugs/261-fork-at-the-limit-on-mappings.md). It happened every time with 20,000 arrays and no mapping to spare, because the heap can't grow there.
 
 ## `expel --dead` may never ask an absent host whether it lives
 
-True: questions went only to members. It was mended with [bug 7](bug-007-cut-off-host-calls-others-dead.md), and the host's address is now dialled. `test_an_absent_host_that_answers_cannot_be_called_dead` shows it on real processes.
+True: questions went only to members. It was mended with [bug 7](bugs/007-cut-off-host-calls-others-dead.md), and the host's address is now dialled. `test_an_absent_host_that_answers_cannot_be_called_dead` shows it on real processes.
 
 ## Closing a worker in the middle of ticket calls left a few open tickets
 
-True of `dumps`, and not of `loads`: [bug 180](bug-180-closed-in-dumps.md), which is mended. `test_a_worker_that_is_closed_in_dumps_leaves_no_ticket_but_those_it_gave` shows it.
+True of `dumps`, and not of `loads`: [bug 180](bugs/180-closed-in-dumps.md), which is mended. `test_a_worker_that_is_closed_in_dumps_leaves_no_ticket_but_those_it_gave` shows it.
 
 ## `lookup` and `watch` outlast their `timeout` beside a paused node
 
@@ -77,20 +77,20 @@ A restart of the node in the middle spends nothing, as `test_a_pickle_whose_node
 
 ## `send(timeout=0)` with 6,000 handles in inner pickles raises `Timeout` on a healthy cluster
 
-It does, and that is no bug. Each such handle needs its tickets confirmed, which took about 1 ms on a busy machine, and a call must end by its timeout, or [a second](bug-433-inner-pickle-ignores-the-timeout.md).
-It raised after 1.2 s and had sent nothing. With no timeout it took 4.4 s. The 914 tickets that it had made stayed, as those of [any send that fails](bug-228-second-pickling-leaks.md) do.
+It does, and that is no bug. Each such handle needs its tickets confirmed, which took about 1 ms on a busy machine, and a call must end by its timeout, or [a second](bugs/433-inner-pickle-ignores-the-timeout.md).
+It raised after 1.2 s and had sent nothing. With no timeout it took 4.4 s. The 914 tickets that it had made stayed, as those of [any send that fails](bugs/228-second-pickling-leaks.md) do.
 
 ## A name that is given back unanswered stays with a worker that was told it had lost it
 
-True, and mended with [bug 445](bug-445-a-late-claim.md). `test_a_name_is_free_once_it_is_given_back_unanswered_and_its_holder_told` shows it on real processes.
+True, and mended with [bug 445](bugs/445-a-late-claim.md). `test_a_name_is_free_once_it_is_given_back_unanswered_and_its_holder_told` shows it on real processes.
 
 ## Three hosts, of which one has been expelled, count as two for a take-over
 
-True: [bug 801](bug-801-an-absent-host-is-not-counted.md).
+True: [bug 801](bugs/801-an-absent-host-is-not-counted.md).
 
 ## A worker whose node is stopped for part of its pause may not be expelled
 
-True: [bug 800](bug-800-a-nodes-pause-spares-its-worker.md).
+True: [bug 800](bugs/800-a-nodes-pause-spares-its-worker.md).
 
 ## A restart leads to bug 350, and a quorum counts ended nodes as agreeing
 
@@ -111,19 +111,19 @@ They do, and that is no bug. The scheduler holds them as any worker holds its ha
 
 ## A passing error makes a lasting `LostHandle`
 
-True of a queue's item ([bug 780](bug-780-a-passing-fault-loses-a-queues-item.md)), a spilled result ([781](bug-781-a-spilled-result-loses-its-handle.md)), a result's receiver ([782](bug-782-a-result-is-copied-to-a-host-whose-node-is-away.md)) and a task's exception ([783](bug-783-a-handle-in-a-tasks-exception.md)). The value that once stayed stored afterwards was probably [bug 788](bug-788-a-dropped-carried-handle-stays-saved.md).
+True of a queue's item ([bug 780](bugs/780-a-passing-fault-loses-a-queues-item.md)), a spilled result ([781](bugs/781-a-spilled-result-loses-its-handle.md)), a result's receiver ([782](bugs/782-a-result-is-copied-to-a-host-whose-node-is-away.md)) and a task's exception ([783](bugs/783-a-handle-in-a-tasks-exception.md)). The value that once stayed stored afterwards was probably [bug 788](bugs/788-a-dropped-carried-handle-stays-saved.md).
 
 ## Four doubts about the Python client
 
-Each was true: `mpi4py.futures` ([bug 784](bug-784-mpi4py-futures-results.md)), `fetch_many` of a stand-in ([785](bug-785-stand-ins-are-not-taken-for-handles.md)), a swapped long double ([786](bug-786-swapped-arrays-in-messages.md)), and the thread of each `aio.Worker(worker)` ([787](bug-787-an-asyncio-wrapper-keeps-a-thread.md)).
+Each was true: `mpi4py.futures` ([bug 784](bugs/784-mpi4py-futures-results.md)), `fetch_many` of a stand-in ([785](bugs/785-stand-ins-are-not-taken-for-handles.md)), a swapped long double ([786](bugs/786-swapped-arrays-in-messages.md)), and the thread of each `aio.Worker(worker)` ([787](bugs/787-an-asyncio-wrapper-keeps-a-thread.md)).
 
 ## A refused restore may have removed records, two may remove each other's, and the sweep may skip a newcomer's view
 
-All true: bugs [1060](bug-1060-a-refused-restore-has-removed-records.md), [1061](bug-1061-two-restores-over-a-rival-view.md) and [1062](bug-1062-a-sweep-skips-a-newcomers-view.md).
+All true: bugs [1060](bugs/1060-a-refused-restore-has-removed-records.md), [1061](bugs/1061-two-restores-over-a-rival-view.md) and [1062](bugs/1062-a-sweep-skips-a-newcomers-view.md).
 
 ## An interrupted `restore --without` may make a later one ignore an `unpublish`
 
-True: [bug 1063](bug-1063-an-interrupted-restore-vouches.md).
+True: [bug 1063](bugs/1063-an-interrupted-restore-vouches.md).
 
 ## In seed 100842 a newcomer whose copy has just gone bad replaces a good keeper
 
@@ -159,7 +159,7 @@ the owner had planned the step behind a renewal of its lease, heard `Lacks`, and
 Testers had no time for these. Each comes from reading, unless it says otherwise.
 
 - A forged entry of the annals would stop a node from copying older ones. No fault was injected while a restore files them.
-- Several late calls about one name, each landing during another pass of a restore, could outlast the four passes of [bug 518](bug-518-a-restore-passes-over-a-changed-name.md).
+- Several late calls about one name, each landing during another pass of a restore, could outlast the four passes of [bug 518](bugs/518-a-restore-passes-over-a-changed-name.md).
 - A restore may make a member adopt a lost view from a newcomer while another writes one. An etcd that is split by `--force-new-cluster` was not tried.
 - A damaged name that a restore leaves out, because a host has just joined, may never be told to its worker.
 - A sweep may skip a confirmation if a discard's id is used again meanwhile. A restore that sees a ticket half saved may note only some of its groups.
@@ -179,6 +179,6 @@ Testers had no time for these. Each comes from reading, unless it says otherwise
 - Seen once: `joblib.Memory` on a handle left its value stored, and so did a failed shuffle in memory, 3 s later. A DataFrame's `convert-string` probably turns a column of handles into text.
 - Two Dask clusters on two Moorings clusters in one process may share one worker. The fix of bug 1022 does not cover a Dask worker with a `data` mapping of its own.
 - Seen once: `test_an_absent_host_that_answers_cannot_be_called_dead` failed, and its output was not kept. It then passed 175 times on a crowded core.
-- Half-written aimed puts may hold turns further down a line, as in [bug 106](bug-106-waiting-threads-take-the-gil.md).
+- Half-written aimed puts may hold turns further down a line, as in [bug 106](bugs/106-waiting-threads-take-the-gil.md).
 
-The simulator never empties or restores the registry, undoes a drain or suspends a whole job, and its oracle would not catch the chain of cuts in [bug 345](bug-345-ended-stranding-shortens-the-next.md).
+The simulator never empties or restores the registry, undoes a drain or suspends a whole job, and its oracle would not catch the chain of cuts in [bug 345](bugs/345-ended-stranding-shortens-the-next.md).

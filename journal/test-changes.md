@@ -578,14 +578,14 @@ A second tester checked that change, and ran it. Both old cases remain, with the
 
 ## A failed disk is no proof of loss
 
-The case `[every block]` of `test_a_last_copy_that_never_reads_keeps_no_other_value_from_its_backup` was the expected failure of [bug 9](bug-009-read-errors.md). It shared the demand of `[one block]` that the unreadable value raise `ValueLost` while its host lives.
+The case `[every block]` of `test_a_last_copy_that_never_reads_keeps_no_other_value_from_its_backup` was the expected failure of [bug 9](bugs/009-read-errors.md). It shared the demand of `[one block]` that the unreadable value raise `ValueLost` while its host lives.
 That would be wrong: the disk may come back, as `test_a_long_outage_of_the_whole_disk_is_not_taken_for_a_bad_block` shows. `test_nor_does_a_last_keepers_whole_disk` replaces the case. It gives the backup the same 15 s, with three unreadable values in place of one, and a hung disk too.
 It demands `Unavailable` meanwhile, `ValueLost` once that host is dead, and every value if the disk recovers first. The case `[one block]` is as it was.
 
 A tester checked this. The old demand contradicts that test, and the new one keeps the limit, the death of the owner and the check of the sound value. It is as strict.
 The same tester checked the excuse for a load that is taken back, in the model's `rest.rs` (bug 35). It only gained a condition, so it is stricter.
 
-A group may now have more keepers than `copies` ([bug 280](bug-280-failed-disk-beside-an-absent-keeper.md)), so the view no longer asserts otherwise. The simulator's `check_is_no_shorter` lets such a group fall to `copies`, and is as it was for any other.
+A group may now have more keepers than `copies` ([bug 280](bugs/280-failed-disk-beside-an-absent-keeper.md)), so the view no longer asserts otherwise. The simulator's `check_is_no_shorter` lets such a group fall to `copies`, and is as it was for any other.
 It still demands exactly `copies` at rest.
 A second reader agrees: for a group of up to `copies` the check is the same, and a larger one still can't fall below that but by deaths. The check at rest counts only keepers that stay, so with the view's bound gone nothing would notice a draining one that was kept as a surplus.
 The simulator never stalls a pull, so only a damaged copy can give it a keeper too many. The tests of bugs 280 and 327 cover the rest.
@@ -596,7 +596,7 @@ The simulator's oracle took it for a fault if a node ended its membership before
 which it knows from the faults that it caused. Promise 4 demands that expulsion.
 That took a node which was paused before it heard of its join for one that had ended, and then failed seed 228 of `--damage` for a sound group. It now applies only to a node that has run, so it excuses less. A second reader agrees: the change only adds a condition to the excuse.
 
-A tester found that too lenient. It also excused a node that had been suspended with all the others, or whose lease had been missed before its pause ([bug 300](bug-300-suspension-after-a-cut.md)).
+A tester found that too lenient. It also excused a node that had been suspended with all the others, or whose lease had been missed before its pause ([bug 300](bugs/300-suspension-after-a-cut.md)).
 The oracle now demands as well that a peer has marked the lease as missed since the pause began. The simulator pauses machines one at a time, so the suspension of a whole job is left to the other tests.
 Another tester finds that stricter than before: it only adds a condition to an excuse, and the mark is taken from the registry's own writes.
 
@@ -609,7 +609,7 @@ Another tester finds that stricter than before: it only adds a condition to an e
 The test of that name in `tests/test_old_registry.py` demands the same of real nodes, and that the edition is served once the hosts are back.
 
 A tester finds the second as strict: it fails if the older edition is served, and now on real nodes. The first is not as strict by itself. A host that may not join can't vote, give out ids or misread a ticket, and the five calls cover none of that.
-So the tester added two expected failures, which [bug 20](bug-020-node-starts-on-an-old-registry.md) names. The old case also went on to a restore and a lookup on the new host, which the new one does not.
+So the tester added two expected failures, which [bug 20](bugs/020-node-starts-on-an-old-registry.md) names. The old case also went on to a restore and a lookup on the new host, which the new one does not.
 
 ## MPI, Dask and Fortran (bugs 227, 275 and 239)
 
@@ -679,17 +679,17 @@ so its first aim is excused even if it knew of the cut in another way. Both bear
 
 ## Waiting for the commit of an `unpublish`
 
-`test_an_unpublish_that_straddles_a_restore_is_made` knew that the commit had been made because the record was shorter. Since the fix of [bug 242](bug-242-restore-frees-a-republished-checkpoint.md) it is not.
+`test_an_unpublish_that_straddles_a_restore_is_made` knew that the commit had been made because the record was shorter. Since the fix of [bug 242](bugs/242-restore-frees-a-republished-checkpoint.md) it is not.
 The test now counts the writes to that key, and so waits for the same moment. Its faults and demands are as they were.
 
-The tests of [bugs 370](bug-370-a-seen-removal-is-undone.md) and [380](bug-380-second-try-returns-false.md) waited for that commit with a `lookup`. A removal that was looked up is no longer undone, so they would never reach the second try that they test.
+The tests of [bugs 370](bugs/370-a-seen-removal-is-undone.md) and [380](bugs/380-second-try-returns-false.md) waited for that commit with a `lookup`. A removal that was looked up is no longer undone, so they would never reach the second try that they test.
 They now count the writes too. `test_a_removal_that_was_seen_outlives_a_restore` then looks, in each of three ways.
 
 A tester who did not write it checked the change to `test_an_unpublish_that_straddles_a_restore_is_made`. The fifth write is the removal's commit, and the wait demands exactly that count, so it can't pass at a later moment. The faults and demands are the same, and it passes. No flawed build was run against it.
 
 ## A take-over on a host that is cut off (bug 140)
 
-Four tests made a take-over on one host of three that was cut off from both others, and needed it to return. That is the cause of [bug 140](bug-140-names-on-an-old-registry.md): nobody else knows of it, so no rule can fence the old worker after a rollback.
+Four tests made a take-over on one host of three that was cut off from both others, and needed it to return. That is the cause of [bug 140](bugs/140-names-on-an-old-registry.md): nobody else knows of it, so no rule can fence the old worker after a rollback.
 Three of them used it only to keep a host from hearing of a take-over. They now do that with a quorum, and their demands and limits are as they were.
 
 - In `test_senders_follow_a_name_to_a_host_that_they_cannot_hear` and `test_a_take_over_is_not_missed_because_its_host_was_expelled_before_it_could_tell`, the sender's host is cut off during the take-over, and the successor's from then on. The sender still never gets the announcement.
@@ -702,7 +702,7 @@ None failed without the second check for a quorum, after the swap. `test_a_holde
 ## One restore beside a repair (bug 337)
 
 `test_a_lost_take_over_takes_no_old_worker_for_its_successor` pauses a host, which began repairs, and then empties the registry. In one run of five, a node then saw two views with one number, and the cluster stalled again after the restore.
-b62cfcf gave it `--copies 1`, so that no view was being written then. That was wrong: it changed the workload of a fault test, and hid [bug 556](bug-556-a-restore-misses-a-late-answer.md).
+b62cfcf gave it `--copies 1`, so that no view was being written then. That was wrong: it changed the workload of a fault test, and hid [bug 556](bugs/556-a-restore-misses-a-late-answer.md).
 The bug is fixed, and the test is as it first was. It had failed 15 runs of 30 on four busy cores, and now passed 30 of 30.
 
 ## A send to a program that had yet to connect
@@ -720,7 +720,7 @@ A tester read both oracles. With nobody being drained, they need a view of one m
 
 ## A name that is given back
 
-`test_a_take_over_that_gives_up_as_a_member_leaves_takes_nothing` waited for the name's record to be the same to the byte. It [must now differ](bug-445-a-late-claim.md), by a nonce, so the test waits for it to name the same worker.
+`test_a_take_over_that_gives_up_as_a_member_leaves_takes_nothing` waited for the name's record to be the same to the byte. It [must now differ](bugs/445-a-late-claim.md), by a nonce, so the test waits for it to name the same worker.
 The `publish` that follows still needs its seal to be good. Nothing else has changed.
 A tester finds it as strict, by reading.
 
@@ -728,7 +728,7 @@ A tester read the change, and ran the test. It still needs the same worker's id,
 
 ## A backup that goes during `dumps`
 
-The oracles of the model and the simulator allow [the new reason `BackupGone`](bug-542-a-waiting-dumps-is-confirmed-by-a-lone-host.md) for an open ticket, exactly where they allow `NoBackup`.
+The oracles of the model and the simulator allow [the new reason `BackupGone`](bugs/542-a-waiting-dumps-is-confirmed-by-a-lone-host.md) for an open ticket, exactly where they allow `NoBackup`.
 
 A tester read the change. `BackupGone` is allowed under the same condition as `NoBackup`, and the node raises it under a narrower one. No wrong answer is excused, but an error is allowed where a success was needed, which is the fix's cost. It was not run for this.
 
@@ -741,7 +741,7 @@ A tester read the change, and ran the test. It adds a wait for the same fact in 
 
 ## A cached pickle that has expired
 
-`test_a_cached_pickle_whose_value_has_gone_is_not_put` demanded that a put refuse any object with an expired inner pickle. That [refused sound objects](bug-058-handle-in-an-inner-pickle.md), which only keep an old state.
+`test_a_cached_pickle_whose_value_has_gone_is_not_put` demanded that a put refuse any object with an expired inner pickle. That [refused sound objects](bugs/058-handle-in-an-inner-pickle.md), which only keep an old state.
 `test_a_cached_pickle_whose_copy_of_a_carried_value_has_gone_is_not_put` demands the same error where the program still has the handle. `test_an_old_pickle_of_a_dropped_handle_is_put_as_any_bytes_are` has the old case, and demands `HandleExpired` of the load.
 
 A tester ran the new tests with and without the mend. The old demand was too wide: bytes that hold an expired pickle may be put, and the load still raises. But the pair is **not as strict**. The old test's object, which has a dropped handle and gives its cached pickle as its whole state, is no longer put at all: the second test puts only its bytes. Such a put is now confirmed, and can't be fetched. And the first test has only the very handle that was pickled. With one that was loaded from the pickle, or copied, the program has the handle and the put is confirmed all the same (bug 582). That case needs a test.
@@ -772,11 +772,11 @@ Two expected failures demanded opposite answers of one call: false for `flags[0]
 
 ## A shuffle's tickets (bug 425)
 
-The fix [was undone](bug-425-dask-shuffle-leaves-tickets.md), so the `cancelled` and `killed` cases of `test_a_shuffle_holds_its_handles_and_leaves_nothing` are now `test_an_abandoned_shuffle_leaves_nothing`. They demand the same, and only the leak is expected.
+The fix [was undone](bugs/425-dask-shuffle-leaves-tickets.md), so the `cancelled` and `killed` cases of `test_a_shuffle_holds_its_handles_and_leaves_nothing` are now `test_an_abandoned_shuffle_leaves_nothing`. They demand the same, and only the leak is expected.
 
 ## Lists of single numbers (bug 421)
 
-Part of the fix [was undone](bug-421-list-of-scalar-handles.md), so the four cases of `test_a_list_of_handles_to_single_elements_is_their_data` with integers and reals are expected to raise. For a long double, the next test demands `TypeError` in place of `Refused`.
+Part of the fix [was undone](bugs/421-list-of-scalar-handles.md), so the four cases of `test_a_list_of_handles_to_single_elements_is_their_data` with integers and reals are expected to raise. For a long double, the next test demands `TypeError` in place of `Refused`.
 
 ## The simulator's oracle for rollbacks (`testing/sim/tests/rollbacks.rs`)
 
@@ -798,7 +798,7 @@ That node now publishes another name first, as in the tests beside it, and it fa
 
 ## A retry that waited for its value to go
 
-`test_an_unpickler_with_its_own_table_has_not_spent_the_tickets_of_those_inside_it` waited for an empty store between the interrupted load and the retry. With [bug 317](bug-317-interrupted-after-an-inner-pickle.md) mended, the ticket would hold its value, and that wait would fail.
+`test_an_unpickler_with_its_own_table_has_not_spent_the_tickets_of_those_inside_it` waited for an empty store between the interrupted load and the retry. With [bug 317](bugs/317-interrupted-after-an-inner-pickle.md) mended, the ticket would hold its value, and that wait would fail.
 It now waits as the test beside it does, fetches the value after the retry, and then demands an empty store. Both cases still fail as expected, and pass with an unpickler whose `find_class` calls its base's.
 
 ## A task's exception (bug 783)
@@ -808,24 +808,24 @@ The test now lets the fault last for 3 s after the task has raised, demands that
 
 ## The simulator's oracle and withheld copies
 
-The fix of [bug 543](bug-543-a-repair-throws-away-the-last-bytes.md) has a keeper withhold a copy that it used to discard. The oracle took any bytes on a keeper for a copy that it could give, so seeds 100155 and 100559 of `--damage --ambush --actions 1500` failed.
+The fix of [bug 543](bugs/543-a-repair-throws-away-the-last-bytes.md) has a keeper withhold a copy that it used to discard. The oracle took any bytes on a keeper for a copy that it could give, so seeds 100155 and 100559 of `--damage --ambush --actions 1500` failed.
 It now judges the withholding exactly as it judged that discard. The later discard must still not take bytes that a worker carries. The simulator's pulls get nothing from such a copy.
 A second reader found that `check_is_kept` and `check_mended` still counted a withheld copy as present. They now count it as none until it is served again, and both seeds are kept. Seeds seldom serve a copy again, so they don't test that.
 
 ## The simulator's oracle and stalled repairs
 
-With `--slow`, a keeper may lack a value whose repair has stalled there ([bug 403](bug-403-a-slow-keeper-as-its-own-newcomer.md)). A second reader found that excuse too wide: an owner that replaced a living keeper with a newcomer that lacked values passed 1,000 seeds.
+With `--slow`, a keeper may lack a value whose repair has stalled there ([bug 403](bugs/403-a-slow-keeper-as-its-own-newcomer.md)). A second reader found that excuse too wide: an owner that replaced a living keeper with a newcomer that lacked values passed 1,000 seeds.
 Now no view may leave a held value with fewer copies on living keepers than it had good ones, up to `copies`. That catches the same fault in 10 of 200 seeds of `--slow --ambush --actions 1000`.
 A newcomer that once had the value counts though it has just died or been called dead, since its owner can't know (seed 48, with `--damage`).
 
 ## A holder that is refused
 
-`test_a_holder_that_is_refused_is_told_and_is_not_given_the_name_back` demanded `Refused` of a holder whose rival had already given up. That cost a sound worker its name, which is [bug 861](bug-861-an-old-name-record.md).
+`test_a_holder_that_is_refused_is_told_and_is_not_given_the_name_back` demanded `Refused` of a holder whose rival had already given up. That cost a sound worker its name, which is [bug 861](bugs/861-an-old-name-record.md).
 In that case `test_a_holder_that_publishes_keeps_its_name_through_a_take_over_that_was_given_up` now demands that the `publish` succeeds. The old test makes all its demands while the rival is still trying, beside 60 other names, and allows 5 s for the name to be freed.
 
 ## Swaps of over 32 MiB (bug 530)
 
-The second fix [was undone](bug-841-set-aside-values-and-fetches-add-up.md), so the case of `test_two_hosts_swap_messages_that_nearly_fill_them` with stores of 80 MiB is expected to fail again, as it was before.
+The second fix [was undone](bugs/841-set-aside-values-and-fetches-add-up.md), so the case of `test_two_hosts_swap_messages_that_nearly_fill_them` with stores of 80 MiB is expected to fail again, as it was before.
 `test_three_hosts_pass_such_messages_round` came with that fix and went with it. A test of five hosts that all send to all is expected to fail in its place.
 
 ## A fetched copy that a repair has no room for (bug 842)
@@ -835,7 +835,7 @@ The drivers of the protocol's tests and of the simulator end a pull on `Withhold
 
 ## An array of one element that had to be true
 
-A fix of [bug 856](bug-856-a-handle-to-a-numpy-scalar-is-true.md) gave two elements to the cases `np.zeros(1)` and `np.ma.zeros(1)` of `test_any_other_handle_is_true_and_prints_as_a_handle_without_a_fetch`. A tester found that the test had not been wrong. The fix was undone, and the test is as it was.
+A fix of [bug 856](bugs/856-a-handle-to-a-numpy-scalar-is-true.md) gave two elements to the cases `np.zeros(1)` and `np.ma.zeros(1)` of `test_any_other_handle_is_true_and_prints_as_a_handle_without_a_fetch`. A tester found that the test had not been wrong. The fix was undone, and the test is as it was.
 The four false cases of `test_a_handle_to_a_numpy_scalar_or_one_element_sets_a_flag_as_that_does`, which came with the fix, are expected to fail.
 
 ## Second readings of those
@@ -903,7 +903,7 @@ So did the audit's `full-hosts` at a tenth of the full load, where the 9.5 s was
 
 ## A cut with a way round (bug 912)
 
-`test_a_cut_with_a_way_round_shuts_nobody_off` demanded that every far host log a detour in an idle cluster. Only the search for walls made each of them dial, and [that is undone](bug-912-two-walled-hosts.md).
+`test_a_cut_with_a_way_round_shuts_nobody_off` demanded that every far host log a detour in an idle cluster. Only the search for walls made each of them dial, and [that is undone](bugs/912-two-walled-hosts.md).
 It now demands that each far host fetch values from across the cut. Its timing, and its demand that nobody be shut off, are as they were.
 
 ## Second readings of the changes for bugs 2, 747, 864, 914, 951, 960 to 963, 980 and 1090
@@ -937,18 +937,18 @@ The bridges of `tests/network.py` and `tests/test_detours.py` now have fixed add
 
 ## Keepers that joined together
 
-Since the fix of [bug 1540](bug-1540-a-keeper-retreats-onto-a-rival.md) they don't retreat. `so_do_two_that_joined_together` and `test_so_do_two_come_back_whose_workers_have_saved_values_since` make the same demands in the same time, and are expected to fail, under bug 1150.
+Since the fix of [bug 1540](bugs/1540-a-keeper-retreats-onto-a-rival.md) they don't retreat. `so_do_two_that_joined_together` and `test_so_do_two_come_back_whose_workers_have_saved_values_since` make the same demands in the same time, and are expected to fail, under bug 1150.
 A new test runs the second with one keeper. A second reader found the set-up, times and demands the same. The Rust test now stops at its first failing case, so a later case is no longer run.
 
 ## A result's copy
 
-The deep copy that mended [bug 1425](bug-1425-a-result-ends-with-the-users-worker.md) for objects is undone. The case `in_an_object` of `test_a_result_outlives_the_worker_that_put_it` makes the same demands, and is expected to fail. A second reader found its body unchanged, and the mark strict and narrow.
+The deep copy that mended [bug 1425](bugs/1425-a-result-ends-with-the-users-worker.md) for objects is undone. The case `in_an_object` of `test_a_result_outlives_the_worker_that_put_it` makes the same demands, and is expected to fail. A second reader found its body unchanged, and the mark strict and narrow.
 
 ## Masked arrays in cloudpickle's copies
 
-The fix of [bug 1590](bug-1590-a-settled-fill-value.md) undid a digest. `test_cloudpickles_copy_serves_though_it_has_a_masked_array` and `test_cloudpickles_enumeration_serves_though_it_uses_a_masked_array` are unchanged, and are now expected to fail, under bugs 1533 and 1534. A second reader found both bodies unchanged and the marks strict, though they accept any `AssertionError`.
+The fix of [bug 1590](bugs/1590-a-settled-fill-value.md) undid a digest. `test_cloudpickles_copy_serves_though_it_has_a_masked_array` and `test_cloudpickles_enumeration_serves_though_it_uses_a_masked_array` are unchanged, and are now expected to fail, under bugs 1533 and 1534. A second reader found both bodies unchanged and the marks strict, though they accept any `AssertionError`.
 
 ## A repair beside a queue of fetches
 
-The case `loss` of `test_a_repair_moves_on_though_its_owner_has_a_queue_of_fetches` failed now and then, because of [bug 1642](bug-1642-a-slow-sender-is-no-slow-backup.md). Its set-up is kept unchanged, as the case `loss_beside_slow_senders`.
+The case `loss` of `test_a_repair_moves_on_though_its_owner_has_a_queue_of_fetches` failed now and then, because of [bug 1642](bugs/1642-a-slow-sender-is-no-slow-backup.md). Its set-up is kept unchanged, as the case `loss_beside_slow_senders`.
 `loss` now shows bug 1562 alone: every host's way to the owner is capped alike, and only full packets queue. The limit, load, rate, loss and demands are the same. A tester wrote it, and saw it fail in three runs of three on programs without the fix of 1562. A second reader has compared the two.

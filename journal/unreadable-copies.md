@@ -12,7 +12,7 @@ Without an answer, a fetch waits for ever, and a newcomer never has everything, 
 | **The owner asks its followers, and keeps a record without bytes** | Chosen. Five messages. The others were only reasoned about. |
 
 [The protocol](../docs/protocol.md#a-copy-that-cant-be-read) has the rules. The one trick is that a follower which answers "me too" throws away
-whatever is in flight and pulls only from the owner. Its answer then can't go stale in that epoch while the owner still lacks the value. Several followers are asked twice, since one may have left the epoch ([bug 271](bug-271-mended-copy-given-up.md)).
+whatever is in flight and pulls only from the owner. Its answer then can't go stale in that epoch while the owner still lacks the value. Several followers are asked twice, since one may have left the epoch ([bug 271](bugs/271-mended-copy-given-up.md)).
 
 ## What the simulator found
 
@@ -35,7 +35,7 @@ Only with `--damage` does the simulated driver report a source that lacks a valu
 
 ## What is left
 
-- Nothing reads a spilled copy in the background, so damage stays hidden until it is needed. But a newcomer confirms no old copy on its disk ([bug 270](bug-270-newcomers-old-spilled-copy.md)).
+- Nothing reads a spilled copy in the background, so damage stays hidden until it is needed. But a newcomer confirms no old copy on its disk ([bug 270](bugs/270-newcomers-old-spilled-copy.md)).
 - The model checks have no damage. Only the simulator, `crates/protocol/tests/unreadable.rs` and the tests on real processes do.
 
 ## Twenty seconds for room

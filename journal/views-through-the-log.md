@@ -7,7 +7,7 @@ a member that pooled their requests. With a leader, requests are pooled anyway. 
 | --- | --- | --- | --- |
 | a member's changes | open another group, or drain a host whose drain was undone | Void it if the view has moved: owners race again. One fixed batch in flight: a withdrawn order can't be taken out. | Its number is one past the last that the table has settled, and its content is whatever is wanted now. One request of each number counts. |
 | a join | bring back a host that has said goodbye | Remember every store that has left, for good. | It has the count of departures that its sender saw, and is void if that has moved. Joins don't void each other. |
-| `expel`, `expel --dead` | strike a host that is back ([bug 6](bug-006-failed-expel-strikes-later.md)) | A deadline, which needs clocks that agree. | It names the last beat that its sender saw, and is void after a gap. The death is appended on a fresh repeat, after 2 s of quiet. |
+| `expel`, `expel --dead` | strike a host that is back ([bug 6](bugs/006-failed-expel-strikes-later.md)) | A deadline, which needs clocks that agree. | It names the last beat that its sender saw, and is void after a gap. The death is appended on a fresh repeat, after 2 s of quiet. |
 
 The design had the table ignore a death if a beat had heard that node since. That can't happen: the leader appends only when it has applied all before, and no later beat gets in front. So the rule is not there.
 What is left of bug 6 is an entry that is committed late, and the command then says that its outcome is unknown.
@@ -24,5 +24,5 @@ And an expelled host waited to reach members that had died, since nothing showed
 
 ## Two stores at one address
 
-A join used to strike any store at its address, and a vigil, witnesses and tries of absent keepers guessed whether that was safe ([bug 864](bug-864-a-namesake-strikes-a-host-that-answers.md)). Holding the same port of the same boot is proof, and nothing else is.
+A join used to strike any store at its address, and a vigil, witnesses and tries of absent keepers guessed whether that was safe ([bug 864](bugs/864-a-namesake-strikes-a-host-that-answers.md)). Holding the same port of the same boot is proof, and nothing else is.
 So the rest is deleted, and a namesake simply joins beside the other. The price is that after a reboot the old store is absent until `expel --dead`, or until its groups are repaired.

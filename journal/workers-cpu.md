@@ -54,7 +54,7 @@ Each is against the one before it, in two sets of 42 to 52 µs. **Under about 0.
 
 The full load was not run on these.
 
-**The brand.** [Bug 150](bug-150-reused-descriptor-numbers.md) asks that we never write to a number that the program has closed and used again. All eventfds have one inode, so the socket stood witness.
+**The brand.** [Bug 150](bugs/150-reused-descriptor-numbers.md) asks that we never write to a number that the program has closed and used again. All eventfds have one inode, so the socket stood witness.
 Now the doorbell's `F_SETSIG` is a signal that the C library keeps for itself, and one `F_GETSIG` tells it from any file of the program's, even if only that number was closed.
 All of a node's workers share the setting, so one that changed it on purpose would silence the rest. It could do that already, by filling the counter.
 

@@ -86,7 +86,7 @@ enum Command {
         host: String,
         // Gains an end to every wait for that host; the time saved was not measured. Off, since it
         // gives up the host's copies for good. Turn it on only when its node is known to have
-        // ended. See journal/bug-007-cut-off-host-calls-others-dead.md.
+        // ended. See journal/bugs/007-cut-off-host-calls-others-dead.md.
         /// Say that its node has ended, so that nobody waits for it. This can't be undone: values
         /// that no other host keeps are lost for good, even if the host turns out to be alive.
         #[arg(long)]

@@ -147,7 +147,7 @@ pub struct Options {
     // Gains values that outlive a whole rack. Neither that nor its cost was measured as a figure.
     // Off, since a node can't tell its rack. Turn it on where hosts fail together, and the racks
     // are alike in size: a small one fills with a large one's backups. See
-    // journal/bug-013-one-rack-for-good.md.
+    // journal/bugs/013-one-rack-for-good.md.
     /// Backups go to another rack where there is one.
     #[arg(long)]
     rack: Option<String>,

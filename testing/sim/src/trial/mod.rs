@@ -48,8 +48,8 @@ pub struct Options {
     // did, and since some exclude each other. Turn one on after a change to the rules that it
     // strikes. See journal/simulation.md, and also journal/aimed-puts.md for `aimed` and `tight`,
     // journal/admission.md for `crowded`,
-    // journal/unreadable-copies.md for `damage`, journal/bug-003-step-from-a-later-view.md for
-    // `laggards`, and journal/bug-403-a-slow-keeper-as-its-own-newcomer.md for `slow`.
+    // journal/unreadable-copies.md for `damage`, journal/bugs/003-step-from-a-later-view.md for
+    // `laggards`, and journal/bugs/403-a-slow-keeper-as-its-own-newcomer.md for `slow`.
     /// Add faults that strike just after the view changes, while nodes are still recovering.
     #[arg(long)]
     pub ambush: bool,

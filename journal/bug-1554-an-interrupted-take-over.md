@@ -1,13 +1,0 @@
-# Bug 1554: a take-over that Ctrl-C stops can leave the name with nobody
-
-**How it showed.** The other hosts were paused during `connect(replace=True)`, and a signal's handler raised. In 5 of 13 such calls the live holder lost its name, and its `publish` was refused.
-
-**Found by.** A tester of the core suspected it, and a tester of the fix of [bug 1400](bug-1400-a-refused-change-was-made.md) showed it.
-
-**Cause.** A name is given back only until the take-over has been announced to the other hosts, and the call then waits for their answers, and for the registry.
-
-**Given up.** By argument, as for bug 1400. A host that has not answered may already have told the holder that it was replaced, which is final. So the name can't go back, and the call could only ignore Ctrl-C until silent hosts answer. Take the name over again.
-
-**Test.** `test_a_take_over_that_is_interrupted_once_announced_is_undone` in `tests/test_late_claims.py` is expected to fail.
-
-**Attacked.** A tester read the argument and found no flaw in it. The test failed as expected in every run beside load.

@@ -21,6 +21,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Simulating the log](simulating-the-log.md): a real log for seeds and a perfect one for searches.
 - [Simulating `recover`](simulating-recover.md): an operator in the simulator, and the two faults that it found.
 - [Checking the log](checking-the-log.md): what the checker lacked, and the times of elections. [Earlier checks](earlier-promise-checks.md) were of the registry.
+- [Reading the redesigns](reading-the-redesigns.md): verdicts on the changed fault tests, and one fault in fused sends.
 - [Test changes for the log](test-changes-for-the-log.md): a verdict on each fault test and judge that the two redesigns changed.
 
 ## The client's rules

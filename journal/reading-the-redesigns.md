@@ -44,3 +44,32 @@ No fault was found in long reports, sliced release, `Step::Succeed`, gathered ba
 
 - A fetch of a value whose repair is in a bundle shares that pull, which heeds no change of sources. If the source is silent, the fetch can wait 1.5 s.
 - Only a host that applies the `Recovered` entry itself notes the lost views. One that starts from a snapshot does not.
+
+## A reading of the last fixes, and of large clusters
+
+A model that wrote none of this read it, as of "List the second reading in the journal". It ran nothing, so it did not see the seeds fail or pass.
+
+| change | verdict |
+| --- | --- |
+| "Allow for the acknowledgement of a refusal when that arrives" | Wider, and right. With no window, a node acknowledges at every tick. Only the node that hears a `NoRoom` gains, by one message, and the two allowances are not added. A frame that is sent again counts again, and is owed another acknowledgement. An echo of `NoRoom` would pay for itself, but only a driver's refusal sends one. |
+| "Keep the simulated log's entries in order through a lengthened pause" | Right, and no oracle changed. One thread sends a real node's entries on one unbounded channel, and the dispatcher applies each as it takes it. Only a snapshot skips any, and it comes in its place on that channel. `Upcoming` skips the installing of views, and no entry. |
+| "Give more time only to a group whose keepers are all dead" | Stricter. The new limit is looked at only after each wait of 15 s or more. |
+| "Keep the timing of restarts in network namespaces" | As strict as before the ready line waited. Both tests restart with the node's own arguments, which have the flag. |
+| "Look for leaks again after cancelled receives" | Stricter: every round looks. |
+| "Keep the views that a recovery has lost in the table" | The logic is right. Its test asks only the table, and passes no recovery by a snapshot. |
+| "Raise Expelled from stats and workers as soon as the node has gone" | Right. A node writes nothing after its welcome, so a live worker is not called expelled. If the listener closes before the worker's socket, `Unavailable` can still come in between. |
+
+**Gathered barriers: no early free or loss was found.** A node tells the gatherer only once the last batch of each report is acknowledged. Both messages name their barrier and wait for its view, so a stale one does nothing.
+If the gatherer dies, those that it told were told the truth. The rest keep what they have until its expulsion, which is a new barrier. Whether a barrier is gathered depends on that barrier's own members,
+so all agree while the cluster crosses 64 either way, even if they skip views. What a later joiner is handed stays held by its sender until the owner lists the joiner.
+
+**The roll call: no way was found for a rolling restart to lose values.** If the old process has left or been struck, the roll call is off for good. If it died unnoticed, it can't renew four times, and after 8 s the joiner asks everyone.
+But "there is nothing to repair" says too much. The roll call sees no damaged copy, which the questions do. So an *added* host can print no warning while a value has one good copy, and whoever then kills its keeper loses it.
+
+**To mend:**
+
+- The table's `lost_views`, the view's `first_after_barrier` and the barrier's two messages changed what nodes say, and the handshake's `VERSION` is still 37. Builds from before and after would accept each other, and then misread each other. `CONTRIBUTING.md` asks for a new one.
+- Seeds 439 and 4100317 are not in `failed_seeds.txt`. The test of aimed puts reaches 439 only with 11 threads or more.
+- `docs/protocol.md` gives the roll call's condition as "there has never been a barrier". In the code, no member has ever left and none has been missed for 8 s. A take-over does not end it.
+
+The last two are mended. The version stays, since no release has had 37.

@@ -34,3 +34,9 @@ With an arbiter the check does not delay the log's traffic, which is why only fi
 The checker's load ran on six hosts with five voters. Every 20 s the leader was killed, and a random host was delayed from about then for 6 s.
 The old build broke the promise in one of 12 kills, and had a lookup of 5.3 s in another. The new one broke it in none of 18, with no load or lookup over 5 s.
 Its last repair ended 1.2 to 3.7 s after the kill. The three changes were not timed apart on real nodes.
+
+## A second cause, in lookups
+
+The same test then failed with a lookup of 5.4 s, beside no fault but the delay. The name was replaced about every 0.7 s, and a lookup takes four to six round trips.
+A reader asked for old editions to linger only after it had been outrun twice, and then only for as long as its second try had taken. It now asks as soon as
+its read of the log has taken 100 ms, or it has been outrun once, and for long enough to finish. In the same records publishes took up to 3.6 s, so they have less slack than lookups now do.

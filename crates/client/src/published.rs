@@ -96,13 +96,14 @@ impl Worker {
         let (patience, wait, mut first_outrun) = (wait, wait.without_deadline(), None::<Instant>);
         loop {
             let outrun_for = first_outrun.map_or(Duration::ZERO, |at| at.elapsed());
+            let began = Instant::now();
             let why_not = match self.current_edition(name, outrun_for, wait) {
                 // A failure counts only if the name has not been replaced meanwhile.
                 Ok(Some(edition)) => match failed.take() {
                     Some((same, error)) if same == edition => return Err(unreadable(name, error)),
                     _ => match self.read(name, edition, wait) {
                         Err(error) if is_about_the_edition(&error) => {
-                            first_outrun.get_or_insert_with(Instant::now);
+                            first_outrun.get_or_insert(began);
                             failed = Some((edition, error));
                             continue;
                         }

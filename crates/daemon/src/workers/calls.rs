@@ -51,6 +51,7 @@ pub enum Waiting {
     /// For what a published name means.
     Edition {
         name: String,
+        since: Time,
         read: Option<ReadId>,
     },
     List {

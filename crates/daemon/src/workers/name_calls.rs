@@ -66,7 +66,7 @@ impl CallHandler<'_> {
             }
             PublishedCall::LookUp { name, outrun_for } => {
                 self.names.publications.note_outrun(self.host, &name, outrun_for, self.now);
-                Waiting::Edition { name, read: Some(self.read()) }
+                Waiting::Edition { name, since: self.now, read: Some(self.read()) }
             }
             PublishedCall::List { prefix } => Waiting::List { prefix, read: Some(self.read()) },
             PublishedCall::Await { name } => Waiting::Appearance { name },
@@ -92,9 +92,13 @@ impl CallHandler<'_> {
             {
                 Err(failures::in_doubt())
             }
-            Some(Waiting::Edition { name, read: None }) => {
-                let edition = table.published.edition(name);
-                Ok(Outcome::Published(edition.map(|edition| (edition.ticket.id, edition.body))))
+            Some(Waiting::Edition { name, since, read: None }) => {
+                let edition = table.published.edition(name).map(|it| (it.ticket.id, it.body));
+                if edition.is_some() {
+                    let took = self.now.saturating_sub(*since);
+                    self.names.publications.note_read(self.host, name, took, self.now);
+                }
+                Ok(Outcome::Published(edition))
             }
             Some(Waiting::List { prefix, read: None }) => Ok(Outcome::Names(
                 table.published.editions(prefix).map(|(name, _)| name.into()).collect(),

@@ -11,7 +11,8 @@ use std::{
 };
 
 use super::{
-    Action, Failure, Proposal, Reply, Transaction, Verdict, lingering::Lingering,
+    Action, Failure, Proposal, Reply, Transaction, Verdict,
+    lingering::{self, Lingering},
     progress::Progress,
 };
 use crate::{
@@ -124,8 +125,17 @@ impl Publications {
         failure
     }
 
-    /// A lookup has been starting again for so long, since the name keeps being replaced.
+    /// A lookup has taken so long to read the log, and its other round trips are still to come.
+    pub fn note_read(&mut self, host: &mut Host, name: &str, took: Duration, now: Time) {
+        self.ask_to_linger(host, name, lingering::time_after_read(took), now);
+    }
+
+    /// A lookup that began so long ago must start again, since the name has been replaced.
     pub fn note_outrun(&mut self, host: &mut Host, name: &str, time: Duration, now: Time) {
+        self.ask_to_linger(host, name, lingering::time_after_outrun(time), now);
+    }
+
+    fn ask_to_linger(&mut self, host: &mut Host, name: &str, time: Duration, now: Time) {
         if self.lingering.is_worth_asking(name, time, now)
             && self.asked_to_linger.insert(name.into())
         {

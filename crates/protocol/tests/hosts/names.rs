@@ -78,6 +78,24 @@ fn a_publish_returns_only_once_its_bodys_backup_has_applied_the_commit() {
 }
 
 #[test]
+fn a_replaced_edition_lingers_for_a_distant_reader_that_has_not_yet_been_outrun() {
+    for (round_trip_ms, lingers) in [(1, false), (300, true)] {
+        let mut hosts = Hosts::new(3);
+        let body = hosts.put(0);
+        hosts.change(0, "state", Some(body));
+        hosts.run(seconds(1));
+        let Station { host, publications, .. } = &mut hosts.all[2];
+        publications.note_read(host, "state", Duration::from_millis(round_trip_ms), hosts.now);
+        hosts.run(STEP * 4);
+        hosts.change(0, "state", None);
+        hosts.run(seconds(3));
+        assert_eq!(hosts.published_on(0).contains(&body.value), lingers);
+        hosts.run(seconds(2));
+        assert!(hosts.published_on(0).is_empty());
+    }
+}
+
+#[test]
 fn a_claim_waits_a_second_for_a_live_holder_and_not_at_all_for_one_that_has_gone() {
     let mut hosts = Hosts::new(3);
     hosts.claim(0, false);

@@ -9,7 +9,11 @@ from toolchain import PROGRAMS
 
 @pytest.mark.parametrize(
     "module, call",
-    [("moorings._values", "handle.fetch()"), ("moorings._pickling", "worker.send(worker.id, len)")],
+    [
+        ("moorings._values", "handle.fetch()"),
+        ("moorings._fused", "worker.send(worker.id, len)"),
+        ("moorings._pickling", "worker.dumps(len)"),
+    ],
 )
 def test_a_fork_while_another_thread_makes_the_first_call(cluster, module, call):
     program = f"""

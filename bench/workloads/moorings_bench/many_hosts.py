@@ -13,8 +13,8 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 
 import moorings
-from moorings._cluster import status_of
-from moorings._local_node import LocalNode
+from moorings import LocalNode
+from moorings import _cluster as internals  # Whole, since older builds lack its `status_of`.
 
 from .crew import Crew
 from .team import Failed
@@ -69,7 +69,7 @@ def failure(options: Namespace) -> dict[str, float]:
         time.sleep(options.warm_up)
         calm, troubled = _cores(others, lambda: time.sleep(options.duration)), _cores(others, fail)
         waits = [wait for some in crew.hear().values() for wait in some]
-        if not (status := status_of(others[0])):
+        if not (status := internals.status_of(others[0])):
             raise Failed("the cluster gave no status after the failure")
         return {
             "live_hosts_expelled": len(ids - set(status["hosts"])),
@@ -114,7 +114,7 @@ def all_to_all(options: Namespace) -> dict[str, float]:
         crew.tell([node.address for node in cluster.nodes])
         workers = list(crew.hear().values())
         time.sleep(options.warm_up)
-        view = status_of(cluster.nodes[0])["view"]
+        view = internals.status_of(cluster.nodes[0])["view"]
         began, cpu = time.monotonic(), _cpu_seconds(cluster.nodes)
         crew.tell((workers, options.rounds, options.seed))
         errors = sum(crew.hear().values())
@@ -122,7 +122,7 @@ def all_to_all(options: Namespace) -> dict[str, float]:
         return {
             "seconds": time.monotonic() - began,
             "cpu_ms_a_value": 1000 * (_cpu_seconds(cluster.nodes) - cpu) / values,
-            "views": status_of(cluster.nodes[0])["view"] - view,
+            "views": internals.status_of(cluster.nodes[0])["view"] - view,
             "errors": errors,
         }
 

@@ -4,6 +4,7 @@ import asyncio
 import pickle
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor, wait
 from types import SimpleNamespace
 
 import numpy as np
@@ -159,3 +160,27 @@ def test_a_sent_put_that_waits_for_room_outlasts_its_worker(start, connect):
         handle.drop()
     assert receiver.recv().body.fetch() == b"x" * 30_000
     await_empty(receiver)
+
+
+def test_later_puts_leave_a_sent_put_the_room_that_it_waits_for(start, connect):
+    near, far = start(2, memory="32MiB").nodes
+    sender, receiver, other = connect(near), connect(far), connect(far)
+    ballast = [receiver.create(megabytes << 20, "u1") for megabytes in (24, 2)]
+    sender.send(receiver, sender.put_async(bytes(7 << 20), to=receiver))
+    # The answer follows the backup's refusal on its link.
+    sender.send(other, "is it full?")
+    other.send(other.recv().sender, "it is")
+    sender.recv()
+
+    def send_more():
+        for _ in range(5):
+            sender.send(receiver, sender.put_async(bytes(1 << 20), to=receiver))
+
+    with ThreadPoolExecutor() as pool:
+        sending = pool.submit(send_more)
+        wait([sending], timeout=0.5)
+        del ballast[1]
+        for megabytes in 7, 1, 1, 1, 1, 1:
+            with receiver.recv().body as handle:
+                assert len(handle.fetch()) == megabytes << 20
+        sending.result()

@@ -385,12 +385,16 @@ impl CallHandler<'_> {
     }
 
     fn find_room(&mut self, request: PutRequest, mut purpose: PinUse) {
-        let PutRequest { call: key, len, since, .. } = request;
+        let PutRequest { call: key, len, since, kind } = request;
         if let PinUse::Put { waited_for_room } = &mut purpose {
             *waited_for_room = self.now.saturating_sub(since);
         }
         if len > self.copies.usage().capacity {
             return self.answer(key, Err(self.store_full(len)));
+        }
+        if kind != PutKind::Body && self.host.node().is_some_and(|it| it.holds_back_puts_of(key.0))
+        {
+            return;
         }
         self.copies.admission.forget_puts_unless(|call| self.calls.is_open(call));
         let Some(room) = self.copies.admission.room_for_put(request, self.now) else { return };

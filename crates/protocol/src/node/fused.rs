@@ -23,6 +23,13 @@ impl Node {
         worker.node == self.id() && self.pledges.is_awaited((worker.index, call))
     }
 
+    /// Whether the driver must keep this worker's new puts waiting, because one that it has sent lacks
+    /// room on a backup. They would take that room as it came free, and keep it behind that message.
+    pub fn holds_back_puts_of(&self, worker: WorkerId) -> bool {
+        self.pledges.receivers_of(worker.index).next().is_some()
+            && self.puts.lacking_room(worker.index).any(|key| self.pledges.is_awaited(key))
+    }
+
     /// The driver has given up a put that was waiting for room on this host.
     pub fn give_up_on_room(&mut self, worker: WorkerId, call: CallId) {
         let key = (worker.index, call);

@@ -38,6 +38,8 @@ pub(crate) struct Puts {
     /// The put that each unsaved value is an attempt of.
     attempts: BTreeMap<ValueId, CallKey>,
     hedges: BTreeSet<(Time, CallKey)>,
+    /// The puts for which some backup has had no room.
+    refused: BTreeSet<CallKey>,
     open_groups: Vec<GroupId>,
     backups: Backups,
     aims: Aims,
@@ -57,7 +59,6 @@ struct Put {
     hedge_at: Option<Time>,
     /// Only for a long put: when its latest attempt began.
     long_since: Option<Time>,
-    backup_was_full: bool,
     /// Each attempt for which a backup still has no room, and that backup.
     refusals: BTreeSet<(ValueId, NodeId)>,
 }
@@ -151,11 +152,12 @@ impl Puts {
     }
 
     pub fn abandon(&mut self, cx: &mut Context, key: CallKey) {
-        if let Some(put) = self.puts.get(&key) {
+        if self.is_open(key) {
+            let was_refused = self.refused.contains(&key);
             self.end(
                 cx,
                 key,
-                Err(if put.backup_was_full { Reason::BackupFull } else { Reason::Abandoned }),
+                Err(if was_refused { Reason::BackupFull } else { Reason::Abandoned }),
             );
         }
     }
@@ -193,8 +195,8 @@ impl Puts {
     pub fn on_no_room(&mut self, cx: &mut Context, backup: NodeId, value: ValueId) {
         self.backups.avoid(backup, cx.now());
         if let Some(&key) = self.attempts.get(&value) {
+            self.refused.insert(key);
             let put = self.put(key);
-            put.backup_was_full = true;
             put.refusals.insert((value, backup));
             if put.attempts.last() == Some(&value) {
                 self.attempt(cx, key);
@@ -309,11 +311,18 @@ impl Puts {
         self.puts.contains_key(&key)
     }
 
+    /// This worker's puts for which some backup still has no room.
+    pub fn lacking_room(&self, worker: u32) -> impl Iterator<Item = CallKey> {
+        let refused = self.refused.range(calls_of(worker)).copied();
+        refused.filter(|key| !self.puts[key].refusals.is_empty())
+    }
+
     /// Entries in every table.
     pub fn len(&self) -> usize {
         self.puts.len()
             + self.attempts.len()
             + self.hedges.len()
+            + self.refused.len()
             + self.aims.len()
             + self.backups.len()
     }
@@ -404,6 +413,7 @@ impl Puts {
     fn end(&mut self, cx: &mut Context, key: CallKey, saved: Result<ValueId, Reason>) {
         self.set_hedge(key, None);
         let put = self.puts.remove(&key).expect("a put ends only once");
+        self.refused.remove(&key);
         let holder = Holder::Worker(key.0);
         let handle = saved.map(|value| Handle { value, size: put.size, is_body: false });
         if let Ok(handle) = handle {

@@ -12,7 +12,7 @@ import pytest
 
 import moorings
 import moorings.aio
-from faults import pause, paused
+from faults import control_thread, loop_slowed, pause, paused
 from support import await_empty
 
 
@@ -184,3 +184,18 @@ def test_later_puts_leave_a_sent_put_the_room_that_it_waits_for(start, connect):
             with receiver.recv().body as handle:
                 assert len(handle.fetch()) == megabytes << 20
         sending.result()
+
+
+@pytest.mark.parametrize("count", [1, 99_999])
+def test_a_sent_put_gets_a_second_host_that_its_node_hears_of_late(start, connect, count):
+    cluster = start(1, copies=2)
+    near = cluster.nodes[0]
+    sender, receiver = connect(near), connect(near)
+    sender.send(receiver, "ready")
+    receiver.recv()
+    with loop_slowed(control_thread(near)):
+        cluster.add_node()
+        sender.send(receiver, sender.put_async(b"tide" * count))
+        sender.close()
+    assert receiver.recv().body.fetch() == b"tide" * count
+    await_empty(receiver)

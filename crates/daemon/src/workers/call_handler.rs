@@ -7,7 +7,7 @@ use moorings_protocol::{
     self as protocol, Handle, Host, Misuse, Reason, Slab, Time, ValueId, View, WorkerId,
     admission::{PutKind, PutRequest},
 };
-use moorings_shm::{Blob, BlobMut};
+use moorings_shm::Blob;
 
 use crate::{
     failures, peers,
@@ -231,17 +231,11 @@ impl CallHandler<'_> {
     pub fn remove_worker(&mut self, worker: WorkerId) {
         if self.workers.end_membership(worker) {
             let mut puts_to_come = Vec::new();
-            for (id, mut waiting) in self.calls.close_all_of(worker) {
+            for (id, waiting) in self.calls.close_all_of(worker) {
                 if let Waiting::Change { change, .. } = waiting {
                     self.names.publications.abandon(self.host, change);
-                } else if let Waiting::Saving { retry, .. } = &mut waiting
-                    && self.host.node().is_some_and(|node| node.is_put_awaited(worker, id))
-                {
-                    // It goes on without its worker, whose pin a second try would need.
-                    *retry = None;
-                    self.wait((worker, id), waiting);
-                } else if matches!(waiting, Waiting::Room { then: UseOfRoom::Fill(_), .. })
-                    && self.host.node().is_some_and(|node| node.is_put_awaited(worker, id))
+                } else if self.host.node().is_some_and(|node| node.is_put_awaited(worker, id))
+                    && waiting.is_put()
                 {
                     puts_to_come.push(id);
                     self.wait((worker, id), waiting);
@@ -300,6 +294,12 @@ impl CallHandler<'_> {
     }
 
     fn call_again(&mut self, key: CallKey) {
+        if let Some(Waiting::Backup { call, blob: Some(blob), .. }) = self.calls.waiting(key)
+            && matches!(call, Call::Put { .. } | Call::PutBytes { .. })
+        {
+            let (blob, room_by) = (blob.clone(), self.now + ROOM_WAIT);
+            return self.save(key, blob, room_by);
+        }
         if let Some(
             Waiting::View { call, .. }
             | Waiting::Joiner { call, .. }
@@ -307,8 +307,6 @@ impl CallHandler<'_> {
         ) = self.calls.close(key)
             && self.on_call(key, call).is_err()
         {
-            // A put's pledge has stayed open for this try.
-            self.host.node_mut().into_iter().for_each(|node| node.abandon(key.0, key.1));
             self.answer(key, Err(failures::dropped_meanwhile()));
         }
     }
@@ -359,10 +357,11 @@ impl CallHandler<'_> {
                 call.take().map(|call| Waiting::View { after: view, call })
             }
             (Reason::NoBackup, Waiting::Peers(call)) => {
-                call.take().map(|call| Waiting::Backup { after: view, call })
+                call.take().map(|call| Waiting::Backup { after: view, call, blob: None })
             }
-            (Reason::NoBackup, Waiting::Saving { retry, .. }) => {
-                retry.take().map(|(after, call)| Waiting::Backup { after, call })
+            (Reason::NoBackup, Waiting::Saving { retry, blob, .. }) => {
+                let blob = Some(blob.clone());
+                retry.take().map(|(after, call)| Waiting::Backup { after, call, blob })
             }
             _ => None,
         };
@@ -397,25 +396,28 @@ impl CallHandler<'_> {
             return;
         }
         self.copies.admission.forget_puts_unless(|call| self.calls.is_open(call));
-        let Some(room) = self.copies.admission.room_for_put(request, self.now) else { return };
-        if let Some(Waiting::Room { then: UseOfRoom::Fill(_), .. }) = self.calls.waiting(key) {
-            self.fill_and_save(key, room);
+        let Some(mut room) = self.copies.admission.room_for_put(request, self.now) else { return };
+        if let Some(Waiting::Room { then: UseOfRoom::Fill(Call::PutBytes { bytes, .. }), .. }) =
+            self.calls.waiting(key)
+        {
+            room.as_mut_slice().copy_from_slice(bytes);
+            self.save(key, Arc::new(room.freeze()), since + ROOM_WAIT);
         } else if let Some(pin) = self.workers.pin(key.0, Arc::new(room.lend()), purpose) {
             self.answer(key, Ok(Outcome::Pinned(pin)));
         }
     }
 
-    fn fill_and_save(&mut self, key @ (worker, id): CallKey, mut room: BlobMut) {
-        if let Some(Waiting::Room { then: UseOfRoom::Fill(call), since, len, .. }) =
-            self.calls.close(key)
-            && let Call::PutBytes { bytes, site, to } = &call
+    /// Makes a put that was waiting, and whose bytes the node has. Its worker may have gone.
+    fn save(&mut self, key @ (worker, id): CallKey, blob: Arc<Blob>, room_by: Time) {
+        if let Some(
+            Waiting::Room { then: UseOfRoom::Fill(call), .. } | Waiting::Backup { call, .. },
+        ) = self.calls.close(key)
+            && let Call::Put { site, to, .. } | Call::PutBytes { site, to, .. } = &call
             && let Some(node) = self.host.node_mut()
-            && node.put_to(worker, id, len, to).is_ok()
+            && node.put_to(worker, id, blob.len(), to).is_ok()
         {
-            room.as_mut_slice().copy_from_slice(bytes);
-            let (blob, site) = (Arc::new(room.freeze()), site.as_str().into());
-            let retry = Some((node.view().number, call));
-            self.wait(key, Waiting::Saving { blob, site, room_by: since + ROOM_WAIT, retry });
+            let (site, retry) = (site.as_str().into(), Some((node.view().number, call)));
+            self.wait(key, Waiting::Saving { blob, site, room_by, retry });
         } else {
             self.answer(key, Err(failures::dropped_meanwhile()));
         }

@@ -81,6 +81,8 @@ pub enum Waiting {
     Backup {
         after: u64,
         call: Call,
+        /// A put's bytes, since its worker may unpin them or go.
+        blob: Option<Arc<Blob>>,
     },
     Room {
         len: u64,
@@ -120,6 +122,14 @@ pub enum Waiting {
 }
 
 impl Waiting {
+    /// Whether it is a put that needs nothing more of its worker's.
+    pub fn is_put(&self) -> bool {
+        match self {
+            Self::Backup { call, .. } => matches!(call, Call::Put { .. } | Call::PutBytes { .. }),
+            _ => matches!(self, Self::Saving { .. } | Self::Room { then: UseOfRoom::Fill(_), .. }),
+        }
+    }
+
     fn unsaved_bytes(&self) -> u64 {
         if let Self::Saving { blob, .. } = self { blob.len() } else { 0 }
     }

@@ -30,7 +30,7 @@ impl Node {
         self.dismiss_worker_before(worker, &[]);
     }
 
-    /// The same, if the driver has yet to make these puts, which messages wait for.
+    /// The same, if messages wait for these puts, and the driver may yet make them.
     pub fn dismiss_worker_before(&mut self, worker: WorkerId, puts: &[CallId]) {
         if !self.has_worker(worker) {
             return;

@@ -113,8 +113,7 @@ impl Node {
                 }
                 self.settle(key, saved);
             }
-            Err(Reason::NoBackup) if has_worker => {}
-            Err(Reason::NoBackup) => self.void(key, Unsaved::NoBackup),
+            Err(Reason::NoBackup) => {}
             Err(Reason::BackupFull) => self.void(key, Unsaved::BackupFull),
             Err(Reason::Draining) => self.void(key, Unsaved::Draining),
             _ => self.void(key, Unsaved::Overdue),

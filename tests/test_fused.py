@@ -199,3 +199,16 @@ def test_a_sent_put_gets_a_second_host_that_its_node_hears_of_late(start, connec
         sender.close()
     assert receiver.recv().body.fetch() == b"tide" * count
     await_empty(receiver)
+
+
+@pytest.mark.slow
+def test_a_flush_waits_for_as_long_as_a_sent_put_may(start, connect):
+    """Here a flush by itself is given 18 s, and a put waits 20 s for room."""
+    near, far = start(2, memory="32M", expel_after=3).nodes
+    sender, receiver = connect(near), connect(far)
+    ballast = receiver.create(30 << 20, "u1")
+    sender.send(receiver, sender.put_async(bytes(7 << 20)))
+    sender.flush()
+    with pytest.raises(moorings.StoreFull, match="its put failed"):
+        receiver.recv().body.fetch()
+    del ballast

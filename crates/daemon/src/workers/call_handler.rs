@@ -177,6 +177,12 @@ impl CallHandler<'_> {
         {
             self.wait(key, saving);
         }
+        // Nor does a flush's, while it waits for a put.
+        if let Some(Waiting::Peers(None)) = self.calls.waiting(key)
+            && self.host.node().is_some_and(|node| node.is_flush_behind_a_put(key.0, key.1))
+        {
+            self.wait(key, Waiting::Peers(None));
+        }
         match self.calls.waiting(key) {
             Some(&mut Waiting::Room { len, since, purpose, kind, .. }) => {
                 self.find_room(PutRequest { call: key, len, since, kind }, purpose)

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use smallvec::smallvec;
 
 use crate::{
-    Handle, Holder, Message, NodeId, Parcel, ValueId, WorkerId,
+    Content, Handle, Holder, Message, NodeId, Parcel, ValueId, WorkerId,
     context::{CallKey, Context, Signal, calls_of},
     holder::HoldKind,
 };
@@ -115,6 +115,12 @@ impl Pledges {
     #[inline]
     pub fn has_queue(&self, route: Route) -> bool {
         !self.queues.is_empty() && self.queues.contains_key(&route)
+    }
+
+    /// Whether this flush has a probe that waits here.
+    pub fn has_probe(&self, (sender, call): CallKey) -> bool {
+        let queues = self.receivers_of(sender).map(|to| &self.queues[&(sender, to)].parcels);
+        queues.flatten().any(|parcel| matches!(parcel.content, Content::Probe(it) if it == call))
     }
 
     pub fn is_full(&self, route: Route) -> bool {

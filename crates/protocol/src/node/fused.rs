@@ -30,6 +30,11 @@ impl Node {
             && self.puts.lacking_room(worker.index).any(|key| self.pledges.is_awaited(key))
     }
 
+    /// Whether this is a flush that waits for a put, which has a time limit of its own.
+    pub fn is_flush_behind_a_put(&self, worker: WorkerId, call: CallId) -> bool {
+        self.pledges.has_probe((worker.index, call))
+    }
+
     /// The driver has given up a put that was waiting for room on this host.
     pub fn give_up_on_room(&mut self, worker: WorkerId, call: CallId) {
         let key = (worker.index, call);

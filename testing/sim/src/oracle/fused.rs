@@ -29,7 +29,7 @@ impl Oracle {
     ) -> Verdict {
         let Some(SentPut { to, number, .. }) = self.sent_puts.remove(&put) else { return Ok(()) };
         let &Ok(Outcome::Handle(saved)) = result else {
-            let has_cause = *result != Err(Reason::Abandoned)
+            let has_cause = !matches!(result, Err(Reason::Abandoned | Reason::BackupFull))
                 || self.workers.contains_key(&put.0)
                 || !self.is_live(to.0);
             ensure!(has_cause, Cause, "{put:?} was sent, and ended with its worker");

@@ -60,6 +60,27 @@ def test_a_receiver_that_has_gone_explains_one_failed_flush(violations, flushes,
     assert violations({0: events}, [killed(1), killed(2)]) == ["flush PeerGone"] * unexplained
 
 
+@pytest.mark.parametrize(
+    ("ending", "errors", "is_drained", "expected"),
+    [
+        ("NotSaved", ["NotSaved"], True, []),
+        (None, ["NotSaved"], True, []),
+        (None, ["NotSaved"], False, ["put NotSaved"]),
+        ("saved", ["NotSaved"], True, ["void though saved"]),
+        ("NotSaved", ["StoreFull"], True, ["not its put's error"]),
+        ("NotSaved", ["NotSaved", "nothing"], True, ["not its put's error"]),
+        (None, ["Expelled"], True, ["not its put's error"]),
+    ],
+)
+def test_a_void_handle_needs_a_put_that_failed_alike_and_with_a_cause(
+    violations, ending, errors, is_drained, expected
+):
+    made = put(10)[: 2 if ending == "saved" else 1]
+    made += [[11, "fail", "put", KEY, 10, ending, ""]] * (ending == "NotSaved")
+    events = {0: made, 1: [[12, "void", "w0", KEY, errors]]}
+    assert violations(events, [Fault("drain", 5, 20, [0])] * is_drained) == expected
+
+
 def test_a_name_whose_worker_has_gone_explains_no_wait_of_a_flush(violations):
     events = [*put(1), [60, "fail", "flush", [[1, 7]], 50, "Timeout", ""]]
     assert violations({0: events}, [killed(1)]) == ["flush Timeout"]

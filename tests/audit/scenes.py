@@ -1,4 +1,4 @@
-"""The pass `log`: runs of `moorings check` that put the log's promises to the test."""
+"""The pass `log`: runs of `moorings check` that put the log and the fused send to the test."""
 
 from moorings_check import plan
 
@@ -25,11 +25,17 @@ SCENES = {
         ARBITER,
         ["pause-arbiter", "arbiter-outage", "pause-host-29", "pause-host-30", "suspend"],
     ),
+    # The drain makes sent puts fail.
+    "fused": (
+        ["--hosts=5", "--fused=0.7"],
+        ["restart", "lose-two", "pause-host-33", "isolate", "drain", *plan.WORKER_FAULTS],
+    ),
 }
 
 
 def check_options(name):
     shape, faults = SCENES[name]
-    seconds = plan.WARM_UP_S + sum(plan.EPISODES[fault].lasts_s for fault in faults)
+    episodes = [plan.EPISODES[fault] for fault in faults if fault not in plan.WORKER_FAULTS]
+    seconds = plan.WARM_UP_S + sum(episode.lasts_s for episode in episodes)
     seed = 1 + list(SCENES).index(name)
     return [*LOAD, *shape, f"--faults={','.join(faults)}", f"--seconds={seconds}", f"--seed={seed}"]

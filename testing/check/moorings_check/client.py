@@ -4,6 +4,7 @@ What might keep a value alive is recorded before the call, and what lets go of o
 worker that is killed in between never makes the judge expect memory back too soon.
 """
 
+import functools
 import heapq
 import itertools
 import random
@@ -25,6 +26,7 @@ NAME_CALLS = ("publish", "unpublish", "lookup", "published")
 TICKET_CALLS = ("dumps", "loads", "cancel", *NAME_CALLS)
 UNANSWERED_LIMIT = 8
 CROWD_FIELDS = 6  # in a message of crowd.py; all others have four
+VOID_GROUP = "v16777215."  # in the id of a put that was sent, and has failed
 FAILED: Any = object()
 
 
@@ -110,6 +112,7 @@ class Client:
         """Sends the put's future, and only then waits to record how the put has ended."""
         key = values.new_key(self.host, nbytes)
         self.log("make", key, [])
+        self.log("fuse")
         began = self.log.stamp()
 
         def fuse(timeout: None) -> moorings.Handle:
@@ -264,18 +267,36 @@ class Client:
                 self.unanswered[sender] = 0
             if len(body) == CROWD_FIELDS:
                 self.crowd_arrivals.append(body)
-            else:
-                opened.append(self._open(sender, *body))
+            elif letter := self._open(sender, *body):
+                opened.append(letter)
         return opened
 
     def _open(
         self, sender: str, number: int | None, sent_at: float, kind: str, contents: tuple
-    ) -> tuple[str, str, tuple]:
+    ) -> tuple[str, str, tuple] | None:
         if number is not None and kind != "relay":
             self.log("got", sender, number, sent_at, self.empty_at)
         if kind == "value":
-            contents = (self.hold(*contents[0]), *contents[1:])
+            key, form, handle = contents[0]
+            if VOID_GROUP in handle.id:
+                self.try_void(sender, key, handle)
+                return None
+            contents = (self.hold(key, form, handle), *contents[1:])
         return sender, kind, contents
+
+    def try_void(self, sender: str, key: str, handle: moorings.Handle) -> None:
+        """Records what each use of a failed put's handle raises."""
+        worker, errors = self.worker, []
+        publish = functools.partial(worker.publish, "void")
+        uses: list[Callable] = [moorings.Handle.fetch, worker.put, worker.dumps, publish]
+        for use in uses:
+            try:
+                use(handle)
+                errors.append("nothing")
+            except moorings.Error as error:
+                errors.append(type(error).__name__)
+        self.log("void", sender, key, errors)
+        handle.drop()
 
     def flush(self) -> None:
         """Each receiver that has gone may fail it once, and then it must wait for the others."""

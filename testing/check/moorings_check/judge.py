@@ -158,6 +158,8 @@ class Judge:
                 self.broken("messages", odd.at, text)
             case ["stranger", ticket]:
                 self.broken("messages", odd.at, f"loaded by a stranger: {who}, ticket {ticket}")
+            case ["void", sender, key, errors] if odd.worker:
+                self.judge_void(odd.worker, odd.at, sender, key, set(errors))
             case ["slow", *_] if odd.worker:
                 self.judge_slow_call(odd.worker, odd.at, *odd.details)
             case ["hung", slot]:
@@ -176,6 +178,23 @@ class Judge:
                 self.broken("cause", odd.at, f"not ready: host {host}: {warning}")
             case ["not-recovered", why]:
                 self.broken("cause", odd.at, f"recover failed: {why}")
+
+    def judge_void(self, receiver: Worker, at: float, id: str, key: str, errors: set[str]) -> None:
+        """A sent put's handle is void only if that put failed, and then raises the same error."""
+        if self.causes.may_be_expelled(receiver, at):
+            errors.discard("Expelled")
+        value, sender = self.history.values.get(key), self.history.workers.get(id)
+        puts = (f for f in self.history.failures if (f.call, f.subject) == ("put", key))
+        told = {put.error for put in puts} - {"Expelled"}
+        text = f"{receiver.id} got {key} from {id}, and it raises {sorted(errors)}"
+        if value and value.id:
+            self.broken("messages", at, f"void though saved: {text}")
+        elif len(errors) > 1 or not errors <= (told or {"NotSaved", "StoreFull"}):
+            self.broken("messages", at, f"not its put's error: {text}")
+        elif errors and not told and value and sender:
+            # Its sender never heard how it ended, so its cause has yet to be judged.
+            where = sender, sender.host, sender.slot
+            self.judge_failure(Failure(*where, "put", key, value.born, at, errors.pop(), text))
 
     def judge_slow_call(
         self, worker: Worker, ended: float, call: str, took_s: float, timeout_s: float, subject=None
@@ -266,6 +285,7 @@ class Judge:
         aimed = {"aim": "aimed puts", "fetch-async": "background fetches", "full": "hosts filled"}
         named = {"change_made": "changes of published names", "looked_up": "lookups"}
         optional = aimed | named | {"broadcast": "broadcasts", "inherited": "heirlooms"}
+        optional |= {"fuse": "fused sends", "void": "handles of failed puts"}
         optional["starved"] = "seconds in which a node mostly waited for a core"
         events.update({k: name for k, name in optional.items() if history.counts[k]})
         verdict.counts.update({name: history.counts[kind] for kind, name in events.items()})

@@ -294,6 +294,7 @@ impl Copies {
                 }
                 self.set_bytes(value, Bytes::Here);
                 self.sought.remove(&value);
+                cx.signal(Signal::BodyArrived(value));
             }
             None => cx.emit(Event::Discard(value)),
         }

@@ -496,8 +496,7 @@ impl Mail {
 
 /// The parcel's long body, unless that is here.
 fn lacking(cx: &Context, parcel: &Parcel, is_here: impl Fn(ValueId) -> bool) -> Option<ValueId> {
-    // UNSAFE, for timing alone: it takes every value to be on its way here.
-    let body = parcel.handles.last()?.value;
+    let body = parcel.long_body()?.value;
     (!is_here(body) && !cx.has(Flaw::DeliverWithoutBody)).then_some(body)
 }
 

@@ -157,8 +157,7 @@ impl Node {
     }
 
     fn post_ready(&mut self, route @ (sender, to): Route) {
-        // UNSAFE, for timing alone: nothing follows up a put that hedges or fails.
-        let is_hasty = to.node != self.id() || self.cx.has(Flaw::SendBeforeSaved);
+        let is_hasty = self.cx.has(Flaw::SendBeforeSaved);
         while let Some(parcel) = (self.pledges).take_ready(&mut self.cx, route, |key| {
             self.puts.first_attempt(key).filter(|_| is_hasty)
         }) {

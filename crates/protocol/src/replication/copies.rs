@@ -294,7 +294,6 @@ impl Copies {
                 }
                 self.set_bytes(value, Bytes::Here);
                 self.sought.remove(&value);
-                cx.signal(Signal::BodyArrived(value));
             }
             None => cx.emit(Event::Discard(value)),
         }

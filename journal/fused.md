@@ -31,11 +31,14 @@ It now goes through the ring like a blocking put, and the node keeps it in the l
 
 A fetch of bytes that were already on its host cost a round trip to the node, only to learn where they were.
 
+**This is not in the code.** "Deliver a handle with a pin, if its bytes are on that host" has it, and "Take the shelf out until it has been read and timed under load" follows.
+It lends memory by a new route that no simulator sees, so it first needs a second reading, and a figure for the full load.
+
 | option | verdict |
 | --- | --- |
 | A pin in each `Delivery` | Not built. An unread message would keep its bytes from eviction and the disk, and every way of dropping or putting back a message would have to unpin. |
 | Revoke such a pin by its row in the table of pins | Not built. Rows are used again, so a late reader could take another value's. |
-| **A shelf of 128 places in the session** | Chosen. Worker and node each take a pin with one exchange on its id, which is never used twice. No message changes, and the worker keeps no state. |
+| **A shelf of 128 places in the session** | Built. Worker and node each take a pin with one exchange on its id, which is never used twice. No message changes, and the worker keeps no state. |
 
 The node takes a pin back when its copy is discarded, when room is missed or a repair waits, before a survey, and before it tells anybody `ValueLost`. So no timer is needed.
 Each fetch asks for two more pins, so a worker that only passes handles on is given none. It serves plain and aimed exchanges too, but not parts or `fetch_async`.

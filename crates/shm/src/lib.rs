@@ -20,7 +20,6 @@ mod pin_table;
 mod pins;
 mod ring;
 mod session;
-mod shelf;
 pub mod socket;
 pub mod store;
 pub mod stripes;
@@ -42,7 +41,6 @@ pub use pins::PinIds;
 pub use ring::{Corrupt, RING_BYTES, Signal};
 use rustix::time::{ClockId, clock_gettime};
 pub use session::{Inlet, NodeSession, Outlet, Sleeper, WorkerEnds, WorkerSession};
-pub use shelf::Shelf;
 pub use store::{Blob, BlobMut, Fence, Room, Store, Usage};
 
 /// About what a node takes to move a megabyte.

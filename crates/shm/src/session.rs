@@ -1,4 +1,4 @@
-//! The memory that one worker shares with its node: three rings, a heartbeat, two leases and a shelf.
+//! The memory that one worker shares with its node: three rings, a heartbeat and two leases.
 
 use std::{
     io,
@@ -12,7 +12,7 @@ use std::{
 };
 
 use crate::{
-    Bellpull, Corrupt, RING_BYTES, Shelf, Signal, Wake, boottime, boottime_offset_ns,
+    Bellpull, Corrupt, RING_BYTES, Signal, Wake, boottime, boottime_offset_ns,
     mapping::{READ_WRITE, Shareable, Shared},
     pins::PinsTaken,
     ring::Ring,
@@ -56,7 +56,6 @@ struct Layout {
     standing: Standing,
     requests: Ring,
     to_worker: [Ring; 2],
-    shelf: Shelf,
     pins_taken: PinsTaken,
 }
 
@@ -252,11 +251,6 @@ impl NodeSession {
         self.shared.wake_worker();
     }
 
-    #[inline]
-    pub fn shelf(&self) -> &Shelf {
-        &self.shared.shelf
-    }
-
     /// If this is read after [`expel`](Self::expel), the worker will never take a later pin there.
     pub fn last_taken_in_slot_of(&self, pin: u64) -> u64 {
         self.shared.pins_taken.last_in_slot_of(pin)
@@ -327,10 +321,6 @@ impl WorkerSession {
 
     pub fn is_expelled(&self) -> bool {
         self.shared.standing.expelled.load(Acquire) != 0
-    }
-
-    pub fn shelf(&self) -> &Shelf {
-        &self.shared.shelf
     }
 
     /// Whether the pin may be used. Each side writes before it reads, so either the node sees that

@@ -167,7 +167,6 @@ impl Dispatcher {
 
     fn answer(&mut self, question: &Question) -> Option<Vec<u8>> {
         let Self { host, workers, copies, transport, now, .. } = self;
-        workers.clear_shelves();
         survey::answer(question, host, workers, copies, transport, *now)
     }
 }

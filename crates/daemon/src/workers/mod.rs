@@ -6,7 +6,6 @@ pub mod inherited_pins;
 pub mod name_calls;
 pub mod names;
 pub mod session;
-mod shelves;
 pub mod waker;
 pub mod watches;
 mod writing;
@@ -20,7 +19,7 @@ use std::{
     time::Duration,
 };
 
-use moorings_ipc::{Delivery, FailureKind, Notice, Pin, frame};
+use moorings_ipc::{Delivery, Notice, Pin, frame};
 use moorings_protocol::{CallId, ClusterId, Flaw, Misuse, Node, Settings, Silence, Time, WorkerId};
 use moorings_shm::{Blob, NodeSession, Wake};
 use moorings_transport::Stripes;
@@ -36,7 +35,6 @@ use crate::{
     workers::{
         inherited_pins::Heirs,
         session::{PinUse, Session, Staged},
-        shelves::Shelves,
         waker::Waker,
     },
 };
@@ -77,7 +75,6 @@ pub struct Workers {
     waker: Waker,
     mailbox_body_bytes: u64,
     sessions: FxHashMap<WorkerId, Session>,
-    shelves: Shelves,
     silence: Silence<WorkerId>,
     next_look: Time,
     lease: Time,
@@ -105,7 +102,6 @@ impl Workers {
             waker: Waker::start()?,
             mailbox_body_bytes: mailbox_body_bytes(memory_bytes),
             sessions: FxHashMap::default(),
-            shelves: Shelves::default(),
             silence: Silence::of_workers(settings),
             next_look: Time::ZERO,
             lease: Time::ZERO,
@@ -184,7 +180,6 @@ impl Workers {
 
     /// Returns whether it was a member.
     pub fn end_membership(&mut self, worker: WorkerId) -> bool {
-        self.clear_shelf(worker);
         self.member(worker).map(Session::end_membership).is_some()
     }
 
@@ -207,7 +202,6 @@ impl Workers {
     /// The node's own membership has ended.
     pub fn expel_all(&mut self) {
         self.lease = Time::ZERO;
-        self.clear_shelves();
         for session in self.sessions.values_mut().filter(|session| session.is_member()) {
             session.shared.expel_unheard();
             session.end_membership();
@@ -330,9 +324,6 @@ impl Workers {
     }
 
     pub fn notify(&mut self, worker: WorkerId, notice: &Notice) {
-        if matches!(notice, Notice::Done(_, Err(it)) if it.kind == FailureKind::ValueLost) {
-            self.clear_shelves();
-        }
         if let Some(session) = self.sessions.get_mut(&worker) {
             match (notice, self.log_trouble.as_deref()) {
                 (Notice::Done(call, Err(failure)), trouble @ Some(_)) => session

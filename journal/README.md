@@ -45,7 +45,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Passed-over bodies](passed-over-bodies.md): a long message that stayed in the store.
 - [Shorter stripes](shorter-stripes.md): stripes from 4 MiB, and why not eight of them.
 - [Polling](polling.md): who spins with `--poll`, and what it gains.
-- [Sending a put](fused.md): how a put's future travels, and what early delivery needs.
+- [Sending a put](fused.md): how a put's future travels, delivery with a pin, and why delivery by the backup was not kept.
 - [Many values](many-values.md): every long pass in slices, and what still grows with the load.
 - [Many hosts](many-hosts.md): what went from all to all, and how 512 nodes collapsed on busy cores.
 

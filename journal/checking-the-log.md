@@ -39,3 +39,8 @@ After three voters of five had died, `recover` brought back every value with a l
 ## What it can't see
 
 The record does not say which host backs up a published name's own object. So when three voters die, the judge accepts the loss of any name that one of them had published.
+
+## Again, on 69640760
+
+`make audit AUDIT=log` ran after the changes for large clusters, stripes and lookups. Eight scenes held. `voters-lost` lost nothing that had a live keeper, and failed only by [bug 1900](bugs/1900-puts-with-no-leader.md), with 17 puts.
+Names worked again 0.89 to 1.32 s after each of 14 kills of a leader, and 1.00 to 1.54 s after a pause or a cut.

@@ -89,3 +89,8 @@ On the crowded Xeon this page's three changes took it from 143,000 to 169,000, i
 - **Through only one node** saves no more in the skeleton than datagrams do.
 - **Direct delivery** is the only design that could reach 21 cores. It would take most of the loops' 13 away, and add a few to the workers, who have 15 already.
   It is a new protocol: keys, order, retransmission and back-pressure for each pair of workers, and a message that outlives its sender. It was run only as the skeleton.
+
+## A series that says nothing
+
+Later runs on 4 nodes gave a p99 of 19, 16 and 16 ms, with no older build beside them. So 00942ff7 was timed in turn with f7ed91f, for 20 s each. The machine's host starved it: its cores waited
+138 to 1,338 s in a run. Neither build held the rate. The p99 was 694, 14,232 and 588 ms for f7ed91f, and 2,047, 11,361 and 138 ms for the other. Whether 4 nodes have become slower is still unknown.

@@ -91,7 +91,9 @@ A second reading found three more. Each has a test in `tests/test_fused.py` that
 - **Closing stopped a sent put** whose node had yet to hear of the second host. Its second try went through the worker's pin.
 - **A flush gave up before the put that it waited for,** and blamed a silent host.
 
-Seed 593 of `--fused` fails, with or without these changes: a minority expels a host that was kept from answering for 26 s. Whether the protocol or the oracle is wrong is not known.
+Seed 593 of `--fused` fails, with or without these changes: a minority expels a host that was kept from answering for 26 s. That host had been cut off from the log for 30.2 s, so the oracle is probably wrong. It is not mended.
+
+A third reading found one more, which is open and untested. A put that waits behind a refused sent put keeps its own 20 s, and can then raise `StoreFull` for a host that has room.
 
 Both oracles let a sent put end once its sender and its receiver have gone, which nobody can observe. The simulator's also let any `BackupFull` pass after the sender had gone, and no longer does.
 

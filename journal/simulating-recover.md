@@ -37,3 +37,9 @@ and 24 s after that a member has no lease, though beats hear it. A pause that wa
 | Only `init` founds, and only a recovery forks | `FoundUnanswered`, `FollowAnyFork` | `control` |
 | Silence proves no death | `RecoverOnSilence`, `StrikeTheLiving` | `control`; the simulator |
 | What is stale changes nothing | `StaleJoin`, `StaleOrder`, `RepeatChanges` | only `hosts/`, and these are stale requests. No flaw applies a stale entry. |
+
+## 20,000 fresh seeds
+
+On 00942ff7, 2,000 seeds ran in each of ten modes, from 5,000,000. Three modes had several voters. One seed failed, and is open: 5007234, with `--losses --plots --actions 1000`.
+A host joined during an outage of the log, no beat heard it for 35 s, and it was expelled just as it had begun to answer. The oracle finds no cause for that. The host never had a lease,
+so it had no workers. By the trace the oracle is probably wrong, but that has not been shown.

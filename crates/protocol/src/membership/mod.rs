@@ -56,8 +56,9 @@ pub(crate) struct Membership {
     predecessors: Option<Vec<u64>>,
     /// From an expulsion until the next membership.
     rejoin: Option<Rejoin>,
-    /// As of the last view that had this host as a member. An expulsion does not end a drain.
-    is_draining: bool,
+    /// As of the last view that had this host as a member. A drain that has finished outlasts an
+    /// expulsion. Any other fails with its command, which alone would have undone it for want of hosts.
+    is_drained: bool,
     lease: Lease,
     next_request: Time,
 }
@@ -71,7 +72,7 @@ impl Membership {
             intent: Intent::Stay,
             predecessors: None,
             rejoin: None,
-            is_draining: false,
+            is_drained: false,
             lease: Lease::default(),
             next_request: Time::ZERO,
         }
@@ -160,7 +161,7 @@ impl Membership {
         }
         let Some(me) = self.me else { return Finding::Outside };
         if let Some((member, standing)) = view.members.get(&me).zip(table.liveness.standing(me)) {
-            self.is_draining = member.draining;
+            self.is_drained = member.draining && !view.can_undrain(me);
             // Members need some seconds to agree that it is stranded. It knows better when that began,
             // but only by those seconds: before then there may have been nobody to answer it.
             let is_stranded = table.liveness.opinions.stranded.contains(&me)
@@ -223,7 +224,7 @@ impl Membership {
             profile: self.profile.clone(),
             predecessors: self.predecessors.clone()?,
             departures: table.view.departures(),
-            is_draining: self.is_draining,
+            is_draining: self.is_drained,
             has_reached_members: self.sought(table).is_empty(),
         })
     }

@@ -178,3 +178,17 @@ fn a_drained_host_is_still_drained_when_it_returns_from_an_expulsion() {
     assert!(returned != node(0) && hosts.view().members[&returned].draining);
     assert!(hosts.view().groups.values().all(|group| !group.names(returned)));
 }
+
+/// Bug 2000. It would be the only host to back up the other's values, and would never be asked.
+#[test]
+fn a_drain_that_an_expulsion_cuts_short_is_undone() {
+    let mut hosts = Hosts::new(2);
+    hosts.put(0);
+    hosts.all[0].host.order(Change::Drain(node(0)));
+    hosts.run(seconds(5));
+    assert!(hosts.view().members[&node(0)].draining);
+    hosts.pause_for([0], seconds(33));
+    hosts.run(seconds(5));
+    let returned = hosts.all[0].id().unwrap();
+    assert!(returned != node(0) && hosts.view().is_staying(returned));
+}

@@ -1,0 +1,18 @@
+# Tests that fail now and then
+
+A whole run of the tests twice failed on one test that had passed in the runs before it. One green run says little about a test that fails one time in three,
+and nothing about one that fails one time in thirty. So the suite was run again and again, on a quarter of the cores that it is meant for, and each failure was traced.
+
+## Bug 2000: a drain that nobody could undo
+
+`test_nests_are_back_with_either_founder_that_was_lost_in_a_drain` failed in 15 of 48 runs side by side. A host was paused while it was being drained, was expelled, and
+joined again as draining. By then only one other host was left. Three values had their second place on an absent host, and the one member that could have
+taken it was draining. So their tickets could not be loaded, for good.
+
+A drain with too few hosts is undone by its command, but the command ends when its node is expelled. Nothing was left to undo it.
+
+| option | |
+| --- | --- |
+| Let a draining member be a newcomer of last resort | It would break "a finished drain stays finished", on which an operator relies to stop the host. |
+| Have the protocol undo any drain that lacks hosts | The command has that rule already, and the two would race. |
+| **Only a finished drain outlasts an expulsion** | One line. The command has reported a failure, and the manual says that a drain that fails is undone. |

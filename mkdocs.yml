@@ -23,6 +23,7 @@ nav:
       - docs/start.md
       - docs/checkpoints.md
       - docs/mpi.md
+      - docs/global-arrays.md
       - docs/c-and-fortran.md
       - docs/asyncio.md
       - docs/dask.md

@@ -13,6 +13,7 @@ from toolchain import need
 
 TOOLS = {
     "c-and-fortran.md": ["cc", "cmake", "gfortran", "pkg-config"],
+    "global-arrays.md": ["gfortran", "mpifort", "mpirun", "pkg-config"],
     "mpi.md": ["gfortran", "mpifort", "mpirun", "pkg-config"],
 }
 

@@ -172,3 +172,13 @@ def test_the_ensemble_matches_a_serial_run(tools, tmp_path, kill, python):
     assert ("its tasks go to the others" in output) == bool(kill)
     assert "matches the serial run" in output
     assert "every value has been freed" in output
+
+
+def test_fortran_and_python_share_plans_and_global_arrays_of_random_tiles(
+    tools, cluster, a, tmp_path
+):
+    program = tools.compile_fortran(PROGRAMS / "tiles.f90", tmp_path, mpi=True)
+    nodes = [node.address for node in cluster.nodes]
+    python = ["-n", 1, sys.executable, "-m", "mpi4py", PROGRAMS / "tiles.py", *nodes]
+    assert tools.run("mpirun", *python, ":", "-n", 3, program, *nodes) == "True\n[1 3 5 7]\n"
+    await_empty(a)

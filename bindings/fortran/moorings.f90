@@ -87,6 +87,8 @@ module moorings
       into_float32, into_float64, into_complex64, into_complex128
   end interface
 
+  include "moorings_global_types.inc"
+
 contains
 
   !> Joins through the node at `address`: by default $MOORINGS_NODE, or else the usual socket.
@@ -429,6 +431,7 @@ contains
   end function
 
   include "moorings_kinds.inc"
+  include "moorings_global.inc"
 
   subroutine put(worker, elements, dtype, c_order, site, timeout, stat, to, handle, request)
     type(moorings_worker), intent(in) :: worker

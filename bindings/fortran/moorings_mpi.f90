@@ -9,7 +9,7 @@ module moorings_mpi
   public :: moorings_mpi_connect, moorings_mpi_send, moorings_mpi_recv, moorings_mpi_bcast
 
   !> A communicator whose ranks each have a worker.
-  type, public :: moorings_team
+  type, public, extends(moorings_ranks) :: moorings_team
     type(MPI_Comm) :: comm
     type(moorings_worker) :: worker
     integer :: rank = -1, size = 0
@@ -34,7 +34,11 @@ contains
     id = ""
     if (.not. failed(stat)) id = moorings_id(team%worker)
     call MPI_Allgather(id, len(id), MPI_BYTE, team%ids, len(id), MPI_BYTE, comm)
-    if (failed(stat) .or. all(team%ids /= "")) return
+    if (failed(stat)) return
+    if (all(team%ids /= "")) then
+      call moorings_team_up(team%worker, team%ids, team%moorings_ranks, stat)
+      return
+    end if
     call moorings_close(team%worker)
     call moorings_refuse("another rank could not connect to its node; see its error", stat)
   end subroutine

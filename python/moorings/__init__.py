@@ -10,8 +10,10 @@
 A value is freed once every worker has let go of it, and no sooner.
 """
 
+from ._global_array import GlobalArray
 from ._native import VERSION as __version__
 from ._native import Handle, Message
+from ._teams import Plan, Team
 from ._worker import Draft, Worker, WorkerInfo, connect, current_worker
 from .errors import (
     BadHandle,
@@ -60,6 +62,7 @@ __all__ = [
     "Draft",
     "Error",
     "Expelled",
+    "GlobalArray",
     "Handle",
     "HandleDropped",
     "HandleExpired",
@@ -69,8 +72,10 @@ __all__ = [
     "NotFound",
     "NotSaved",
     "PeerGone",
+    "Plan",
     "Refused",
     "StoreFull",
+    "Team",
     "Timeout",
     "Unavailable",
     "ValueLost",

@@ -31,6 +31,12 @@ class Handle:
     def dtype(self) -> numpy.dtype[Any] | None:
         """An array's dtype, known without a fetch."""
     @property
+    def ndim(self) -> int | None:
+        """An array's number of dimensions, known without a fetch."""
+    @property
+    def hosts(self) -> list[str]:
+        """The ids of the nodes that keep the value, the owner first."""
+    @property
     def holder(self) -> str:
         """The id of the worker that holds this handle."""
     @property
@@ -278,6 +284,56 @@ class Draft:
     def seal(
         self, meta: bytes, site: str, to: Sequence[_Addressee], timeout: float | None
     ) -> Handle: ...
+
+@final
+class Tiling:
+    def __new__(
+        cls,
+        shape: tuple[int, ...],
+        dtype: tuple[str, int],
+        tiles: list[tuple[tuple[int, ...], bytes]],
+        fill: bytes | None,
+    ) -> Self: ...
+    @staticmethod
+    def from_text(text: bytes) -> Tiling: ...
+    @property
+    def text(self) -> bytes: ...
+    @property
+    def shape(self) -> tuple[int, ...]: ...
+    @property
+    def dtype(self) -> str: ...
+    @property
+    def order(self) -> str: ...
+    @property
+    def fill(self) -> bytes | None: ...
+    @property
+    def tiles(self) -> list[list[tuple[int, ...]]]: ...
+    def tiles_of(self, ranges: list[range]) -> list[int]: ...
+    def __len__(self) -> int: ...
+
+@final
+class Reading:
+    def __new__(cls) -> Self: ...
+    def add(
+        self, handle: Handle, stored: tuple[int, Any, str], ranges: list[range], into: Any
+    ) -> None: ...
+    def add_global(
+        self, tiling: Tiling, handles: tuple[Handle, ...], ranges: list[range], into: Any
+    ) -> None: ...
+    def run(self, worker: Worker | None, timeout: float | None) -> None: ...
+    def start(self, worker: Worker, timeout: float | None) -> Call[None]: ...
+
+@final
+class Team:
+    def __new__(cls, worker: Worker, ids: tuple[str, ...]) -> Self: ...
+    def gather_tiles(self, tile: Any, root: int, timeout: float | None, is_async: bool) -> Any: ...
+    def plan(self, boxes: Any, timeout: float | None, is_async: bool) -> Any: ...
+
+@final
+class Plan:
+    @property
+    def shape(self) -> list[int] | None: ...
+    def run(self, given: Any, timeout: float | None, is_async: bool) -> Any: ...
 
 @final
 class Collector:

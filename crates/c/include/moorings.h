@@ -97,6 +97,38 @@ typedef struct {
   uint64_t number;
 } moorings_worker;
 
+// Workers that make the same collective calls in the same order.
+typedef struct {
+  uint64_t number;
+} moorings_team;
+
+// What a value's bytes mean.
+typedef struct {
+  // A moorings_type.
+  int dtype;
+  // A moorings_order.
+  int order;
+  // How many of `shape` count. A scalar has 0.
+  int rank;
+  uint64_t shape[MOORINGS_MAX_RANK];
+} moorings_layout;
+
+// An array of the caller's, or a section of one.
+typedef struct {
+  // Its first element.
+  void *data;
+  moorings_layout layout;
+  // The bytes from one element to the next on each axis. If all are 0, it is contiguous.
+  int64_t strides[MOORINGS_MAX_RANK];
+} moorings_section;
+
+// A part of an array: where it starts, counting from 0, and its length on each axis.
+typedef struct {
+  int rank;
+  int64_t offset[MOORINGS_MAX_RANK];
+  int64_t shape[MOORINGS_MAX_RANK];
+} moorings_box;
+
 // Keeps one value alive until it is dropped. It means nothing in another process: send it, or
 // make a ticket. A copy of this struct is the same handle, not a second one.
 typedef struct {
@@ -114,14 +146,6 @@ typedef struct {
   size_t handle_count;
 } moorings_body;
 
-// Marks a message, so that its receiver can pick it out. All zero is no tag. Set `text`, or else
-// `is_number` and `number`. A number never equals a text.
-typedef struct {
-  const char *text;
-  bool is_number;
-  int64_t number;
-} moorings_tag;
-
 // Names one worker or value in every language, and is never reused.
 typedef struct {
   char text[MOORINGS_ID_BYTES];
@@ -133,6 +157,14 @@ typedef struct {
   uint64_t number;
 } moorings_pin;
 
+// Marks a message, so that its receiver can pick it out. All zero is no tag. Set `text`, or else
+// `is_number` and `number`. A number never equals a text.
+typedef struct {
+  const char *text;
+  bool is_number;
+  int64_t number;
+} moorings_tag;
+
 // A body that has arrived. Drop each handle, and unpin the message, in any order.
 typedef struct {
   moorings_body body;
@@ -141,6 +173,11 @@ typedef struct {
   moorings_pin pin;
   moorings_tag tag;
 } moorings_message;
+
+// Moves a field from one decomposition to another.
+typedef struct {
+  uint64_t number;
+} moorings_plan_t;
 
 // Who may load a ticket, and for how long. All zero means anyone, once, with no deadline.
 typedef struct {
@@ -166,17 +203,6 @@ typedef struct {
   size_t count;
   moorings_pin pin;
 } moorings_names;
-
-// What a value's bytes mean.
-typedef struct {
-  // A moorings_type.
-  int dtype;
-  // A moorings_order.
-  int order;
-  // How many of `shape` count. A scalar has 0.
-  int rank;
-  uint64_t shape[MOORINGS_MAX_RANK];
-} moorings_layout;
 
 // A put or a fetch that has started.
 typedef struct {
@@ -213,6 +239,63 @@ typedef struct {
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus
+
+// Makes a team of the workers with these ids, by rank, of which `worker` is one. Each of them must
+// do the same, and then make the same collective calls in the same order. One that fails with
+// MOORINGS_TIMEOUT or MOORINGS_UNAVAILABLE is not over: repeat it. The team ends with its worker.
+moorings_status moorings_team_up(moorings_worker worker,
+                                 const char *const *ids,
+                                 size_t count,
+                                 moorings_team *team);
+
+// Collective. Puts each rank's tile, or none if that is null. `place` has the tile's offset, and the
+// shape of the whole array. `fill` is null, or the element that a gap between tiles reads as.
+//
+// On `root`, the body of `global` is the array: send or publish it as it is, and Python gets a
+// GlobalArray. Drop its handles and unpin it, as for any message. On other ranks it is empty.
+moorings_status moorings_put_global(moorings_team team,
+                                    const moorings_section *tile,
+                                    const moorings_box *place,
+                                    const void *fill,
+                                    int root,
+                                    const char *site,
+                                    double timeout,
+                                    moorings_message *global);
+
+// The type and shape of the global array that this body is.
+moorings_status moorings_describe_global(const moorings_body *global, moorings_layout *layout);
+
+// Fills `into`, which must have its type and rank, with a part of a global array. Only those elements
+// move. `start` and `step` have a number for each axis. A null `step` is all ones, and with a null
+// `start`, `into` must have the whole array's shape.
+moorings_status moorings_read(const moorings_body *global,
+                              const uint64_t *start,
+                              const uint64_t *step,
+                              const moorings_section *into,
+                              double timeout);
+
+// Collective. Works out how to move a field from the box that each rank `has` to the one that it
+// `wants`. Either may be null. The field ends where its last tiles do, unless `whole` gives its shape,
+// and what is wanted beyond that is left out. A gap between tiles is refused, unless it `fills_gaps`.
+moorings_status moorings_plan(moorings_team team,
+                              const moorings_box *has,
+                              const moorings_box *wants,
+                              const moorings_box *whole,
+                              bool fills_gaps,
+                              double timeout,
+                              moorings_plan_t *plan);
+
+// Collective. Gives the parts of `tile` to the ranks that want them, and fills `into` with what this
+// one wants. Either is null if the plan has no such box. `fill` is null, or the element for the gaps.
+moorings_status moorings_run(moorings_plan_t plan,
+                             const moorings_section *tile,
+                             const moorings_section *into,
+                             const void *fill,
+                             const char *site,
+                             double timeout);
+
+// Forgets a plan, as closing its worker does. It is not collective.
+void moorings_free_plan(moorings_plan_t plan);
 
 // Hands a body to the worker with this name or id. The sender keeps its own handles, and may drop
 // them or exit at once. Messages from one sender arrive once and in order.

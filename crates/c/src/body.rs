@@ -2,15 +2,21 @@
 
 use std::iter::repeat_n;
 
-use moorings_client::plain::{MARK, Token};
+use moorings_client::{
+    arrays::Tiling,
+    plain::{MARK, Token},
+};
 
-/// A lone handle with no bytes is that handle to Python. All else is `(bytes, [handles])`.
+/// A lone handle with no bytes is that handle to Python, and a tiling with its handles is a `GlobalArray`.
+/// All else is `(bytes, [handles])`.
 pub fn encode(bytes: Option<&[u8]>, handle_count: usize) -> Vec<u8> {
     let is_lone_handle = bytes.is_none() && handle_count == 1;
     let bytes = bytes.unwrap_or_default();
     let mut out = Vec::with_capacity(bytes.len() + handle_count + 32);
     out.push(MARK);
-    if !is_lone_handle {
+    if Tiling::is_text(bytes) {
+        [Token::Global(bytes), Token::List(handle_count)].iter().for_each(|it| it.write(&mut out));
+    } else if !is_lone_handle {
         for token in [Token::Tuple(2), Token::Bytes(bytes), Token::List(handle_count)] {
             token.write(&mut out);
         }
@@ -25,7 +31,9 @@ pub fn decode(encoded: &[u8]) -> Option<&[u8]> {
     while !rest.is_empty() {
         match Token::read(&mut rest)? {
             Token::None | Token::Handle | Token::Tuple(_) | Token::List(_) => {}
-            Token::Str(bytes) | Token::Bytes(bytes) if found.is_none() => found = Some(bytes),
+            Token::Str(bytes) | Token::Bytes(bytes) | Token::Global(bytes) if found.is_none() => {
+                found = Some(bytes)
+            }
             _ => return None,
         }
     }

@@ -1,89 +1,58 @@
 //! The caller's own array, or a section of it.
 
-use std::{ffi::c_void, slice};
+use std::ffi::c_void;
+
+use moorings_client::arrays::{Dims, Elements};
 
 use crate::{
     arguments::items,
-    layout::moorings_layout,
+    layout::{MOORINGS_MAX_RANK, moorings_layout},
     status::{Result, refused},
 };
 
-/// Shorter runs are packed before a put, since a list of them would be nearly as large.
-const LEAST_LISTED_RUN: usize = 128;
-
-/// Runs of bytes, in the order of the layout.
-pub struct Elements {
-    start: *mut u8,
-    nbytes: usize,
-    run_bytes: usize,
-    /// A count and a stride in bytes for each, the slowest first.
-    axes: Vec<(u64, isize)>,
+/// An array of the caller's, or a section of one.
+#[repr(C)]
+pub struct moorings_section {
+    /// Its first element.
+    pub data: *mut c_void,
+    pub layout: moorings_layout,
+    /// The bytes from one element to the next on each axis. If all are 0, it is contiguous.
+    pub strides: [i64; MOORINGS_MAX_RANK],
 }
 
-impl Elements {
+impl moorings_section {
     /// # Safety
-    /// `strides` is null or has the layout's rank, and every element stays valid while this lives.
-    pub unsafe fn new(
-        data: *const c_void,
-        layout: &moorings_layout,
-        strides: *const i64,
-    ) -> Result<Self> {
-        let nbytes = layout.nbytes()? as usize;
-        if (data.is_null() && nbytes > 0) || nbytes > isize::MAX as usize {
-            return Err(refused(format!("`data` is null, or can't have {nbytes} items")));
+    /// As for [`elements`].
+    pub(crate) unsafe fn elements<'a, const W: bool>(&self) -> Result<Elements<'a, W>> {
+        if self.layout.lengths()?.contains(&u64::MAX) {
+            return Err(refused("the array's size is unknown; pass a(:n) for one declared a(*)"));
         }
-        let (mut run_bytes, mut axes) = (nbytes, Vec::new());
-        if !strides.is_null() && nbytes > 0 {
-            // SAFETY: the caller's promise.
-            let strides = unsafe { items(strides, layout.rank as usize, "strides")? };
-            run_bytes = layout.element()?.1 as usize;
-            for axis in layout.fastest_first()? {
-                let (count, stride) = (layout.shape[axis], strides[axis] as isize);
-                if axes.is_empty() && stride == run_bytes as isize {
-                    run_bytes *= count as usize;
-                } else if count > 1 {
-                    axes.insert(0, (count, stride));
-                }
-            }
-        }
-        Ok(Self { start: data.cast_mut().cast(), nbytes, run_bytes, axes })
+        let has_gaps = self.strides.iter().any(|&stride| stride != 0);
+        let strides = if has_gaps { self.strides.as_ptr() } else { std::ptr::null() };
+        // SAFETY: the caller's promise.
+        unsafe { elements(self.data, &self.layout, strides) }
     }
+}
 
-    /// Shows `read` the bytes, as parts to be joined.
-    pub fn read<T>(&self, read: impl FnOnce(&[&[u8]]) -> T) -> T {
-        let (mut parts, mut packed) = (Vec::new(), Vec::new());
-        // SAFETY: the promise to `new`.
-        let run = |start: *mut u8| unsafe { slice::from_raw_parts(start, self.run_bytes) };
-        if self.run_bytes >= LEAST_LISTED_RUN {
-            self.each_run(self.start, &self.axes, &mut |start| parts.push(run(start)));
-        } else {
-            packed.reserve_exact(self.nbytes);
-            self.each_run(self.start, &self.axes, &mut |start| {
-                packed.extend_from_slice(run(start))
-            });
-            parts.push(&packed);
-        }
-        read(&parts)
+/// # Safety
+/// `strides` is null or has the layout's rank. Every element stays valid while the result is used, and
+/// writable if that is.
+pub unsafe fn elements<'a, const IS_WRITABLE: bool>(
+    data: *const c_void,
+    layout: &moorings_layout,
+    strides: *const i64,
+) -> Result<Elements<'a, IS_WRITABLE>> {
+    let nbytes = layout.nbytes()? as usize;
+    if (data.is_null() && nbytes > 0) || nbytes > isize::MAX as usize {
+        return Err(refused(format!("`data` is null, or can't have {nbytes} items")));
     }
-
-    /// # Safety
-    /// The elements must be writable, and apart from `bytes`.
-    pub unsafe fn fill(&self, bytes: &[u8]) {
-        assert_eq!(bytes.len(), self.nbytes);
-        let mut runs = bytes.chunks(self.run_bytes.max(1));
-        self.each_run(self.start, &self.axes, &mut |start| {
-            let run = runs.next().expect("the sizes agree");
-            // SAFETY: the caller's promise, and that to `new`.
-            unsafe { start.copy_from_nonoverlapping(run.as_ptr(), run.len()) }
-        });
-    }
-
-    fn each_run(&self, start: *mut u8, axes: &[(u64, isize)], visit: &mut impl FnMut(*mut u8)) {
-        match axes {
-            [] if self.nbytes == 0 => {}
-            [] => visit(start),
-            [(count, stride), faster @ ..] => (0..*count as isize)
-                .for_each(|n| self.each_run(start.wrapping_offset(n * stride), faster, visit)),
+    let (first, item, shape) = (data.cast_mut().cast(), layout.element()?.1, layout.lengths()?);
+    // SAFETY: the caller's promise.
+    unsafe {
+        if strides.is_null() {
+            return Ok(Elements::contiguous(first, item as usize, shape, layout.order()?));
         }
+        let strides = items(strides, shape.len(), "strides")?.iter().map(|&by| by as isize);
+        Ok(Elements::new(first, item as usize, shape, &Dims::from_iter(strides)))
     }
 }

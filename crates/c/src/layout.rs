@@ -76,6 +76,22 @@ pub struct moorings_layout {
 }
 
 impl moorings_layout {
+    /// Fails with what the array is instead.
+    pub fn new(code: &str, shape: &[u64], order: Order) -> std::result::Result<Self, String> {
+        let known = TYPES.iter().find(|known| known.1 == code);
+        let Some(&(dtype, ..)) = known.filter(|_| shape.len() <= MOORINGS_MAX_RANK) else {
+            return Err(format!(
+                "an array of {code} with shape {shape:?}, which only Python can read; \
+                convert it to plain numbers in native byte order"
+            ));
+        };
+        let order = if order == Order::C { MOORINGS_C_ORDER } else { MOORINGS_FORTRAN_ORDER };
+        let (dtype, order, rank) = (dtype as c_int, order as c_int, shape.len() as c_int);
+        let mut layout = Self { dtype, order, rank, ..Self::default() };
+        layout.shape[..shape.len()].copy_from_slice(shape);
+        Ok(layout)
+    }
+
     pub fn of(handle: &Handle) -> Result<Self> {
         let unreadable = |what: String| refused(format!("value {} is {what}", handle.id()));
         let (code, shape, order) = match handle.description()? {
@@ -85,17 +101,7 @@ impl moorings_layout {
                 return Err(unreadable("a Python object; put a plain array or bytes".into()));
             }
         };
-        let known = TYPES.iter().find(|known| known.1 == code);
-        let Some(&(dtype, ..)) = known.filter(|_| shape.len() <= MOORINGS_MAX_RANK) else {
-            return Err(unreadable(format!(
-                "an array of {code} with shape {shape:?}, which only Python can read; \
-                convert it to plain numbers in native byte order"
-            )));
-        };
-        let order = if order == Order::C { MOORINGS_C_ORDER } else { MOORINGS_FORTRAN_ORDER };
-        let (dtype, order, rank) = (dtype as c_int, order as c_int, shape.len() as c_int);
-        let mut layout = Self { dtype, order, rank, ..Self::default() };
-        layout.shape[..shape.len()].copy_from_slice(&shape);
+        let layout = Self::new(code, &shape, order).map_err(unreadable)?;
         // Or a program would read past the end of the value.
         if layout.nbytes()? != handle.nbytes() {
             return Err(unreadable(format!("not the size that its shape {shape:?} needs")));
@@ -171,14 +177,14 @@ impl moorings_layout {
         Ok((known.1, known.2))
     }
 
-    fn lengths(&self) -> Result<&[u64]> {
+    pub fn lengths(&self) -> Result<&[u64]> {
         let lengths = usize::try_from(self.rank).ok().and_then(|rank| self.shape.get(..rank));
         lengths.ok_or_else(|| {
             refused(format!("a rank is from 0 to {MOORINGS_MAX_RANK}, not {}", self.rank))
         })
     }
 
-    fn order(&self) -> Result<Order> {
+    pub fn order(&self) -> Result<Order> {
         match self.order {
             order if order == MOORINGS_C_ORDER as c_int => Ok(Order::C),
             order if order == MOORINGS_FORTRAN_ORDER as c_int => Ok(Order::Fortran),

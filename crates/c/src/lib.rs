@@ -7,6 +7,7 @@
 mod arguments;
 mod body;
 mod elements;
+mod global_arrays;
 mod layout;
 mod messages;
 mod published;

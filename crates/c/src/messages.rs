@@ -304,7 +304,7 @@ fn only_for_python(outcome: &str) -> Error {
     }
 }
 
-fn unpack_tagged(
+pub(crate) fn unpack_tagged(
     encoded: impl Deref<Target = [u8]> + Send + 'static,
     handles: Vec<Handle>,
     sender: &str,
@@ -324,7 +324,7 @@ fn unpack_tagged(
     };
     let sender = moorings_id::new(sender);
     let (tag, tag_text) = match tag {
-        None => (moorings_tag::default(), None),
+        None | Some(Tag::Team(_)) => (moorings_tag::default(), None),
         Some(Tag::Number(number)) => {
             (moorings_tag { is_number: true, number, ..Default::default() }, None)
         }

@@ -9,7 +9,11 @@ use std::{
     },
 };
 
-use moorings_client::{Handle, Worker, postpone_forks};
+use moorings_client::{
+    self as client, Handle, Worker,
+    arrays::{Plan, Team},
+    postpone_forks,
+};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::{
@@ -52,6 +56,20 @@ pub struct moorings_request {
     pub handle: moorings_handle,
 }
 
+/// Workers that make the same collective calls in the same order.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+pub struct moorings_team {
+    pub number: u64,
+}
+
+/// Moves a field from one decomposition to another.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+pub struct moorings_plan_t {
+    pub number: u64,
+}
+
 /// Names one worker or value in every language, and is never reused.
 #[repr(C)]
 pub struct moorings_id {
@@ -76,6 +94,8 @@ impl moorings_id {
 static WORKERS: Table<Worker> = Table::new();
 static HANDLES: Table<Arc<Handle>> = Table::new();
 static REQUESTS: Table<Request> = Table::new();
+static TEAMS: Table<Exclusive<Team>> = Table::new();
+static PLANS: Table<Exclusive<Plan>> = Table::new();
 static PINS: Table<Box<dyn Any + Send>> = Table::new();
 
 /// Nothing waits, and nothing is dropped, under a table's lock. No child is forked with it held.
@@ -103,6 +123,55 @@ impl<T> Table<T> {
     }
 }
 
+/// What only one thread at a time may use, with its worker.
+type Exclusive<T> = Arc<(Worker, Mutex<T>)>;
+
+impl<T> Table<Exclusive<T>> {
+    fn get(&self, number: u64) -> Result<Exclusive<T>> {
+        let found = self.with(|all| all.get(&number).cloned());
+        found
+            .ok_or_else(|| refused("this team or plan was never made, or has been freed or closed"))
+    }
+
+    fn lend<R>(&self, number: u64, call: impl FnOnce(&mut T) -> client::Result<R>) -> Result<R> {
+        let found = self.get(number)?;
+        let own = found.1.try_lock();
+        Ok(call(&mut *own.map_err(|_| refused("another thread is in this collective call"))?)?)
+    }
+
+    fn remove_all_of(&self, worker: &Worker) {
+        drop(self.with(|all| Vec::from_iter(all.extract_if(|_, it| it.0 == *worker))));
+    }
+}
+
+impl moorings_team {
+    pub fn new(worker: &Worker, team: Team) -> Self {
+        Self { number: TEAMS.insert(Arc::new((worker.clone(), team.into()))) }
+    }
+
+    pub fn worker(self) -> Result<Worker> {
+        Ok(TEAMS.get(self.number)?.0.clone())
+    }
+
+    pub fn with<R>(self, call: impl FnOnce(&mut Team) -> client::Result<R>) -> Result<R> {
+        TEAMS.lend(self.number, call)
+    }
+}
+
+impl moorings_plan_t {
+    pub fn new(worker: &Worker, plan: Plan) -> Self {
+        Self { number: PLANS.insert(Arc::new((worker.clone(), plan.into()))) }
+    }
+
+    pub fn with<R>(self, call: impl FnOnce(&mut Plan) -> client::Result<R>) -> Result<R> {
+        PLANS.lend(self.number, call)
+    }
+
+    pub fn forget(self) {
+        drop(PLANS.remove(self.number));
+    }
+}
+
 impl moorings_worker {
     pub fn new(worker: Worker) -> Self {
         Self { number: WORKERS.insert(worker) }
@@ -121,6 +190,8 @@ impl moorings_worker {
             own.map(|(_, handle)| handle).collect()
         });
         drop(REQUESTS.with(|all| Vec::from_iter(all.extract_if(|_, it| it.worker == worker))));
+        TEAMS.remove_all_of(&worker);
+        PLANS.remove_all_of(&worker);
         Some((worker, handles))
     }
 }

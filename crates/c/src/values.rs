@@ -2,11 +2,11 @@
 
 use std::ffi::{CStr, c_char, c_void};
 
-use moorings_client::{Buffer, Slab, Value};
+use moorings_client::{Buffer, Slab, Value, arrays::Source};
 
 use crate::{
     arguments::{c_string, items, required, wait, workers},
-    elements::Elements,
+    elements::elements,
     layout::{MOORINGS_MAX_RANK, moorings_layout},
     status::{Out, Result, answer, guard, moorings_status, refused},
     tables::{moorings_handle, moorings_id, moorings_pin, moorings_worker},
@@ -120,8 +120,10 @@ pub(crate) unsafe fn with_value<T>(
         (required(layout, "layout")?, site.map(CStr::to_string_lossy).unwrap_or_default());
     let meta = layout.description()?.to_meta();
     // SAFETY: the caller's promise.
-    let elements = unsafe { Elements::new(data, layout, strides)? };
-    elements.read(|parts| put(Value { parts, inner: &[], meta: &meta, site: &site, to: &to }))
+    let elements = unsafe { elements(data, layout, strides)? };
+    Source::joined(&[elements], layout.order()?, |parts| {
+        put(Value { parts, inner: &[], meta: &meta, site: &site, to: &to })
+    })
 }
 
 /// Copies the whole value into the caller's array, or a section of it as in `moorings_put_section`.
@@ -144,7 +146,10 @@ pub unsafe extern "C" fn moorings_fetch_into(
             )));
         }
         // SAFETY: the caller's promise. What is fetched is read-only, and so is not the caller's array.
-        unsafe { Elements::new(data, layout, strides)?.fill(&handle.fetch(wait(timeout))?.buffer) };
+        let into = unsafe { elements::<true>(data, layout, strides)? };
+        let bytes = handle.fetch(wait(timeout))?.buffer;
+        let value = Source::packed(&bytes, into.item_bytes(), into.shape(), layout.order()?);
+        into.copy_from(&value.expect("the shapes agree"));
         Ok(())
     })
 }

@@ -20,6 +20,8 @@ const CARRIED: u8 = 16;
 pub enum Tag {
     Number(i64),
     Text(Arc<str>),
+    /// Of a team's own message, which only a receive with this very tag matches.
+    Team(u64),
 }
 
 impl Tag {

@@ -2,7 +2,7 @@
 
 pub use moorings_ipc::{Failure as Error, FailureKind as ErrorKind};
 
-pub type Result<T> = std::result::Result<T, Error>;
+pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 pub(crate) fn refused(message: impl Into<String>) -> Error {
     Error::new(ErrorKind::Refused, message)

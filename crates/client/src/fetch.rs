@@ -133,6 +133,18 @@ impl Handle {
         self.worker().call_in_background(|| Ok(call), Box::new(complete))
     }
 
+    /// The ids of the nodes that keep the value, the owner first. None keeps one that is carried.
+    pub fn hosts(&self, wait: Wait) -> Result<Vec<String>> {
+        self.worker().admit(&[self], wait)?;
+        let session = self.session();
+        let asking = session.start_if(|| Ok(self.listed()?.map(|it| Call::Keepers(it.value))))?;
+        match asking.map(|call| call.finish("the node", wait)).transpose()? {
+            None => Ok(Vec::new()),
+            Some(Outcome::Nodes(all)) => Ok(all.iter().map(ToString::to_string).collect()),
+            Some(_) => Err(nonsense("the node's list of keepers")),
+        }
+    }
+
     /// Moves only these bytes.
     pub fn fetch_range(&self, range: Range<u64>, wait: Wait) -> Result<Buffer> {
         if range.start > range.end {
@@ -172,7 +184,7 @@ impl Handle {
     }
 }
 
-fn receive(worker: &Worker, outcome: Outcome) -> Result<Buffer> {
+pub(crate) fn receive(worker: &Worker, outcome: Outcome) -> Result<Buffer> {
     match outcome {
         Outcome::Pinned(pin) => Buffer::new(worker.session(), pin),
         _ => Err(nonsense("the node's answer to a fetch")),

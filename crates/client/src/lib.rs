@@ -18,6 +18,7 @@
 //! no destructor does. A [`Task`] runs one on an event loop instead. The caller's code never runs under one of this library's locks.
 
 mod address;
+pub mod arrays;
 mod bell;
 mod buffer;
 mod carried;

@@ -32,6 +32,9 @@ pub enum Token<'a> {
     Fields,
     /// What the class that this pickle names returns. This many arguments follow.
     Call(#[serde(with = "serde_bytes")] &'a [u8], usize),
+    /// A global array with this [tiling](crate::arrays::Tiling), for every language. A `List` of its tiles'
+    /// handles follows.
+    Global(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 impl<'a> Token<'a> {
@@ -55,7 +58,7 @@ mod tests {
 
     #[test]
     fn tokens_keep_the_bytes_that_other_programs_were_built_with() {
-        let cases: [(Token, &[u8]); 15] = [
+        let cases: [(Token, &[u8]); 16] = [
             (None, &[0]),
             (False, &[1]),
             (True, &[2]),
@@ -71,6 +74,7 @@ mod tests {
             (Instance(b"a", 2), &[12, 1, b'a', 2]),
             (Fields, &[13]),
             (Call(b"a", 2), &[14, 1, b'a', 2]),
+            (Global(b"a"), &[15, 1, b'a']),
         ];
         for (token, mut bytes) in cases {
             let mut written = Vec::new();

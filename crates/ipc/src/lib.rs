@@ -15,7 +15,8 @@ mod paths;
 use std::{ops::Range, time::Duration};
 
 use moorings_types::{
-    Body, CallId, ClusterId, Handle, Handles, NodeId, Slab, Ticket, TicketId, Unsaved, WorkerId,
+    Body, CallId, ClusterId, Handle, Handles, NodeId, Slab, Ticket, TicketId, Unsaved, ValueId,
+    WorkerId,
 };
 pub use paths::{default_socket, path_as_typed};
 use serde::{Deserialize, Serialize};
@@ -196,6 +197,8 @@ pub enum Request<'a> {
     /// Gives the worker a [pledge](moorings_types::ValueId::pledge) for the put that it will make as
     /// this call.
     Pledge(CallId),
+    /// A [`Call::Fetch`] of each of these slabs. The node asks each host for all of its at once.
+    FetchParts(Vec<(CallId, Handle, Slab)>),
 }
 
 impl Request<'_> {
@@ -259,6 +262,8 @@ pub enum Call {
     /// For a draft that is about to be sealed. Gives `Pinned` as `Create` does if warm pages are free
     /// at once, and otherwise `Nothing`.
     CreateWarm { len: u64 },
+    /// Gives `Nodes`: the members that keep this value, the owner first.
+    Keepers(ValueId),
 }
 
 /// A name that [`check_published_name`] refuses is garbage.
@@ -329,6 +334,7 @@ pub enum Outcome {
     /// A name's ticket and body, which the worker does not hold.
     Published(Option<(TicketId, Handle)>),
     Names(Vec<String>),
+    Nodes(Vec<NodeId>),
 }
 
 /// The worker that had a name when the table was read.

@@ -7,7 +7,10 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use moorings_client as client;
+use moorings_client::{
+    self as client,
+    arrays::{Dims, Elements},
+};
 use pyo3::{buffer::PyUntypedBuffer, exceptions::PyBufferError, ffi, prelude::*};
 
 use crate::{errors::blocking, handle::Handle};
@@ -31,6 +34,30 @@ impl Borrowed {
             // `file.write`, the program must not change them during the call that was given them.
             len => unsafe { std::slice::from_raw_parts(self.0.buf_ptr().cast(), len) },
         }
+    }
+}
+
+/// Where the elements of a NumPy array lie, whatever its dtype. `kept` takes the array, and must outlive
+/// every use of them.
+pub fn elements_of<const IS_WRITABLE: bool>(
+    array: &Bound<PyAny>,
+    kept: &mut Vec<Py<PyAny>>,
+) -> PyResult<Elements<'static, IS_WRITABLE>> {
+    let mut view = ffi::Py_buffer::new();
+    let flags = ffi::PyBUF_STRIDES | if IS_WRITABLE { ffi::PyBUF_WRITABLE } else { 0 };
+    kept.push(array.clone().unbind());
+    // SAFETY: such a view has a length and a stride for each axis. NumPy leaves an array's memory in place
+    // for as long as there is another reference to it, which is also all that a view would hold.
+    unsafe {
+        if ffi::PyObject_GetBuffer(array.as_ptr(), &mut view, flags) != 0 {
+            return Err(PyErr::fetch(array.py()));
+        }
+        let axes =
+            (0..view.ndim as usize).map(|n| (*view.shape.add(n) as u64, *view.strides.add(n)));
+        let (shape, strides): (Dims<_>, Dims<_>) = axes.unzip();
+        let elements = Elements::new(view.buf.cast(), view.itemsize as usize, &shape, &strides);
+        ffi::PyBuffer_Release(&mut view);
+        Ok(elements)
     }
 }
 

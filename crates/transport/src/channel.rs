@@ -154,6 +154,18 @@ impl Channel {
         self.queued.extend(hidden.iter().chain(&tag));
     }
 
+    /// The same for a short piece, which is encrypted.
+    pub fn queue_piece(&mut self, bytes: &[u8]) {
+        let start = self.queued.len();
+        self.queued.resize(start + bytes.len(), 0);
+        let tag = self.sending.encrypt(bytes, &mut self.queued[start..]);
+        self.queued.extend(tag);
+    }
+
+    pub async fn flush(&mut self) -> io::Result<()> {
+        self.write(&[], &[]).await
+    }
+
     pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
         self.queue(message);
         self.write(&[], &[]).await

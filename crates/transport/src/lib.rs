@@ -65,7 +65,7 @@ pub use crate::{
     link::LinkStream,
     pace::{Stopwatch, paces::Pace},
     peers::Lane,
-    pull::bundle::Bundle,
+    pull::bundle::{Bundle, Bundles},
     pull::{Pull, PullId},
     question::Answerer,
 };
@@ -423,6 +423,31 @@ impl Transport {
         let id = PullId(self.next_pull.fetch_add(1, Ordering::Relaxed));
         let (shared, place) = (self.shared.clone(), Place::Alone);
         let order = pull::Order { shared, id, value, offset: 0, slab: None, lane, place };
+        let (pull, begun) = order.begin(sources);
+        bundle.add(begun, into);
+        pull
+    }
+
+    /// The same for a slab, which joins the bundle of its best source.
+    pub fn pull_slab_in(
+        &self,
+        bundles: &mut Bundles,
+        value: ValueId,
+        slab: Slab,
+        into: BlobMut,
+        mut sources: Vec<Peer>,
+    ) -> Pull {
+        assert_eq!(into.len(), slab.packed_bytes(), "the room must fit the slab");
+        if Lane::for_len(into.len()) == Lane::Long || sources.is_empty() {
+            return self.pull_slab(value, slab, into, sources);
+        }
+        if let Some(membership) = self.shared.membership() {
+            sources.sort_by_cached_key(|peer| membership.rank(peer.node));
+        }
+        let id = PullId(self.next_pull.fetch_add(1, Ordering::Relaxed));
+        let (shared, place, lane) = (self.shared.clone(), Place::Alone, slab::lane_for(&slab));
+        let (bundle, slab) = (bundles.to(sources[0].node, lane), Some(slab::encode(&slab)));
+        let order = pull::Order { shared, id, value, offset: 0, slab, lane, place };
         let (pull, begun) = order.begin(sources);
         bundle.add(begun, into);
         pull

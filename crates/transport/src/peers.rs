@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Peer, Shared,
     ahead::Ahead,
-    channel::{Channel, Cover},
+    channel::Channel,
     congestion::Congestion,
     handshake::{self, Purpose},
     lock,
@@ -91,6 +91,12 @@ impl Membership {
             })
         };
         lock(&self.pools).entry(node).or_insert_with(new).clone()
+    }
+
+    /// Of a pull's sources, the lowest is asked first.
+    pub fn rank(&self, node: NodeId) -> impl Ord + use<> {
+        let (is_slow, shunned_for) = lock(&self.paces).rank(node, Instant::now());
+        (is_slow, self.pool(node).is_suspected(), shunned_for)
     }
 
     /// A node that has been introduced, and that has not let a pull down lately.
@@ -243,7 +249,7 @@ impl Pool {
         (request, slab): (Request, Option<&[u8]>),
         lane: Lane,
     ) -> io::Result<(Connection, Reply)> {
-        self.request_many(shared, membership, peer, (&[request], slab), lane).await
+        self.request_many(shared, membership, peer, &[(request, slab)], lane).await
     }
 
     /// The same for requests that go together. It reads the start of the first one's reply.
@@ -252,11 +258,10 @@ impl Pool {
         shared: &Shared,
         membership: &Membership,
         peer: &Peer,
-        (requests, slab): (&[Request], Option<&[u8]>),
+        requests: &[(Request, Option<&[u8]>)],
         lane: Lane,
     ) -> io::Result<(Connection, Reply)> {
-        let (request, (last, earlier)) =
-            (requests[0], requests.split_last().expect("there is a request"));
+        let (request, _) = requests[0];
         let turns = &self.turns[lane as usize];
         let count = if self.path.through().is_some() { TURNS_ON_A_DETOUR } else { 1 };
         let mut needs_dial = request.needs_new_connection();
@@ -280,13 +285,11 @@ impl Pool {
             };
             let (asked_at, path) = (Instant::now(), self.path.take());
             let exchange = async {
-                earlier.iter().for_each(|request| channel.queue(request));
-                if let Some(slab) = slab {
-                    channel.queue(last);
-                    channel.send_piece(slab, Cover::Encrypted).await?;
-                } else {
-                    channel.send(last).await?;
+                for (request, slab) in requests {
+                    channel.queue(request);
+                    slab.inspect(|slab| channel.queue_piece(slab));
                 }
+                channel.flush().await?;
                 reply_to(&mut channel, &request).await
             };
             let Some(outcome) = path.guard(within(STALL_LIMIT, exchange)).await else { continue };

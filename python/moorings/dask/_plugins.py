@@ -24,6 +24,7 @@ from .._worker import _current_worker
 from . import (
     _exceptions,
     _expressions,
+    _locality,
     _pickles,
     _requests,
     _runs,
@@ -55,6 +56,7 @@ async def attach(client: Any, worker: Worker) -> None:
     install(address)
     await client.register_plugin(OnScheduler(address))
     await client.register_plugin(OnWorker(address, await client.run_on_scheduler(mailbox_id)))
+    await client.run(_locality.tell_host, on_error="ignore")
 
 
 def install(address: str) -> None:
@@ -112,6 +114,7 @@ class OnWorker(WorkerPlugin):
         install(_current_worker(self.address).address)
         self.worker = worker
         worker.handlers[FIND_MAILBOX] = self.find_mailbox
+        worker.loop.add_callback(_locality.tell_host, worker)
         # Its handler, for data that has been sent, stays the plain method.
         worker.update_data = functools.partial(_stored.scatter, worker)
         self.handlers = _requests.Handlers(worker)
@@ -207,6 +210,7 @@ class OnScheduler(SchedulerPlugin):
         self.tickets = TicketsByKey(scheduler)
         _scatters.Scatters(self.handlers, self.tickets)
         _shuffles.Shuffles(scheduler, self.tickets)
+        self.locality = _locality.Locality(scheduler)
         # `connect` would make it the newest worker of what is often the user's own process.
         self.mailbox = Worker(address, None, None)
         self.closed = threading.Event()
@@ -230,6 +234,12 @@ class OnScheduler(SchedulerPlugin):
                 if id(dataset) not in kept:
                     dataset.moorings_handles.clear()
             raise
+
+    def update_graph(self, scheduler: Any, *, tasks: Any, **_: Any) -> None:
+        self.locality.steer(tasks)
+
+    def remove_worker(self, scheduler: Any, worker: str, **_: Any) -> None:
+        self.locality.hosts.pop(worker, None)
 
     def add_worker(self, scheduler: Any, worker: str) -> None:
         # This debugging log would keep the arguments of the last thousand batches of tasks alive.

@@ -25,8 +25,12 @@ impl Filter {
     #[inline]
     pub fn matches(&self, sender: WorkerId, tag: &Option<Tag>) -> bool {
         self.sender.is_none_or(|wanted| wanted == sender)
-            && (self.tag.is_none() || self.tag == *tag)
+            && (self.tag.is_none() && is_programs(tag) || self.tag == *tag)
     }
+}
+
+fn is_programs(tag: &Option<Tag>) -> bool {
+    !matches!(tag, Some(Tag::Team(_)))
 }
 
 /// A message as it was delivered. The worker holds its handles.
@@ -63,7 +67,8 @@ impl Letter {
     fn filters(&self) -> impl Iterator<Item = Filter> + use<> {
         let with_tag = |sender| self.tag.clone().map(|tag| Filter { sender, tag: Some(tag) });
         let sender = Some(self.sender);
-        [Some(Filter { sender, tag: None }), with_tag(None), with_tag(sender)].into_iter().flatten()
+        let untagged = is_programs(&self.tag).then_some(Filter { sender, tag: None });
+        [untagged, with_tag(None), with_tag(sender)].into_iter().flatten()
     }
 }
 
@@ -87,7 +92,7 @@ impl Aside {
 
     pub fn oldest(&self, filter: &Filter) -> Option<Place> {
         match *filter == Filter::default() {
-            true => self.letters.keys().next().copied(),
+            true => self.letters.iter().find(|(_, it)| is_programs(&it.tag)).map(|(at, _)| *at),
             false => self.index.get(filter)?.first().copied(),
         }
     }

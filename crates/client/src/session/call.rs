@@ -50,7 +50,12 @@ impl Session {
 
     pub fn start_as(&self, id: CallId, call: impl FnOnce() -> Result<Call>) -> Result<Pending<'_>> {
         self.send_call(id, call)?;
-        Ok(Pending { session: self, id, undo: Undo::Nothing, state: State::Open })
+        Ok(self.pending(id))
+    }
+
+    /// For a call that has been sent.
+    pub fn pending(&self, id: CallId) -> Pending<'_> {
+        Pending { session: self, id, undo: Undo::Nothing, state: State::Open }
     }
 
     /// The same, unless `call` finds that none is needed.
@@ -116,7 +121,7 @@ impl Session {
     /// Lets go of all that an unwanted answer brought.
     pub(super) fn discard(&self, outcome: Outcome) {
         match outcome {
-            Outcome::Nothing | Outcome::Worker(_) => {}
+            Outcome::Nothing | Outcome::Worker(_) | Outcome::Nodes(_) => {}
             Outcome::WasPublished(_) | Outcome::Published(_) | Outcome::Names(_) => {}
             Outcome::Handle(handle) => self.drop_all(&[handle]),
             Outcome::Pinned(pin) => self.unpin(pin),

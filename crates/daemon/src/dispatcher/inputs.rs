@@ -103,7 +103,13 @@ impl Dispatcher {
                     self.next_chores = self.now;
                 }
             }
-            transport::Event::GivenBack { pull } => self.copies.on_given_back(pull, &mut self.host),
+            transport::Event::GivenBack { pull } => match self.calls.caller_of(pull) {
+                Some(call) => {
+                    self.calls.end_pull(call);
+                    self.call_handler().advance(call);
+                }
+                None => self.copies.on_given_back(pull, &mut self.host),
+            },
             // A keeper has every value that is held, unless it has left the group or can't read it.
             transport::Event::Lacking { pull, source, view, .. } => {
                 if self.view.as_ref().is_some_and(|own| own.number < view) {

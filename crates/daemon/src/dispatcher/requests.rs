@@ -114,6 +114,7 @@ impl Dispatcher {
                 node.follow(worker, sender, self.names.watches.is_gone(sender, node))
             }
             (Request::Call(id, call), _) => self.call_handler().on_call((worker, id), call)?,
+            (Request::FetchParts(parts), _) => self.call_handler().on_parts(worker, parts)?,
             (Request::CancelShare(ticket), Some(node)) => node.cancel_share(worker, ticket),
             (Request::Pledge(put), Some(node)) => node.pledge(worker, put)?,
             (Request::Overslept, _) => self.workers.look_at_once(),

@@ -17,7 +17,7 @@ use moorings_protocol::{
     admission::{Admission, Disk, Eviction, Holdings},
 };
 use moorings_shm::{Blob, BlobMut, Store, Usage, awake_time};
-use moorings_transport::{Bundle, Peer, Pull, PullId, Stripes, Transport};
+use moorings_transport::{Bundle, Bundles, Peer, Pull, PullId, Stripes, Transport};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -48,6 +48,8 @@ const LARGEST: usize = 3;
 
 pub struct Copies {
     pub admission: Admission<Space>,
+    /// While there are these, the pulls of parts join them.
+    pub parts: Option<Bundles>,
     transport: Arc<Transport>,
     here: Here,
     spills: Option<Spills>,
@@ -93,6 +95,7 @@ impl Copies {
         let disk = if spills.is_some() { Disk::Working } else { Disk::Absent };
         Self {
             admission: Admission::new(Space::new(store), disk, BODY_RESERVE_BYTES),
+            parts: None,
             spills,
             transport,
             here: Here::default(),
@@ -250,7 +253,10 @@ impl Copies {
     /// Part of a value is the caller's alone, and never becomes a copy. `None` means no room.
     pub fn pull_part(&mut self, value: ValueId, part: Slab, from: Vec<Peer>) -> Option<Pull> {
         let room = self.admission.room_to_read(part.packed_bytes())?;
-        Some(self.transport.pull_slab(value, part, room, from))
+        Some(match &mut self.parts {
+            Some(bundles) => self.transport.pull_slab_in(bundles, value, part, room, from),
+            None => self.transport.pull_slab(value, part, room, from),
+        })
     }
 
     /// Pulls a wanted value, if it is admitted. See [`Admission::seek`].

@@ -139,6 +139,15 @@ impl CallHandler<'_> {
                 node.duplicate(worker, handle)?;
                 Waiting::part(handle, part)
             }
+            Call::Keepers(value) => {
+                let view = node.view();
+                let keepers = view.group_of(value).into_iter().flat_map(|group| &group.keepers);
+                let mut keepers = Vec::from_iter(keepers.copied());
+                keepers.retain(|keeper| view.members.contains_key(keeper));
+                keepers.sort_by_key(|&keeper| Some(keeper) != view.owner_of(value));
+                self.answer(key, Ok(Outcome::Nodes(keepers)));
+                return Ok(());
+            }
             Call::Flush(receivers) => {
                 node.flush_mail(worker, id, &receivers)?;
                 Waiting::Peers(None)
@@ -165,6 +174,19 @@ impl CallHandler<'_> {
         self.wait(key, waiting);
         self.advance(key);
         Ok(())
+    }
+
+    pub fn on_parts(
+        &mut self,
+        worker: WorkerId,
+        parts: Vec<(protocol::CallId, Handle, Slab)>,
+    ) -> Result<(), Misuse> {
+        self.copies.parts = Some(Default::default());
+        let begun = parts.into_iter().try_for_each(|(id, handle, slab)| {
+            self.on_call((worker, id), Call::Fetch { handle, slab: Some(slab) })
+        });
+        self.copies.parts = None;
+        begun
     }
 
     /// Takes a call as far as it can go, if it waits on this node rather than on the protocol.

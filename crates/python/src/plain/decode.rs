@@ -29,8 +29,9 @@ pub fn decode<'py>(
 
 /// Whether decoding it may call code that is written in Python.
 pub fn has_classes(mut bytes: &[u8]) -> bool {
-    from_fn(|| Token::read(&mut bytes))
-        .any(|token| matches!(token, Token::Scalar(_) | Token::Instance(..) | Token::Call(..)))
+    from_fn(|| Token::read(&mut bytes)).any(|token| {
+        matches!(token, Token::Scalar(_) | Token::Instance(..) | Token::Call(..) | Token::Global(_))
+    })
 }
 
 struct Decoder<'a, 'py> {
@@ -69,6 +70,9 @@ impl<'py> Decoder<'_, 'py> {
             Token::Call(name, arguments) => {
                 let name = classes::named(py, name)?;
                 name.class.bind(py).call1(PyTuple::new(py, self.items(arguments, depth)?)?)?
+            }
+            Token::Global(text) => {
+                crate::arrays::module(py)?.call_method1("load", (text, self.object(depth + 1)?))?
             }
             Token::Fields => return Err(malformed()),
         })

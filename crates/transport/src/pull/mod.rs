@@ -380,11 +380,7 @@ impl Race {
             let fresh = |peer: &&Peer| {
                 !self.tried.contains(&peer.node) && self.engaged().all(|node| node != peer.node)
             };
-            let rank = |peer: &&Peer| {
-                let (is_slow, shunned_for) =
-                    lock(&membership.paces).rank(peer.node, Instant::now().into_std());
-                (is_slow, membership.pool(peer.node).is_suspected(), shunned_for)
-            };
+            let rank = |peer: &&Peer| membership.rank(peer.node);
             let peer = self.sources.iter().filter(fresh).min_by_key(rank)?.clone();
             Some((membership, peer))
         });

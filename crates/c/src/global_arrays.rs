@@ -1,0 +1,276 @@
+//! Arrays that span hosts, and the collective calls.
+
+use std::{
+    cell::RefCell,
+    ffi::{CStr, c_char, c_int, c_void},
+    rc::Rc,
+    slice,
+};
+
+use moorings_client::{
+    self as client, ErrorKind, Handle, Value,
+    arrays::{Contribution, Cut, Dims, Field, Region, Source, Span, Team, Tiling, Wish},
+};
+
+use crate::{
+    arguments::{c_string, items, required, wait, workers},
+    body,
+    elements::moorings_section,
+    layout::{MOORINGS_MAX_RANK, moorings_layout},
+    messages::{moorings_body, moorings_message, unpack_tagged},
+    status::{Out, Result, answer, guard, moorings_status, moorings_status::*, refused},
+    tables::{moorings_plan_t, moorings_team, moorings_worker},
+};
+
+/// A part of an array: where it starts, counting from 0, and its length on each axis.
+#[repr(C)]
+pub struct moorings_box {
+    pub rank: c_int,
+    pub offset: [i64; MOORINGS_MAX_RANK],
+    pub shape: [i64; MOORINGS_MAX_RANK],
+}
+
+impl moorings_box {
+    fn region(&self) -> Result<Region> {
+        let rank = usize::try_from(self.rank).ok().filter(|&rank| rank <= MOORINGS_MAX_RANK);
+        let rank = rank.ok_or_else(|| refused("give each bound one number for each index"))?;
+        let unsigned = |numbers: &[i64]| {
+            let numbers: Option<_> = numbers.iter().map(|&n| u64::try_from(n).ok()).collect();
+            numbers.ok_or_else(|| refused("that is out of bounds, before the start of the array"))
+        };
+        Ok(Region {
+            offset: unsigned(&self.offset[..rank])?,
+            shape: unsigned(&self.shape[..rank])?,
+        })
+    }
+}
+
+/// A rank whose arguments are wrong still takes part, so that no other waits for it.
+fn take_part<A, T>(
+    own: Result<A>,
+    call: impl FnOnce(client::Result<&A>) -> Result<T>,
+) -> Result<T> {
+    let own = match own {
+        Err(error) if matches!(error.status, MOORINGS_TIMEOUT | MOORINGS_UNAVAILABLE) => {
+            return Err(error);
+        }
+        own => own,
+    };
+    match call(own.as_ref().map_err(|why| client::Error::new(ErrorKind::Refused, &why.message))) {
+        Err(error) if matches!(error.status, MOORINGS_REFUSED) => own.and(Err(error)),
+        outcome => outcome,
+    }
+}
+
+/// Makes a team of the workers with these ids, by rank, of which `worker` is one. Each of them must
+/// do the same, and then make the same collective calls in the same order. One that fails with
+/// MOORINGS_TIMEOUT or MOORINGS_UNAVAILABLE is not over: repeat it. The team ends with its worker.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorings_team_up(
+    worker: moorings_worker,
+    ids: *const *const c_char,
+    count: usize,
+    team: *mut moorings_team,
+) -> moorings_status {
+    // SAFETY: the caller's promise.
+    unsafe {
+        answer(Out::new(team), || {
+            let worker = worker.get()?;
+            Ok(moorings_team::new(&worker, Team::new(&worker, &workers(ids, count)?)?))
+        })
+    }
+}
+
+/// Collective. Puts each rank's tile, or none if that is null. `place` has the tile's offset, and the
+/// shape of the whole array. `fill` is null, or the element that a gap between tiles reads as.
+///
+/// On `root`, the body of `global` is the array: send or publish it as it is, and Python gets a
+/// GlobalArray. Drop its handles and unpin it, as for any message. On other ranks it is empty.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorings_put_global(
+    team: moorings_team,
+    tile: Option<&moorings_section>,
+    place: Option<&moorings_box>,
+    fill: *const c_void,
+    root: c_int,
+    site: *const c_char,
+    timeout: f64,
+    global: *mut moorings_message,
+) -> moorings_status {
+    let wait = wait(timeout);
+    let put = || {
+        let Region { offset, shape } = required(place, "place")?.region()?;
+        let mut own = Contribution { shape, offset, dtype: Default::default(), fill: None };
+        let Some(tile @ moorings_section { layout, .. }) = tile else { return Ok((own, None)) };
+        let ((code, item_bytes), meta) = (layout.element()?, layout.description()?.to_meta());
+        own.dtype = (code.into(), item_bytes as usize);
+        // SAFETY: the caller's promise.
+        let (tile, site) = unsafe {
+            own.fill = element(fill, layout)?.map(Vec::from);
+            (tile.elements()?, c_string(site).map(CStr::to_string_lossy).unwrap_or_default())
+        };
+        let worker = team.worker()?;
+        let handle = Source::joined(&[tile], layout.order()?, |parts| {
+            worker.put(Value { meta: &meta, site: &site, ..Value::new(parts) }, wait)
+        });
+        Ok((own, Some(handle?)))
+    };
+    // SAFETY: the caller's promise.
+    answer(unsafe { Out::new(global) }, || {
+        let root = usize::try_from(root).map_err(|_| refused(format!("{root} is not a rank")))?;
+        let gathered = take_part(put(), |own| {
+            let own = own.map(|(tile, handle)| (tile.clone(), handle.as_ref()));
+            team.with(|team| team.gather_tiles(own, root, wait))
+        })?;
+        gathered.map_or(Ok(Default::default()), |(tiling, handles)| {
+            unpack_tagged(body::encode(Some(tiling.text()), handles.len()), handles, "", None)
+        })
+    })
+}
+
+unsafe fn element<'a>(fill: *const c_void, layout: &moorings_layout) -> Result<Option<&'a [u8]>> {
+    let len = layout.element()?.1 as usize;
+    // SAFETY: the caller's promise.
+    Ok((!fill.is_null()).then(|| unsafe { slice::from_raw_parts(fill.cast(), len) }))
+}
+
+/// A program reads many parts of one array in turn, so the last is not parsed again.
+unsafe fn tiling_of(global: &moorings_body) -> Result<Rc<Tiling>> {
+    thread_local!(static LAST: RefCell<Option<Rc<Tiling>>> = const { RefCell::new(None) });
+    // SAFETY: the caller's promise.
+    let text = unsafe { items(global.data.cast::<u8>(), global.nbytes, "data")? };
+    let last = LAST.try_with(|last| last.borrow().clone()).ok().flatten();
+    let last = last.filter(|tiling| tiling.text() == text);
+    let tiling = last.map_or_else(|| Tiling::from_text(text).map(Rc::new), Ok)?;
+    _ = LAST.try_with(|last| last.replace(Some(tiling.clone())));
+    match (tiling.tiles().len(), global.handle_count) {
+        (tiles, handles) if tiles == handles => Ok(tiling),
+        (tiles, handles) => Err(refused(format!(
+            "a global array of {tiles} tiles came with {handles} handles; have it sent by itself"
+        ))),
+    }
+}
+
+/// The type and shape of the global array that this body is.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorings_describe_global(
+    global: Option<&moorings_body>,
+    layout: *mut moorings_layout,
+) -> moorings_status {
+    // SAFETY: the caller's promise.
+    unsafe {
+        answer(Out::new(layout), || {
+            let tiling = tiling_of(required(global, "global")?)?;
+            moorings_layout::new(tiling.dtype(), tiling.shape(), tiling.order())
+                .map_err(|what| refused(format!("the global array is {what}")))
+        })
+    }
+}
+
+/// Fills `into`, which must have its type and rank, with a part of a global array. Only those elements
+/// move. `start` and `step` have a number for each axis. A null `step` is all ones, and with a null
+/// `start`, `into` must have the whole array's shape.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorings_read(
+    global: Option<&moorings_body>,
+    start: *const u64,
+    step: *const u64,
+    into: Option<&moorings_section>,
+    timeout: f64,
+) -> moorings_status {
+    // SAFETY: the caller's promise.
+    guard(|| unsafe {
+        let (global, into) = (required(global, "global")?, required(into, "into")?);
+        let (tiling, counts) = (tiling_of(global)?, into.layout.lengths()?);
+        let (own, given) =
+            ((tiling.dtype(), tiling.shape().len()), (into.layout.element()?.0, counts.len()));
+        if own != given {
+            return Err(refused(format!(
+                "the global array is {} of rank {}, but the array to fill is {} of rank {}",
+                own.0, own.1, given.0, given.1
+            )));
+        }
+        let along = |axis: usize| match start.is_null() {
+            true => Span::run(0, tiling.shape()[axis]),
+            false => {
+                let step = if step.is_null() { 1 } else { *step.add(axis) };
+                Span { start: *start.add(axis), count: counts[axis], step }
+            }
+        };
+        let spans = Dims::from_iter((0..counts.len()).map(along));
+        let all = items(global.handles, global.handle_count, "handles")?;
+        let held = tiling.tiles_of(&spans)?.into_iter().map(|tile| all[tile].get());
+        let held = held.collect::<Result<Vec<_>>>()?;
+        let handles = Vec::<&Handle>::from_iter(held.iter().map(|handle| &**handle));
+        let parts = tiling.parts(&spans, &handles, &into.elements()?)?;
+        let Some(first) = handles.first() else { return Ok(()) };
+        Ok(first.worker().fetch_parts(&handles, &parts, wait(timeout))?)
+    })
+}
+
+/// Collective. Works out how to move a field from the box that each rank `has` to the one that it
+/// `wants`. Either may be null. The field ends where its last tiles do, unless `whole` gives its shape,
+/// and what is wanted beyond that is left out. A gap between tiles is refused, unless it `fills_gaps`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorings_plan(
+    team: moorings_team,
+    has: Option<&moorings_box>,
+    wants: Option<&moorings_box>,
+    whole: Option<&moorings_box>,
+    fills_gaps: bool,
+    timeout: f64,
+    plan: *mut moorings_plan_t,
+) -> moorings_status {
+    let wish = || {
+        let region = |given: Option<&moorings_box>| given.map(moorings_box::region).transpose();
+        let cut = |Span { start, count, .. }| {
+            let start = start as i64;
+            Cut { start: Some(start), stop: Some(start.saturating_add(count as i64)), step: None }
+        };
+        let wants = region(wants)?.map(|it| it.spans().into_iter().map(cut).collect());
+        Ok(Wish { has: region(has)?, wants, shape: region(whole)?.map(|it| it.shape), fills_gaps })
+    };
+    // SAFETY: the caller's promise.
+    answer(unsafe { Out::new(plan) }, || {
+        let plan =
+            take_part(wish(), |own| team.with(|team| team.plan(own.cloned(), wait(timeout))))?;
+        Ok(moorings_plan_t::new(&team.worker()?, plan))
+    })
+}
+
+/// Collective. Gives the parts of `tile` to the ranks that want them, and fills `into` with what this
+/// one wants. Either is null if the plan has no such box. `fill` is null, or the element for the gaps.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorings_run(
+    plan: moorings_plan_t,
+    tile: Option<&moorings_section>,
+    into: Option<&moorings_section>,
+    fill: *const c_void,
+    site: *const c_char,
+    timeout: f64,
+) -> moorings_status {
+    // SAFETY: the caller's promise.
+    guard(|| unsafe {
+        let site = c_string(site).map(CStr::to_string_lossy).unwrap_or_default();
+        let field = || {
+            let layout = into.or(tile).map(|section| section.layout).unwrap_or_default();
+            if tile.is_some_and(|tile| tile.layout.dtype != layout.dtype) {
+                return Err(refused("the tile and the array to fill have different types"));
+            }
+            Ok(Field {
+                dtype: layout.element()?.0,
+                tile: tile.map(|tile| tile.elements()).transpose()?,
+                into: into.map(|into| into.elements()).transpose()?,
+                fill: element(fill, &layout)?,
+                site: &site,
+            })
+        };
+        take_part(field(), |own| plan.with(|plan| plan.run(own, wait(timeout))))
+    })
+}
+
+/// Forgets a plan, as closing its worker does. It is not collective.
+#[unsafe(no_mangle)]
+pub extern "C" fn moorings_free_plan(plan: moorings_plan_t) {
+    plan.forget();
+}

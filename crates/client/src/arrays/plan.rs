@@ -1,0 +1,280 @@
+//! Moving a field from one decomposition to another, again and again.
+//!
+//! A rank packs all that it gives to one host as one value, and aims the put there. So the bytes cross the
+//! network once, that transfer is their backup, and each taker copies its part out of its own host's store.
+//! Every neighbour is sent a message in every run, even an empty one, so no rank gets over a run ahead of them.
+
+use std::hash::Hasher;
+
+use moorings_types::WorkerId;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    elements::{Source, Target},
+    parts::{Part, check_shape},
+    regions::{Dims, Span, are_within, counts},
+    routes::{Route, Trade},
+    team::{Member, Round, may_pass, open, unless_passing},
+};
+use crate::{
+    Description, Error, Order, Result, StartedPut, Tag, To, Value, Wait, Worker,
+    error::{nonsense, refused},
+};
+
+/// Up to this size a part goes in its message, which is quicker than any put.
+const MOST_MAILED_BYTES: usize = 16 << 10;
+
+/// One rank's arrays for one run. They may share memory, as when a tile's halo is filled.
+pub struct Field<'a> {
+    /// Any text, which must be the same for a giver and its taker.
+    pub dtype: &'a str,
+    /// Each may be absent if it would be empty.
+    pub tile: Option<Source<'a>>,
+    pub into: Option<Target<'a>>,
+    /// One element, for the gaps.
+    pub fill: Option<&'a [u8]>,
+    /// As in a put.
+    pub site: &'a str,
+}
+
+pub struct Plan {
+    worker: Worker,
+    tag: Tag,
+    has: Option<Dims<u64>>,
+    wanted: Option<Dims<Span>>,
+    has_gaps: bool,
+    /// Where the part that it gives to itself is in its tile, and in what it wants.
+    kept: Option<(Dims<Span>, Dims<Span>)>,
+    /// Those of one host are together.
+    neighbours: Vec<(Member, Trade)>,
+    run: Run,
+}
+
+#[derive(Default)]
+struct Run {
+    round: Round,
+    puts: Vec<StartedPut>,
+    failure: Option<Error>,
+    /// A copy of the part that it keeps, if filling might overwrite that.
+    kept: Option<Vec<u8>>,
+    /// Of the tile, when the run was left unfinished.
+    digest: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Gift<'a> {
+    dtype: &'a str,
+    order: Order,
+    #[serde(borrow)]
+    place: Place<'a>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Place<'a> {
+    Mailed(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// From this byte of the message's value.
+    Stored(u64),
+}
+
+impl Plan {
+    pub(super) fn new(
+        worker: &Worker,
+        tag: Tag,
+        (ids, rank): (&[WorkerId], usize),
+        has: Option<Dims<u64>>,
+        Route { wanted, mut neighbours }: Route,
+    ) -> Result<Self> {
+        let fits = |spans: &Option<Dims<Span>>, shape: Option<&[u64]>| {
+            spans.as_ref().is_none_or(|it| shape.is_some_and(|shape| are_within(it, shape)))
+        };
+        if !neighbours.iter().all(|(&n, it)| n < ids.len() && fits(&it.gives, has.as_deref())) {
+            return Err(refused("an unfinished plan was repeated with another tile; plan again"));
+        }
+        let taken = neighbours.values().filter_map(|trade| trade.takes.as_deref());
+        let taken = taken.map(super::regions::size).fold(0, u64::saturating_add);
+        let has_gaps = wanted.as_deref().is_some_and(|all| taken < super::regions::size(all));
+        let kept = neighbours.remove(&rank).and_then(|own| own.gives.zip(own.takes));
+        let mut neighbours =
+            Vec::from_iter(neighbours.into_iter().map(|(n, it)| ((n, ids[n]), it)));
+        // Each host starts with the next, so that they don't all send to the same one.
+        neighbours.sort_by_key(|((_, id), _)| (id.node <= ids[rank].node, id.node));
+        let (worker, run) = (worker.clone(), Run::default());
+        Ok(Self { worker, tag, has, wanted, has_gaps, kept, neighbours, run })
+    }
+
+    /// Of what this rank wants.
+    pub fn shape(&self) -> Option<Dims<u64>> {
+        self.wanted.as_deref().map(counts)
+    }
+
+    /// Gives this rank's neighbours their parts of its tile, and takes theirs. A rank that has failed gives
+    /// its error, and then its neighbours fail too.
+    ///
+    /// After a timeout, an interruption or `Unavailable`, the next call carries on with the same run.
+    pub fn run(&mut self, field: Result<&Field>, wait: Wait) -> Result<()> {
+        let field = field.and_then(|field| self.check(field).map(|()| field));
+        let digest = || digest_of(field.as_ref().ok().and_then(|field| field.tile.as_ref()));
+        if self.run.digest.is_some_and(|earlier| earlier != digest()) {
+            return Err(refused(
+                "this plan's last run is unfinished; repeat it with the same tile",
+            ));
+        }
+        let outcome = self.give(field.clone(), wait).and_then(|()| self.take(field.clone(), wait));
+        match &outcome {
+            Err(error) if may_pass(error) => self.run.digest = Some(digest()),
+            _ => self.run = Run::default(),
+        }
+        outcome
+    }
+
+    fn check(&self, Field { tile, into, fill, .. }: &Field) -> Result<()> {
+        let filled = |shape: &&[u64]| !shape.contains(&0);
+        let (given, planned) = (tile.as_ref().map(Source::shape), self.has.as_deref());
+        if given.filter(filled) != planned.filter(filled) {
+            let name = |it: Option<&[u64]>| it.map_or("none".into(), |it| format!("shape {it:?}"));
+            let (given, planned) = (name(given), name(planned));
+            return Err(refused(format!("the tile has {given}, and the plan's has {planned}")));
+        }
+        let into = match (into, &self.wanted) {
+            (Some(into), Some(wanted)) => check_shape(into, wanted).map(|()| into)?,
+            (Some(into), None) if into.nbytes() > 0 => {
+                return Err(refused("this rank wants nothing in this plan, so it fills no array"));
+            }
+            (None, Some(wanted)) if super::regions::size(wanted) > 0 => {
+                return Err(refused("give an array to fill, which also says what dtype to expect"));
+            }
+            _ => return Ok(()),
+        };
+        if self.has_gaps && fill.is_none_or(|fill| fill.len() != into.item_bytes()) {
+            return Err(refused("the plan's fill value is not one element of this type"));
+        }
+        match tile.as_ref().filter(|_| self.kept.is_some()) {
+            Some(tile) if tile.item_bytes() != into.item_bytes() => {
+                Err(refused("the tile and the array to fill have different types"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails only in a way that may pass.
+    fn give(&mut self, field: Result<&Field>, wait: Wait) -> Result<()> {
+        let Self { worker, tag, neighbours, run, .. } = self;
+        let line = (&*worker, &*tag, wait);
+        run.failure = run.failure.take().or(field.clone().err());
+        let (dtype, site) = field.as_ref().map_or(("", ""), |field| (field.dtype, field.site));
+        let tile = field.ok().and_then(|field| field.tile.as_ref());
+        let order = tile.map_or(Order::C, Source::order);
+        for host in neighbours[run.round.told..].chunk_by(|(a, _), (b, _)| a.1.node == b.1.node) {
+            // Each part, and whether it is mailed.
+            let parts = Vec::from_iter(host.iter().map(|(_, trade)| {
+                let part = tile?.section(trade.gives.as_ref()?);
+                let is_mailed = trade.may_mail && part.nbytes() <= MOST_MAILED_BYTES;
+                Some((part, is_mailed))
+            }));
+            let (mut stored, mut starts, mut len) = (Vec::new(), Vec::new(), 0);
+            for (part, (_, trade)) in parts.iter().zip(host) {
+                // Takers of the very same elements share them.
+                if let Some((part, false)) = part
+                    && !starts.iter().any(|(spans, _)| *spans == &trade.gives)
+                {
+                    starts.push((&trade.gives, len));
+                    stored.push(part.clone());
+                    len += part.nbytes() as u64;
+                }
+            }
+            let mut value = None;
+            if run.failure.is_none() && !stored.is_empty() {
+                let meta = Description::Array { dtype: "|u1", shape: vec![len], order }.to_meta();
+                let to = &[To::Id(host[0].0.1)];
+                let started = Source::joined(&stored, order, |parts| {
+                    worker.start_put(Value { parts, inner: &[], meta: &meta, site, to }, wait)
+                });
+                match unless_passing(started)? {
+                    Ok((pledge, put)) => {
+                        value = Some(pledge);
+                        run.puts.push(put);
+                    }
+                    Err(error) => run.failure = Some(error),
+                }
+            }
+            for (part, ((_, id), trade)) in parts.iter().zip(host) {
+                let bytes;
+                let (place, value) = match part {
+                    None => (None, None),
+                    Some((part, true)) => {
+                        bytes = part.to_vec(order);
+                        (Some(Place::Mailed(&bytes)), None)
+                    }
+                    Some((_, false)) => {
+                        let start = starts.iter().find(|(spans, _)| *spans == &trade.gives);
+                        (start.map(|(_, start)| Place::Stored(*start)), value.as_ref())
+                    }
+                };
+                let gift = (place.map(|place| Gift { dtype, order, place }), value);
+                run.round.tell(line, *id, run.failure.as_ref().map_or(Ok(gift), Err))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, field: Result<&Field>, wait: Wait) -> Result<()> {
+        let senders = self.neighbours.iter().map(|((_, id), _)| *id);
+        self.run.round.hear((&self.worker, &self.tag, wait), senders)?;
+        let field = self.run.failure.clone().map_or(field, Err)?;
+        let (mut mailed, mut values, mut parts) = (Vec::new(), Vec::new(), Vec::new());
+        for (((rank, _), trade), heard) in self.neighbours.iter().zip(&self.run.round.heard) {
+            let (gift, value) = open::<Option<Gift>>(*rank, heard)?;
+            let Some((spans, into)) = trade.takes.as_ref().zip(field.into.as_ref()) else {
+                continue;
+            };
+            let garbled = || nonsense("another rank's part");
+            let (Gift { dtype, order, place }, into) =
+                (gift.ok_or_else(garbled)?, into.section(spans));
+            if dtype != field.dtype {
+                return Err(refused(format!(
+                    "rank {rank} gives dtype {dtype}, and this rank has {}; convert them to one",
+                    field.dtype
+                )));
+            }
+            match place {
+                Place::Mailed(bytes) => {
+                    let part = Source::packed(bytes, into.item_bytes(), into.shape(), order);
+                    mailed.push((part.ok_or_else(garbled)?, into));
+                }
+                Place::Stored(start) => {
+                    let all = Dims::from_iter(spans.iter().map(|span| Span::run(0, span.count)));
+                    values.push(value.ok_or_else(garbled)?);
+                    parts.push(Part::new((start, &counts(spans), order), &all, into)?);
+                }
+            }
+        }
+        if let Some(into) = &field.into {
+            if let Some(((from, to), tile)) = self.kept.as_ref().zip(field.tile.as_ref()) {
+                let (mut part, order) = (tile.section(from), tile.order());
+                let (own, filled) = (part.addresses(), into.addresses());
+                if own.start < filled.end && filled.start < own.end {
+                    let copy = self.run.kept.get_or_insert_with(|| part.to_vec(order));
+                    part = Source::packed(copy, part.item_bytes(), &counts(from), order)
+                        .expect("it is a copy of that");
+                }
+                mailed.push((part, into.section(to)));
+            }
+            field.fill.filter(|_| self.has_gaps).inspect(|fill| into.fill(fill));
+        }
+        mailed.iter().for_each(|(part, into)| into.copy_from(part));
+        self.worker.fetch_parts(&values, &parts, wait)?;
+        while let Some(put) = self.run.puts.pop() {
+            put.finish(wait)?;
+        }
+        Ok(())
+    }
+}
+
+fn digest_of(tile: Option<&Source>) -> u64 {
+    let mut hasher = crc32fast::Hasher::new();
+    if let Some(tile) = tile {
+        let tiles = std::slice::from_ref(tile);
+        Source::joined(tiles, tile.order(), |parts| parts.iter().for_each(|it| hasher.update(it)));
+    }
+    hasher.finish()
+}

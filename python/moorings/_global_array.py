@@ -1,0 +1,228 @@
+"""One array made of many values. Saves name this module's `load`, so that must stay."""
+
+from __future__ import annotations
+
+import copy
+import operator
+from typing import TYPE_CHECKING, Any, NoReturn, Self
+
+from . import _native, _parts, _slabs, _values
+from ._worker import _real
+from .errors import Refused
+
+if TYPE_CHECKING:
+    from collections.abc import Callable, Hashable, Iterable, Sequence
+
+    import dask.array
+    import xarray
+    from numpy.typing import NDArray
+
+    from ._native import Handle
+
+
+class GlobalArray:
+    """One array made of `(offset, handle)` tiles of any sizes, which may lie on any hosts.
+
+    It is sent, put and published like any object with handles in it. Tiles must not overlap.
+    Reading a gap between them gives `fill_value`, or raises `Refused` without one.
+    """
+
+    __slots__ = ("__weakref__", "_handles", "_tiling")
+
+    def __init__(
+        self,
+        shape: int | Iterable[int],
+        tiles: Iterable[tuple[int | Iterable[int], Handle]],
+        *,
+        fill_value: Any = None,
+    ) -> None:
+        import numpy
+
+        shape, tiles = lengths(shape, "the shape"), list(tiles)
+        offsets = [lengths(offset, f"tile {n}'s offset") for n, (offset, _) in enumerate(tiles)]
+        self._handles = tuple(handle for _, handle in tiles)
+        if not tiles and fill_value is None:
+            raise Refused("an array with no tiles needs a fill_value, which gives it its dtype")
+        dtype = common_dtype(self._handles) if tiles else numpy.asarray(fill_value).dtype
+        metas = [handle._meta for handle in self._handles]
+        places, fill = list(zip(offsets, metas, strict=True)), element(fill_value, dtype)
+        meta = metas[0] if tiles else _values.describe((), dtype, False)
+        self._tiling = _native.Tiling(shape, (code_in(meta), dtype.itemsize), places, fill)
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return self._tiling.shape
+
+    @property
+    def ndim(self) -> int:
+        return len(self.shape)
+
+    @property
+    def dtype(self) -> Any:
+        import numpy
+
+        if self._handles:
+            first = self._handles[0]
+            return _values.layout(getattr(first, "_meta", None) or _real(first)._meta).dtype
+        return numpy.dtype(self._tiling.dtype)
+
+    @property
+    def fill_value(self) -> Any:
+        """What a gap reads as, or `None`."""
+        import numpy
+
+        fill = self._tiling.fill
+        return None if fill is None else numpy.frombuffer(fill, self.dtype)[0]
+
+    @property
+    def tiles(self) -> list[tuple[tuple[int, ...], Handle]]:
+        """Each tile's offset and handle, in the order in which they were given."""
+        offsets = (offset for offset, _ in self._tiling.tiles)
+        return list(zip(offsets, self._handles, strict=True))
+
+    def read(
+        self, index: Any = ..., *, out: NDArray[Any] | None = None, timeout: float | None = None
+    ) -> Any:
+        """A new NumPy array, by basic indexing. Only those elements move.
+
+        `out` is an array or a view to fill instead, of the same shape and dtype.
+        """
+        reading, result = self._prepare(index, out)
+        reading.run(None, timeout)
+        return result()
+
+    def _prepare(self, index: Any, out: Any) -> tuple[_native.Reading, Callable[[], Any]]:
+        selection, reading = _slabs.select(index, self.shape), _native.Reading()
+        place = _parts.place_for(selection, self.dtype, self._tiling.order, out)
+        reading.add_global(self._tiling, self._handles, selection.ranges, place)
+        return reading, lambda: place[selection.then] if out is None else out
+
+    def to_dask(self) -> dask.array.Array:
+        """A lazy array, with one chunk for each tile where the tiles form a grid.
+
+        With `moorings.dask`, a chunk's task prefers a host that has it.
+        """
+        from . import _chunks
+
+        return _chunks.to_dask(self)
+
+    def to_xarray(self, dims: str | Iterable[Hashable], coords: Any = None) -> xarray.DataArray:
+        """The same, with names for its dimensions."""
+        import xarray
+
+        array = xarray.DataArray(self.to_dask(), coords, dims)
+        array.name = None  # It would be Dask's token.
+        return array
+
+    def drop(self) -> None:
+        """Drops every tile's handle. Doing so again does nothing."""
+        for handle in self._handles:
+            handle.drop()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.drop()
+
+    def __getitem__(self, index: Any) -> Any:
+        return self.read(index)
+
+    __iter__ = None  # Or Python would read it row by row.
+
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
+        if copy is False:
+            raise Refused("a global array can't be read without a copy")
+        return self.read().astype(self.dtype if dtype is None else dtype, copy=False)
+
+    def __eq__(self, other: object) -> bool:
+        """It never silently passes for its elements."""
+        if isinstance(other, int | float | complex):
+            raise TypeError("a global array can't be compared with a number; compare g[...]")
+        return NotImplemented
+
+    __hash__ = object.__hash__
+
+    def __repr__(self) -> str:
+        return (
+            f"<GlobalArray of shape {self.shape} and {self.dtype}, in {len(self._handles)} tiles>"
+        )
+
+    def __copy__(self) -> GlobalArray:
+        return assemble(self._tiling, [*map(copy.copy, self._handles)])
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return load, self._form()
+
+    def _form(self) -> tuple[bytes, list[Handle]]:
+        return self._tiling.text, list(self._handles)
+
+
+GlobalArray.__module__ = "moorings"
+
+
+def load(text: bytes, handles: Sequence[Handle]) -> GlobalArray:
+    return assemble(_native.Tiling.from_text(text), handles)
+
+
+def assemble(tiling: _native.Tiling, handles: Sequence[Handle]) -> GlobalArray:
+    if len(tiling) != len(handles):
+        raise Refused(f"a global array of {len(tiling)} tiles came with {len(handles)} handles")
+    array = GlobalArray.__new__(GlobalArray)
+    array._tiling, array._handles = tiling, tuple(handles)
+    return array
+
+
+def lengths(given: Any, name: str) -> tuple[int, ...]:
+    try:
+        numbers = tuple(map(operator.index, given if hasattr(given, "__iter__") else [given]))
+    except TypeError:
+        raise Refused(f"{name} must be one integer for each axis, and not {given!r}") from None
+    if not all(0 <= number < 2**63 for number in numbers):
+        raise Refused(f"{name} is out of bounds: {numbers} has a negative number, or a huge one")
+    return numbers
+
+
+def common_dtype(handles: Sequence[Handle]) -> Any:
+    first = None
+    for number, handle in enumerate(handles):
+        if not isinstance(meta := getattr(handle, "_meta", None), bytes):
+            raise Refused(
+                f"tile {number} is a {type(handle).__name__}; put it, and give the handle"
+            )
+        if not (layout := _values.layout(meta)).order:
+            refuse_as_not_plain(f"tile {number}")
+        first = layout.dtype if first is None else first
+        if layout.dtype != first:
+            raise Refused(
+                f"tile {number} has dtype {layout.dtype}, and tile 0 has {first}; "
+                "convert them to one"
+            )
+    return first
+
+
+def refuse_as_not_plain(name: str) -> NoReturn:
+    raise Refused(
+        f"{name} is not a plain array; give one with no mask, and no Python objects in it"
+    )
+
+
+def code_in(meta: bytes) -> str:
+    array, _ = _native.read_description(meta)
+    return array[0] if array else refuse_as_not_plain("the tile")
+
+
+def element(value: Any, dtype: Any) -> bytes | None:
+    """A fill value's bytes. A float may be rounded, but no integer is."""
+    import numpy
+
+    if value is None:
+        return None
+    try:
+        with numpy.errstate(all="raise"):
+            held = numpy.array(value, dtype)
+        if not (held.ndim or dtype.hasobject or (dtype.kind in "biuSU" and held != value)):
+            return held.tobytes()
+    except (TypeError, ValueError, ArithmeticError):
+        pass
+    raise Refused(f"the fill_value {value!r} is not an element of dtype {dtype}")

@@ -1,0 +1,296 @@
+"""The collective calls on arrays. They need no MPI: the ranks' workers speak to each other."""
+
+from __future__ import annotations
+
+import contextlib
+import operator
+from typing import TYPE_CHECKING, Any, TypeAlias
+
+from . import _global_array, _native, _parts, _values
+from ._global_array import GlobalArray, lengths
+from ._worker import _site
+from .errors import BadIndex, Error, Refused, Timeout, Unavailable
+
+if TYPE_CHECKING:
+    from collections.abc import Coroutine, Iterable, Iterator, Sequence
+
+    from numpy.typing import ArrayLike, NDArray
+
+    from . import aio
+    from ._native import Handle
+    from ._worker import Worker
+
+    _Lengths: TypeAlias = int | Iterable[int]
+    _Wanted: TypeAlias = slice | Sequence[slice] | None
+
+
+class _Share:
+    """A rank's arguments. One that can't make them still takes part, so that no other waits."""
+
+    def __init__(self) -> None:
+        self.arguments: Any = None
+        self.error: Exception | None = None
+
+    @contextlib.contextmanager
+    def making(self) -> Iterator[None]:
+        try:
+            yield
+        except (Timeout, Unavailable):
+            raise
+        except (Error, TypeError, ValueError, MemoryError) as error:
+            self.arguments, self.error = str(error), error
+
+    @contextlib.contextmanager
+    def giving(self) -> Iterator[Any]:
+        try:
+            yield self.arguments
+        except Refused:
+            if self.error is None:
+                raise
+            raise self.error from None
+        finally:
+            self.arguments = self.error = None
+
+
+class _Members:
+    def __init__(self, worker: Worker, ids: Iterable[str]) -> None:
+        self.ids = tuple(ids)
+        """Each rank's worker."""
+        self._native = _native.Team(worker, self.ids)
+        self.rank: int = self.ids.index(worker.id)
+        self.size: int = len(self.ids)
+
+    def _root(self, root: int) -> int:
+        if not 0 <= root < self.size:
+            raise Refused(f"{root} is not a rank of a team of size {self.size}")
+        return root
+
+
+class Team(_Members):
+    """Workers that make the same calls in the same order. `ids` has each one's id, by rank.
+
+    `moorings.mpi.connect` makes one of a communicator. If a rank's arguments are wrong, it raises
+    its own error, and those who were waiting for it raise `Refused`. A call that raises `Timeout`
+    or `Unavailable`, or is interrupted while it waits, is not over: repeat it to carry it on.
+    """
+
+    def __init__(self, worker: Worker, ids: Iterable[str]) -> None:
+        super().__init__(worker, ids)
+        self.worker = worker
+
+    def put_global(
+        self,
+        tile: ArrayLike | None,
+        offset: _Lengths | None,
+        shape: _Lengths,
+        *,
+        root: int = 0,
+        fill_value: Any = None,
+        timeout: float | None = None,
+    ) -> GlobalArray | None:
+        """Puts each rank's tile. It gives the `GlobalArray` on `root`, and `None` elsewhere.
+
+        It is collective. A rank that has no tile gives `None`.
+        """
+        root, share, deadline = self._root(root), _Share(), _parts.Deadline(timeout)
+        with contextlib.ExitStack() as held:
+            with share.making():
+                handle = None
+                if packed := _packed(tile, _site()):
+                    handle = held.enter_context(self.worker._put(packed, timeout))
+                share.arguments = _tile(handle, offset, shape, fill_value)
+            with share.giving() as given:
+                return _array(self._native.gather_tiles(given, root, deadline(), False))
+
+    def plan(
+        self,
+        offset: _Lengths | None,
+        tile_shape: _Lengths | None,
+        wanted: _Wanted,
+        *,
+        shape: _Lengths | None = None,
+        fill_value: Any = None,
+        timeout: float | None = None,
+    ) -> Plan:
+        """Works out how to move a field from the box that each rank has to the one that it wants.
+
+        It is collective. `wanted` is a tuple of slices. A rank that has nothing, or wants nothing,
+        gives `None` for that. The field ends where its last tiles do, unless `shape` is given.
+        """
+        with _boxes(offset, tile_shape, wanted, shape, fill_value).giving() as given:
+            return Plan(self._native.plan(given, timeout, False), given, fill_value)
+
+
+class AsyncTeam(_Members):
+    """`moorings.Team`, for asyncio. One team may have ranks of both kinds."""
+
+    def __init__(self, worker: aio.Worker, ids: Iterable[str]) -> None:
+        super().__init__(worker.blocking, ids)
+        self.worker = worker
+
+    def put_global(
+        self,
+        tile: ArrayLike | None,
+        offset: _Lengths | None,
+        shape: _Lengths,
+        *,
+        root: int = 0,
+        fill_value: Any = None,
+        timeout: float | None = None,
+    ) -> Coroutine[Any, Any, GlobalArray | None]:
+        """Puts each rank's tile. It gives the `GlobalArray` on `root`, and `None` elsewhere."""
+        root, site, run = self._root(root), _site(), self.worker._run
+
+        async def put_global() -> GlobalArray | None:
+            share, deadline = _Share(), _parts.Deadline(timeout)
+            with contextlib.ExitStack() as held:
+                with share.making():
+                    handle = None
+                    if packed := _packed(tile, site):
+                        handle = held.enter_context(await run(self.worker._put(packed, timeout)))
+                    share.arguments = _tile(handle, offset, shape, fill_value)
+                with share.giving() as given:
+                    return _array(
+                        await run(self._native.gather_tiles(given, root, deadline(), True))
+                    )
+
+        return put_global()
+
+    async def plan(
+        self,
+        offset: _Lengths | None,
+        tile_shape: _Lengths | None,
+        wanted: _Wanted,
+        *,
+        shape: _Lengths | None = None,
+        fill_value: Any = None,
+        timeout: float | None = None,
+    ) -> AsyncPlan:
+        """Works out how to move a field from the box that each rank has to the one it wants."""
+        with _boxes(offset, tile_shape, wanted, shape, fill_value).giving() as given:
+            native = await self.worker._run(self._native.plan(given, timeout, True))
+            return AsyncPlan(native, given, fill_value, self.worker)
+
+
+class _Routes:
+    def __init__(self, native: _native.Plan, boxes: Any, fill_value: Any) -> None:
+        self._native, self._fill_value = native, fill_value
+        self.shape = None if native.shape is None else tuple(native.shape)
+        """The shape of what this rank wants."""
+        steps = (-1 if (step or 1) < 0 else 1 for _, _, step in boxes[1] or ())
+        self._ascending: Any = (*(slice(None, None, step) for step in steps), ...)
+
+    def _prepare(self, tile: Any, out: Any, site: str) -> tuple[_Share, Any]:
+        import numpy
+
+        share = _Share()
+        with share.making():
+            tile = None if tile is None else _plain(tile, "the tile")
+            # A rank that gives nothing may take any dtype.
+            is_outs = isinstance(out, numpy.ndarray) and (tile is None or not tile.size)
+            dtype = getattr(out if is_outs else tile, "dtype", numpy.dtype(float))
+            if self.shape is not None and out is not None:
+                _parts.check_out(out, self.shape, dtype)
+            elif self.shape is not None and tile is not None:
+                out = numpy.empty_like(tile, shape=self.shape)
+            into = None if out is None else _plain(out, "`out`")[self._ascending]
+            name = str(dtype) if dtype.kind == "V" else dtype.str
+            share.arguments = tile, into, name, _global_array.element(self._fill_value, dtype), site
+        return share, out
+
+
+class Plan(_Routes):
+    """Moves a field from one decomposition to another. `Team.plan` makes one."""
+
+    def run(
+        self,
+        tile: ArrayLike | None,
+        *,
+        out: NDArray[Any] | None = None,
+        timeout: float | None = None,
+    ) -> Any:
+        """Gives the parts of `tile` to those who want them, and returns what this rank wants.
+
+        It is collective, and can be called at every step, with any dtype. `out` is an array or a
+        view to fill, and `tile` may be a view of it. A rank with no tile gives `None`, and `out`.
+        """
+        share, out = self._prepare(tile, out, _site())
+        with share.giving() as given:
+            self._native.run(given, timeout, False)
+        return out
+
+
+class AsyncPlan(_Routes):
+    """`moorings.Plan`, for asyncio."""
+
+    def __init__(
+        self, native: _native.Plan, boxes: Any, fill_value: Any, worker: aio.Worker
+    ) -> None:
+        super().__init__(native, boxes, fill_value)
+        self._worker = worker
+
+    def run(
+        self,
+        tile: ArrayLike | None,
+        *,
+        out: NDArray[Any] | None = None,
+        timeout: float | None = None,
+    ) -> Coroutine[Any, Any, Any]:
+        """Returns what this rank wants. `tile` must not change until then."""
+        site = _site()
+
+        async def run() -> Any:
+            share, filled = self._prepare(tile, out, site)
+            with share.giving() as given:
+                await self._worker._run(self._native.run(given, timeout, True))
+            return filled
+
+        return run()
+
+
+def _plain(array: Any, name: str) -> NDArray[Any]:
+    import numpy
+
+    if numpy.ma.isMaskedArray(array) or (array := numpy.asarray(array)).dtype.hasobject:
+        _global_array.refuse_as_not_plain(name)
+    return array
+
+
+def _packed(tile: Any, site: str) -> Any:
+    return None if tile is None else (*_values.pack(_plain(tile, "the tile")), site, [])
+
+
+def _tile(handle: Handle | None, offset: Any, shape: Any, fill_value: Any) -> tuple[Any, ...]:
+    if handle is None:
+        return None, (), (), ("", 0), None
+    dtype = _global_array.common_dtype([handle])
+    element = _global_array.code_in(handle._meta), dtype.itemsize
+    place = lengths(offset, "the offset"), lengths(shape, "the shape")
+    return handle, *place, element, _global_array.element(fill_value, dtype)
+
+
+def _array(gathered: tuple[_native.Tiling, list[Handle]] | None) -> GlobalArray | None:
+    if gathered is None:
+        return None
+    _global_array.common_dtype(gathered[1])  # Only Python can tell structured dtypes apart.
+    return _global_array.assemble(*gathered)
+
+
+def _boxes(offset: Any, tile_shape: Any, wanted: Any, shape: Any, fill_value: Any) -> _Share:
+    share = _Share()
+    with share.making():
+        has = cuts = None
+        if tile_shape is not None:
+            has = lengths(offset, "the offset"), lengths(tile_shape, "the tile's shape")
+        if wanted is not None:
+            cuts = [*map(_cut, wanted if isinstance(wanted, tuple | list) else [wanted])]
+        shape = None if shape is None else lengths(shape, "the shape")
+        share.arguments = has, cuts, shape, fill_value is not None
+    return share
+
+
+def _cut(part: Any) -> list[int | None]:
+    if not isinstance(part, slice):
+        raise BadIndex(f"what a rank wants is a tuple of slices, and {part!r} is no slice")
+    numbers, most = (part.start, part.stop, part.step), 2**63 - 1
+    return [None if it is None else max(-most, min(operator.index(it), most)) for it in numbers]

@@ -44,11 +44,12 @@ class Slurm:
         hosts = dict(zip(HOSTS, map(add_host, range(len(HOSTS))), strict=True))
         names = {"localhost": "127.0.0.1", "login": SWITCH} | {n: h[0] for n, h in hosts.items()}
         version = int(output("slurmd", "-V").split()[-1].partition(".")[0])
+        cgroups = "disabled" if version >= 24 else "cgroup/v1"
         for name, lines in {
             "hosts": [f"{address} {name}" for name, address in names.items()],
             "slurm.conf": [f"{key}={value}" for key, value in CONFIGURATION.items()],
             "gres.conf": [f"Name=gpu File=/dev/{device}" for device in ("full", "zero")],
-            "cgroup.conf": ["CgroupPlugin=" + ("disabled" if version >= 24 else "cgroup/v1")],
+            "cgroup.conf": [f"CgroupPlugin={cgroups}"] if version > 20 else [],
         }.items():
             (folder / name).write_text("\n".join([*lines, ""]))
         shell(f"""

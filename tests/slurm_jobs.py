@@ -69,6 +69,16 @@ def test_ranks_find_their_node_whatever_is_exported(slurm, job, before, step, is
     assert ranks(said) == [(host, "2", str(is_told)) for host in ("c1", "c2")], said
 
 
+def test_only_an_old_slurm_has_the_jobs_own_steps_overlap(slurm, tmp_path):
+    (old := tmp_path / "srun").write_text(
+        '#!/bin/sh\n[ "$1" = --version ] && echo slurm 21.08.8 || exec srun "$@"\n'
+    )
+    old.chmod(0o755)
+    show = "sh -c 'echo overlap is ${SLURM_OVERLAP:-off}'"
+    said = slurm.batch("--nodes=1", f"{RUN} --launcher={old} -- {show}\n{RUN} -- {show}")
+    assert re.findall(r"overlap is (\w+)", said) == ["1", "off"]
+
+
 def memory_by_host(said):
     return {host: int(n) // MB for host, n in re.findall(r"rank on (\w+) .* room (\d+)", said)}
 

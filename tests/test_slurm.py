@@ -24,11 +24,11 @@ def test_jobs_under_a_real_slurm(tmp_path, monkeypatch):
     assert subprocess.run(words, cwd=ROOT, env=ours).returncode == 0
 
 
-@pytest.mark.parametrize("version", ["slurm 17.11.13", "slurm-wlm 20.11.4", "slurm 21.08.8-2"])
+@pytest.mark.parametrize("version", ["slurm 17.11.13", "slurm-wlm 19.05.5", "slurm 20.02.7-1"])
 def test_a_slurm_that_is_too_old_is_refused(tmp_path, monkeypatch, version):
     (srun := tmp_path / "srun").write_text(f"#!/bin/sh\necho {version}\n")
     srun.chmod(0o755)
     monkeypatch.setenv("HOME", str(tmp_path))
     monkeypatch.setenv("SLURM_JOB_NUM_NODES", "2")
     done = command("run", "--launcher=~/srun", "true", check=False)
-    assert done.returncode == 125 and "22.05 or later" in done.stderr
+    assert done.returncode == 125 and "20.11 or later" in done.stderr

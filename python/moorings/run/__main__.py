@@ -76,7 +76,8 @@ def cluster(options: argparse.Namespace) -> Iterator[tuple[dict[str, str], str |
     if launcher := launchers.choose(options):
         settings = node_settings(options, launcher.hosts)
         with Job(launcher, options.directory, options.interface, settings) as job:
-            yield launchers.variables_for_ranks(job.node, options.command), job.page
+            variables = launchers.variables_for_ranks(job.node, options.command)
+            yield variables | launcher.for_command, job.page
     else:
         hosts = 1 if options.hosts is None else options.hosts
         settings = node_settings(options, hosts)

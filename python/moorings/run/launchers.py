@@ -17,8 +17,10 @@ from .host_lists import host_names
 # The secret travels in the environment, because anyone on a host can read command lines.
 # Open MPI passes it on for its prefix. Version 4 refuses `-x` beside a job's `mca_base_env_list`.
 SECRET_VARIABLE = "OMPI_MOORINGS_JOB_SECRET"
-# Before this, a step with --overlap still takes memory and GPUs from the others.
-OLDEST_SLURM = (22, 5)
+# The first with --overlap.
+OLDEST_SLURM = (20, 11)
+# Before this, two steps share processors only if both ask to.
+SLURM_WITH_ONE_SIDED_OVERLAP = (22, 5)
 # srun reads most of its options from variables too, which a job sets for its own steps. So the
 # nodes' srun gets only those that say which job this is, and how to reach Slurm and the hosts.
 OF_SLURM = re.compile(r"(SLURMD?|SRUN)_")
@@ -37,6 +39,8 @@ class Launcher(NamedTuple):
     environment: dict[str, str]
     memory: dict[str, int]
     """The bytes that the job has on each host, by Slurm's name for it."""
+    for_command: dict[str, str] = {}
+    """The variables that let the job's command run beside the nodes."""
 
     def words(self, command: list[str]) -> list[str]:
         return self.program + [word for part in self.parts for word in [":", *part, *command]][1:]
@@ -62,11 +66,16 @@ def choose(options: argparse.Namespace) -> Launcher | None:
 def srun(program: str | None) -> Launcher:
     words = words_of(program or "srun")
     found = re.match(r"slurm\S* (\d+)\.(\d+)", output(words[0], "--version"))
-    if found and (int(found[1]), int(found[2])) < OLDEST_SLURM:
+    version = (int(found[1]), int(found[2])) if found else SLURM_WITH_ONE_SIDED_OVERLAP
+    if found and version < OLDEST_SLURM:
         raise Refused(
-            f"this is Slurm {found[1]}.{found[2]}, and the nodes need 22.05 or later to run beside "
+            f"this is Slurm {found[1]}.{found[2]}, and the nodes need 20.11 or later to run beside "
             'your steps; start them with mpirun, by --host-list "$SLURM_JOB_NODELIST"'
         )
+    for_command = {}
+    if version < SLURM_WITH_ONE_SIDED_OVERLAP:
+        say("before Slurm 22.05 your steps need --overlap too, so SLURM_OVERLAP is set for them")
+        for_command["SLURM_OVERLAP"] = "1"
     groups = range(int(os.environ.get("SLURM_HET_SIZE", 0)))
     suffixes = [f"_HET_GROUP_{group}" for group in groups] or [""]
     counts = [int(os.environ[f"SLURM_JOB_NUM_NODES{it}"]) for it in suffixes]
@@ -79,7 +88,7 @@ def srun(program: str | None) -> Launcher:
         if not OF_SLURM.match(name) or OF_THE_ALLOCATION.fullmatch(name)
     }
     jobs = [job for it in suffixes if (job := os.environ.get(f"SLURM_JOB_ID{it}"))]
-    return Launcher(words, parts, sum(counts), environment, memory_of(jobs))
+    return Launcher(words, parts, sum(counts), environment, memory_of(jobs), for_command)
 
 
 def step_options(hosts: int) -> list[str]:

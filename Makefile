@@ -14,7 +14,7 @@ PYTHON ?= python3
 PREFIX ?= $(HOME)/.local
 DIST ?= dist
 BIN := .venv/bin
-RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
+RELEASE := $(or $(CARGO_TARGET_DIR),target)$(addprefix /,$(CARGO_BUILD_TARGET))/release
 PYTEST := $(BIN)/python -m pytest
 TEST_RUST := cargo test --workspace --exclude moorings-model --exclude moorings-sim --no-fail-fast
 # tests/conftest.py goes by the cores.
@@ -64,7 +64,8 @@ install: library
 	install -D -m 644 -t "$(TO)/share/moorings" bindings/fortran/moorings*
 	install -D -m 644 -t "$(TO)/lib/pkgconfig" crates/c/install/*.pc
 	install -D -m 644 -t "$(TO)/lib/cmake/Moorings" crates/c/install/*.cmake
-	sed -i 's/@VERSION@/$(VERSION)/' "$(TO)/lib/pkgconfig/moorings.pc" "$(TO)"/lib/cmake/Moorings/*
+	sed -i 's/@VERSION@/$(VERSION)/; s/@SONAME@/$(SONAME)/' \
+		"$(TO)/lib/pkgconfig/moorings.pc" "$(TO)"/lib/cmake/Moorings/*
 
 dist: .tools/dist/requirements.txt
 	scripts/build-dist "$(DIST)"
@@ -123,6 +124,7 @@ test-rust:
 
 test-package test-python test-heavy: build library .venv/requirements-test.txt
 prepare test-python: .tools/other-python/requirements.txt .tools/open-mpi-5/bin/mpirun
+prepare test-python: .tools/libraries/requirements.txt .tools/oldest-numpy/requirements.txt
 
 test-package:
 	$(PYTEST) -m builds
@@ -141,6 +143,14 @@ test-heavy:
 .tools/open-mpi-5/bin/mpirun:
 	-micromamba create --quiet --yes --prefix "$(CURDIR)/.tools/open-mpi-5" \
 		--override-channels --channel conda-forge openmpi=5
+
+.tools/libraries/requirements.txt: pyproject.toml | $(BIN)/python
+	-scripts/install-libraries
+
+# A folder for PYTHONPATH. It has no wheel for Python 3.13 or later.
+.tools/oldest-numpy/requirements.txt: | $(BIN)/python
+	-$(BIN)/pip install --quiet --disable-pip-version-check --only-binary :all: --upgrade \
+		--no-warn-conflicts --target $(@D) numpy==1.26.0 && touch $@
 
 clean:
 	rm -rf .venv .tools build python/moorings/*.so python/*.egg-info

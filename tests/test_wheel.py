@@ -11,6 +11,7 @@ import pytest
 
 import moorings
 from support import ROOT
+from toolchain import PROGRAMS, need
 
 pytestmark = [pytest.mark.heavy, pytest.mark.builds, pytest.mark.timeout(1800)]
 
@@ -81,3 +82,44 @@ def test_a_tool_that_is_not_in_the_wheel_says_how_to_install_it(run, tmp_path, c
         [pip, "install", "-q", shutil.copytree(ROOT / folder, tmp_path / "copy")], check=True
     )
     assert run("moorings", command, "--help").stdout.startswith(f"usage: moorings {command}")
+
+
+CMAKE_PROJECT = """
+cmake_minimum_required(VERSION 3.18)
+project(model C Fortran)
+find_package(Moorings REQUIRED)
+add_executable(model model.f90)
+target_link_libraries(model Moorings::fortran)
+"""
+BUILDS = {
+    "flags": "gfortran $(moorings flags --fortran) model.f90 $(moorings flags --libs) -o model",
+    "MPI": "mpifort $(moorings flags --fortran-mpi) model.f90 $(moorings flags --libs) -o model",
+    "CMake": 'cmake -DCMAKE_PREFIX_PATH="$(moorings flags --prefix)" . >&2; make >&2',
+}
+
+
+def with_compilers(run, folder, script):
+    done = run("/bin/sh", "-ec", f"PATH=$PATH:/usr/bin:/bin; cd {folder}; {script}")
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+@pytest.mark.parametrize("way", BUILDS)
+def test_the_guides_fortran_program_needs_only_the_wheel(run, tmp_path, way):
+    need("gfortran", "mpifort", "cmake")
+    guide = (ROOT / "docs" / "c-and-fortran.md").read_text()
+    for name in "model.f90", "analysis.py":
+        (tmp_path / name).write_text(re.search(rf"(?s)\n([!#] {name}\n.*?)```", guide)[1])
+    (tmp_path / "CMakeLists.txt").write_text(CMAKE_PROJECT)
+    job = "moorings run --hosts 2 -- sh -ec 'python analysis.py & ./model; wait $!'"
+    said = with_compilers(run, tmp_path, f"{BUILDS[way]}; ldd model; {job}")
+    assert "depth mean 360 180  12.5" in said
+    assert re.search(r"libmoorings\S+ => \S+/site-packages/moorings/", said)
+
+
+def test_a_c_program_needs_only_the_wheel(run, tmp_path):
+    need("cc")
+    shutil.copy(PROGRAMS / "peer.c", tmp_path)
+    script = "cc peer.c $(moorings flags --cflags --libs) -pthread -o peer; ldd -r peer"
+    said = with_compilers(run, tmp_path, script)
+    assert "/site-packages/moorings/" in said and "undefined" not in said

@@ -21,7 +21,7 @@ jobs:
           python-version: |
             3.14
             3.11
-      # For Open MPI 5.
+      # For Open MPI 5 and PyTorch.
       - uses: mamba-org/setup-micromamba@v2
       # As root, since it installs packages and makes network namespaces.
       - run: sudo --preserve-env env "PATH=$PATH" "HOME=$HOME" .ci/run

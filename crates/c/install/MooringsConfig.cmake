@@ -1,5 +1,5 @@
 # Moorings::c            the shared C library
-# Moorings::c_static     the static one
+# Moorings::c_static     the static one, which the wheel does not have
 # Moorings::fortran      the module `moorings`, if Fortran is enabled
 # Moorings::fortran_mpi  the module `moorings_mpi`, if find_package(MPI) came first
 
@@ -7,10 +7,13 @@ get_filename_component(_moorings_prefix "${CMAKE_CURRENT_LIST_DIR}/../../.." ABS
 
 if(NOT TARGET Moorings::c)
   add_library(Moorings::c SHARED IMPORTED GLOBAL)
-  add_library(Moorings::c_static STATIC IMPORTED GLOBAL)
   set_target_properties(Moorings::c PROPERTIES
-    IMPORTED_LOCATION "${_moorings_prefix}/lib/libmoorings.so"
+    IMPORTED_LOCATION "${_moorings_prefix}/lib/@SONAME@"
     INTERFACE_INCLUDE_DIRECTORIES "${_moorings_prefix}/include")
+endif()
+
+if(NOT TARGET Moorings::c_static AND EXISTS "${_moorings_prefix}/lib/libmoorings.a")
+  add_library(Moorings::c_static STATIC IMPORTED GLOBAL)
   set_target_properties(Moorings::c_static PROPERTIES
     IMPORTED_LOCATION "${_moorings_prefix}/lib/libmoorings.a"
     INTERFACE_INCLUDE_DIRECTORIES "${_moorings_prefix}/include"

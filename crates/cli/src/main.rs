@@ -116,6 +116,8 @@ enum Command {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         arguments: Vec<OsString>,
     },
+    /// Print the flags that build a C or Fortran program against this installation.
+    Flags(InPython),
     /// Run a benchmark.
     Bench(InPython),
     /// Check every promise while workers, nodes and the network fail.
@@ -150,6 +152,7 @@ fn main() -> ExitCode {
         Command::Up(_) => run_in_python("up"),
         Command::Run(_) => run_in_python("run"),
         Command::Demo(_) => run_in_python("demo"),
+        Command::Flags(_) => run_in_python("flags"),
         Command::Bench(_) => run_in_python("bench"),
         Command::Check(_) => run_in_python("check"),
     };

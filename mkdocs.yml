@@ -29,6 +29,7 @@ nav:
       - docs/dask.md
       - docs/process-pools.md
       - docs/xarray.md
+      - docs/other-arrays.md
       - docs/notebooks.md
       - examples/ensemble/README.md
       - docs/comparison.md

@@ -5,6 +5,7 @@ import contextlib
 import json
 import multiprocessing
 import os
+import re
 import socket
 import subprocess
 import sys
@@ -139,6 +140,13 @@ def other_python():
     return folder / "bin" / "python"
 
 
+def installed_tool(name):
+    """A folder of packages that `make test` installs."""
+    if not ((folder := ROOT / ".tools" / name) / "requirements.txt").exists():
+        leave_out(f"needs `make .tools/{name}/requirements.txt`")
+    return folder
+
+
 def eventually(condition, seconds=RECLAIM_SECONDS, explain=lambda: ""):
     deadline = time.monotonic() + seconds
     while not (result := condition()):
@@ -181,6 +189,15 @@ def shared_bytes(*nodes):
                     status = descriptor.stat()
                     files[status.st_ino] = status.st_blocks * 512
     return sum(files.values())
+
+
+def copied_bytes(address):
+    """How much this process has copied of the mapping here. None unless it is of the store."""
+    mappings = r"(?ms)^(\w+)-(\w+) [^\n]*moorings-arena.*?^Anonymous: +(\d+)"
+    for start, stop, kib in re.findall(mappings, Path("/proc/self/smaps").read_text()):
+        if int(start, 16) <= address < int(stop, 16):
+            return int(kib) << 10
+    return None
 
 
 def is_gone(pid):

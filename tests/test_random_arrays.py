@@ -1,9 +1,12 @@
 """Seeded random arrays come out as they went in. NumPy and pickle are the judges."""
 
+import os
 import random
 
 import numpy as np
 import pytest
+
+from support import ROOT, copied_bytes, installed_tool, script
 
 SIMPLE = "? i1 >i2 u4 i8 f2 >f4 f8 c8 S3 U2 M8[s] >M8[D] m8[ns]".split()
 # NumPy can't mask a field of these.
@@ -150,3 +153,44 @@ def test_renaming_the_fields_of_one_array_renames_no_others(a, wrap):
         dtype["at"].names = "y", "x"
         dtype.names = "v", "u", "at"
     assert handle.fetch().dtype == a.put(current()).fetch().dtype == current().dtype
+
+
+class Subclass(np.ndarray):
+    pass
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_any_array_inside_a_value_is_read_in_place(a, seed):
+    rng = random.Random(seed)
+    for _ in range(100):
+        if not np.ma.isMaskedArray(array := random_array(rng)):
+            array = array.view(rng.choice([np.ndarray, np.recarray, np.memmap, Subclass]))
+        fetched = a.put({"deep": [(array,)]}).fetch()["deep"][0][0]
+        assert contents(fetched) == contents(array)
+        assert not array.size or copied_bytes(fetched.ctypes.data) == 0
+
+
+def test_the_oldest_numpy_reads_what_this_one_has_stored(a):
+    rng = random.Random(0)
+    arrays = [random_array(rng) for _ in range(300)]
+    arrays += [np.array([None, 1]), np.rec.array([(1, 2.5)]), np.char.array(["ebb"])]
+    for number, array in enumerate(arrays):
+        a.publish(f"array/{number}", (contents(array)[3], a.put(array), a.put([array]), array))
+    a.publish("scalars", a.put([np.float32(1.5), np.datetime64("2027")]))
+    a.publish("strings", a.put(np.array(["ebb"], "T")))
+    source = """
+        import sys, numpy, pytest, moorings
+        from test_random_arrays import contents
+        assert numpy.__version__ == "1.26.0"
+        worker = moorings.connect(sys.argv[1])
+        for name in worker.published("array/"):
+            elements, bare, inside, body = worker.lookup(name)
+            assert contents(bare.fetch()) == contents(inside.fetch()[0]) == contents(body)
+            assert contents(body)[3] == elements
+        assert worker.lookup("scalars").fetch() == [1.5, numpy.datetime64("2027")]
+        with pytest.raises(moorings.Refused, match="needs NumPy 2"):
+            worker.lookup("strings").fetch()
+    """
+    folders = f"{installed_tool('oldest-numpy')}:{ROOT}/tests"
+    with script(source, a.address, env=os.environ | {"PYTHONPATH": folders}) as reader:
+        assert reader.wait(120) == 0

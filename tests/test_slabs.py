@@ -221,7 +221,8 @@ def test_part_of_a_masked_array_has_its_mask_and_is_all_that_moves(near_and_far,
 def test_dlpack_gives_the_fetched_array(a, order):
     handle = a.put(np.asarray(GRID, order=order))
     array = np.from_dlpack(handle)
-    assert np.shares_memory(array, handle.fetch()) and not array.flags.writeable
+    np.from_dlpack(handle).fill(0)
+    assert array.flags[order] and np.array_equal(handle.fetch(), GRID)
     handle.drop()
     assert np.array_equal(array, GRID)
     for value in b"tide", MASKED["C"]():

@@ -93,7 +93,9 @@ class Parts:
             place = read(0, layout.dtype, layout.order)
             if out is not None:
                 return lambda _: out
-            return lambda _: place[then] if meta else place.data[then[0]]
+            if not meta:
+                return lambda _: place.data[then[0]]
+            return lambda _: _values.finish_part(place, then, layout.origin)
         if out is not None:
             raise Refused(f"{handle.id} is masked or pickled, so give None as its `out`")
         if masking:
@@ -101,4 +103,4 @@ class Parts:
             return lambda _: masked[then]
         number = len(self.whole)
         self.whole.append(handle)
-        return lambda values: values[number][index]
+        return lambda values: _values.part_of_pickled(values[number], index)

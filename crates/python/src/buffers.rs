@@ -109,17 +109,38 @@ impl Buffer {
         // SAFETY: the bytes are pinned until this object is freed, and are exported read-only.
         unsafe { export(&this, view, flags, (bytes.as_ptr().cast_mut(), bytes.len()), true) }
     }
+
+    fn writable(this: Bound<Self>) -> PyResult<Piece> {
+        let len = this.get().0.len();
+        Piece::new(this.unbind(), 0, len, true)
+    }
 }
 
 /// A part of fetched bytes that shows no more of them, even as a `memoryview`'s `obj`.
 #[pyclass(frozen, module = "moorings._native")]
-pub struct Piece(Borrowed);
+pub struct Piece {
+    whole: Py<Buffer>,
+    start: usize,
+    len: usize,
+    /// Whether it is of the buffer's private view.
+    is_writable: bool,
+}
 
 #[pymethods]
 impl Piece {
     #[new]
-    fn new(part: &Bound<PyAny>) -> PyResult<Self> {
-        Borrowed::new(part).map(Self)
+    fn new(whole: Py<Buffer>, start: usize, len: usize, is_writable: bool) -> PyResult<Self> {
+        if start.saturating_add(len) > whole.get().0.len() {
+            return Err(PyBufferError::new_err("this value is shorter than its own table says"));
+        }
+        if is_writable {
+            whole.get().0.private_view()?;
+        }
+        Ok(Self { whole, start, len, is_writable })
+    }
+
+    fn writable(&self, py: Python) -> PyResult<Self> {
+        Self::new(self.whole.clone_ref(py), self.start, self.len, true)
     }
 
     unsafe fn __getbuffer__(
@@ -127,10 +148,31 @@ impl Piece {
         view: *mut ffi::Py_buffer,
         flags: c_int,
     ) -> PyResult<()> {
-        let Borrowed(part) = &this.get().0;
-        // SAFETY: the bytes are borrowed until this object is freed, and are exported read-only.
-        unsafe { export(&this, view, flags, (part.buf_ptr().cast(), part.len_bytes()), true) }
+        let Self { whole, start, len, is_writable } = this.get();
+        let whole = &whole.get().0;
+        let first = if *is_writable { whole.private_view()? } else { whole.as_ptr().cast_mut() };
+        // SAFETY: the part is inside the buffer, which this object keeps. Only its private view can be written.
+        unsafe { export(&this, view, flags, (first.add(*start), *len), !is_writable) }
     }
+}
+
+/// Changes the kind of element in a new DLPack capsule, to one that NumPy can't export, of the same size.
+#[pyfunction]
+pub fn retype_dlpack(capsule: &Bound<PyAny>, code: u8) -> PyResult<()> {
+    // Where `dtype.code` is in `DLManagedTensor` and in `DLManagedTensorVersioned`.
+    const IN_TENSOR: usize = size_of::<usize>() + 12;
+    const HEADER: usize = 16 + 2 * size_of::<usize>();
+    for (name, offset) in [(c"dltensor", IN_TENSOR), (c"dltensor_versioned", HEADER + IN_TENSOR)] {
+        // SAFETY: a capsule of this name points to that structure, and no consumer has it yet.
+        unsafe {
+            if ffi::PyCapsule_IsValid(capsule.as_ptr(), name.as_ptr()) != 0 {
+                let tensor = ffi::PyCapsule_GetPointer(capsule.as_ptr(), name.as_ptr());
+                tensor.cast::<u8>().add(offset).write(code);
+                return Ok(());
+            }
+        }
+    }
+    Err(PyBufferError::new_err("expected an unused DLPack capsule"))
 }
 
 /// Memory that can be written until it is sealed.

@@ -69,7 +69,7 @@ use rustix::{
 };
 
 use crate::{
-    Anchor,
+    Anchor, Private,
     arena_lock::ArenaLock,
     descriptors::Opened,
     janitor::Leftovers,
@@ -197,6 +197,13 @@ impl<P> Readable<P> {
     /// Hides all but the first `len` bytes. `None` if there are fewer.
     pub fn truncate(mut self, len: u64) -> Option<Self> {
         self.0.truncate(len).then_some(self)
+    }
+
+    /// The same bytes, to write to. They are right only for as long as this lives.
+    pub fn private(&self) -> io::Result<Private> {
+        let Stretch { arena, offset, .. } = &self.0;
+        // SAFETY: the pin keeps them so. The result gives only a pointer, whose user answers for the rest.
+        unsafe { Private::of(self, arena.file.fd()?, *offset) }
     }
 }
 

@@ -81,7 +81,7 @@ impl Mapping {
     }
 
     /// Addresses at which the file's huge pages can be mapped whole.
-    fn reserve_in_step_with(offset: u64, len: usize) -> io::Result<Self> {
+    pub fn reserve_in_step_with(offset: u64, len: usize) -> io::Result<Self> {
         let len = len.next_multiple_of(rustix::param::page_size());
         let (all, flags) = (len + HUGE_PAGE_BYTES, MapFlags::PRIVATE | MapFlags::NORESERVE);
         // SAFETY: the kernel picks an unused address, so no existing memory is affected.

@@ -10,7 +10,7 @@ import textwrap
 import cloudpickle
 import numpy as np
 import pytest
-from jupyter_client.manager import start_new_kernel
+from jupyter_client.manager import KernelManager
 
 import moorings
 from support import await_empty, is_gone, script
@@ -21,7 +21,12 @@ def cell(tmp_path, monkeypatch):
     """Runs a cell in a kernel, and gives the text of its result."""
     for variable in "IPYTHONDIR", "JUPYTER_DATA_DIR":
         monkeypatch.setenv(variable, str(tmp_path))
-    manager, client = start_new_kernel(kernel_name="python3", cwd=tmp_path)
+    # Over TCP, another process may take a port between its choice and the kernel's start.
+    manager = KernelManager(kernel_name="python3", transport="ipc", ip=str(tmp_path / "k"))
+    manager.start_kernel(cwd=tmp_path)
+    client = manager.client()
+    client.start_channels()
+    client.wait_for_ready(timeout=60)
 
     def run(source, id=None):
         content = {"code": textwrap.dedent(source), "silent": False, "store_history": True}

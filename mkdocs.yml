@@ -36,6 +36,7 @@ nav:
   - Reference:
       - docs/api.md
       - docs/reference.md
+      - docs/save-format.md
       - docs/promises.md
       - docs/limits.md
       - docs/known-issues.md

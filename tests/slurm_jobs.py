@@ -6,12 +6,13 @@ import sys
 
 import pytest
 
-from slurm import Slurm
-from support import MB, MOORINGS
+from slurm import Slurm, output
+from support import MB, MOORINGS, eventually
 from toolchain import PROGRAMS
 
 RUN = f"{MOORINGS} run --directory=/run/local"
 RANK = f"{sys.executable} {PROGRAMS}/rank_and_node.py"
+COUNT_RUNS = PROGRAMS / "count_runs.py"
 
 
 @pytest.fixture(scope="module")
@@ -103,3 +104,15 @@ def test_more_memory_than_the_job_has_is_warned_of(slurm):
 def test_a_cluster_for_each_task_is_refused(slurm):
     said = slurm.batch("--ntasks=2", f"srun {RUN} true", code=125)
     assert "its own cluster" in said
+
+
+@pytest.mark.parametrize("whom", [["--batch"], []], ids=["B:USR1", "USR1"])
+def test_a_job_that_is_warned_saves_and_the_next_goes_on_with_other_hosts(slurm, tmp_path, whom):
+    """scancel sends what `--signal` would, for which Slurm looks only every 30 s."""
+    run = f"{RUN} --checkpoint={tmp_path}/saves -- srun -N1 -n1 {sys.executable} {COUNT_RUNS}"
+    (said := tmp_path / "output").touch()
+    job = output("sbatch", "--parsable", "-N3", f"--output={said}", f"--wrap=exec {run} wait")
+    eventually(lambda: "run 1" in said.read_text(), 90, said.read_text)
+    output("scancel", *whom, "--signal=USR1", job)
+    eventually(lambda: "saved 1 name" in said.read_text(), 90, said.read_text)
+    assert "run 2" in slurm.batch("-N2", f"{run} 0")

@@ -22,11 +22,8 @@ import signal
 import subprocess
 import sys
 import textwrap
-import threading
-from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
-import numpy as np
 import pytest
 
 import moorings
@@ -165,51 +162,6 @@ def test_the_reference_has_every_public_name_and_no_other(cluster, a):
     documented = set(re.findall(r"`([^`\n]+)`", prose(ROOT / "docs" / "api.md")))
     assert not public - documented
     assert not {code for code in documented - public if code.partition(".")[0] in examples}
-
-
-def test_the_guides_save_that_was_overtaken_changes_nothing(a, tmp_path):
-    page = (ROOT / "docs" / "checkpoints.md").read_text(encoding="utf-8")
-    (code,) = (block["code"] for block in BLOCK.finditer(page) if "def save(" in block["code"])
-    guide, path = {"np": np}, tmp_path / "member-0.npz"
-    exec(code.partition("\nwith ")[0], guide)
-
-    def publish(day):
-        a.publish("checkpoint", {"day": day, "sst": a.put(np.full(1000, day))})
-
-    class HeldUpAfterItsLookup:
-        def lookup(self, name):
-            old = a.lookup(name)
-            publish(10)
-            guide["save"](a, name, path)
-            return old
-
-    publish(3)
-    with pytest.raises(FileNotFoundError):
-        guide["save"](HeldUpAfterItsLookup(), "checkpoint", path)
-    with np.load(path) as saved:
-        assert saved["day"] == 10 and set(saved["sst"]) == {10}
-    assert list(tmp_path.glob("member-0*")) == [path]
-
-
-def test_of_two_of_the_guides_saves_that_begin_together_one_is_made(a, tmp_path):
-    page = (ROOT / "docs" / "checkpoints.md").read_text(encoding="utf-8")
-    (code,) = (block["code"] for block in BLOCK.finditer(page) if "def save(" in block["code"])
-    both, path = threading.Barrier(2, timeout=20), tmp_path / "member-0.npz"
-
-    @contextlib.contextmanager
-    def open_in_step(*arguments):
-        with open(*arguments) as file:
-            both.wait()
-            yield file
-            both.wait()
-
-    guide = {"np": np, "open": open_in_step}
-    exec(code.partition("\nwith ")[0], guide)
-    a.publish("checkpoint", {"day": 3, "sst": a.put(np.full(1000, 3))})
-    with ThreadPoolExecutor() as pool:
-        saves = [pool.submit(guide["save"], a, "checkpoint", path) for _ in range(2)]
-    assert {type(save.exception()) for save in saves} == {type(None), FileNotFoundError}
-    assert list(tmp_path.glob("member-0*")) == [path]
 
 
 def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():

@@ -13,6 +13,7 @@ module moorings
   public :: moorings_watch, moorings_is_gone, moorings_workers
   public :: moorings_dumps, moorings_loads, moorings_decline, moorings_cancel, moorings_refuse
   public :: moorings_publish, moorings_lookup, moorings_unpublish, moorings_published
+  public :: moorings_save, moorings_load
 
   include "moorings_c.inc"
 
@@ -364,6 +365,30 @@ contains
     real(c_double), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
     call report(c_unpublish(worker, trim(name) // c_null_char, seconds(timeout)), stat)
+  end subroutine
+
+  !> Writes the published names that start with `prefix`, with every value that they hold, to a
+  !> directory that all hosts share. One worker calls it, and the others go on meanwhile.
+  subroutine moorings_save(worker, directory, prefix, timeout, stat)
+    type(moorings_worker), intent(in) :: worker
+    character(*), intent(in) :: directory
+    character(*), intent(in), optional :: prefix
+    real(c_double), intent(in), optional :: timeout
+    integer, intent(out), optional :: stat
+    character(:, c_char), allocatable, target :: prefix_text
+    type(c_ptr) :: prefix_start
+
+    call to_c(prefix, prefix_text, prefix_start)
+    call report(c_save(worker, trim(directory) // c_null_char, prefix_start, seconds(timeout)), stat)
+  end subroutine
+
+  !> Checks every byte of a save, and publishes its names again, all or none.
+  subroutine moorings_load(worker, directory, timeout, stat)
+    type(moorings_worker), intent(in) :: worker
+    character(*), intent(in) :: directory
+    real(c_double), intent(in), optional :: timeout
+    integer, intent(out), optional :: stat
+    call report(c_load(worker, trim(directory) // c_null_char, seconds(timeout)), stat)
   end subroutine
 
   !> The published names that start with `prefix`, sorted.

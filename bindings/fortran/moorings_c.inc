@@ -371,6 +371,21 @@ interface
     real(c_double), value :: timeout
   end function
 
+  integer(c_int) function c_save(worker, directory, prefix, timeout) bind(c, name="moorings_save")
+    import
+    type(moorings_worker), value :: worker
+    character(kind=c_char), intent(in) :: directory(*)
+    type(c_ptr), value :: prefix
+    real(c_double), value :: timeout
+  end function
+
+  integer(c_int) function c_load(worker, directory, timeout) bind(c, name="moorings_load")
+    import
+    type(moorings_worker), value :: worker
+    character(kind=c_char), intent(in) :: directory(*)
+    real(c_double), value :: timeout
+  end function
+
   integer(c_int) function c_published(worker, prefix, timeout, names) &
       bind(c, name="moorings_published")
     import

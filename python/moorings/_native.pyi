@@ -168,6 +168,12 @@ class Worker:
         """Removes a name, so that it keeps nothing alive. Returns whether it was published."""
     def published(self, prefix: str = "", *, timeout: float | None = None) -> list[str]:
         """The published names that start with `prefix`, sorted."""
+    def save(
+        self, directory: str | os.PathLike[str], prefix: str = "", *, timeout: float | None = None
+    ) -> list[str]:
+        """Writes the published names and their values to a directory that all hosts share."""
+    def load(self, directory: str | os.PathLike[str], *, timeout: float | None = None) -> list[str]:
+        """Checks every byte of a save, and publishes its names again, all or none."""
     def close(self) -> None:
         """Drops every handle and leaves the cluster. Fetched arrays stay correct."""
     def _put(self, packed: _Packed, timeout: float | None) -> Handle: ...
@@ -245,6 +251,12 @@ class AsyncWorker:
     def _lookup(self, name: str, timeout: float | None) -> Call[Any]: ...
     def _unpublish(self, name: str, timeout: float | None) -> Call[bool]: ...
     def _published(self, prefix: str, timeout: float | None) -> Call[list[str]]: ...
+    def _save(
+        self, directory: str | os.PathLike[str], prefix: str, timeout: float | None
+    ) -> Call[list[str]]: ...
+    def _load(
+        self, directory: str | os.PathLike[str], timeout: float | None
+    ) -> Call[list[str]]: ...
     def _watch(self, peer: _Addressee, timeout: float | None) -> Call[str]: ...
     def _workers(
         self, timeout: float | None

@@ -407,6 +407,17 @@ moorings_status moorings_ifetch(moorings_handle handle, double timeout, moorings
 // `timeout` of 0 polls. A fetch gives its `array`, to unpin, unless that is null.
 moorings_status moorings_wait(moorings_request request, double timeout, moorings_array *array);
 
+// Writes the published names that start with `prefix`, which may be null, with every value that they
+// hold, to a directory that all hosts share. One worker calls it, and the others go on meanwhile.
+moorings_status moorings_save(moorings_worker worker,
+                              const char *directory,
+                              const char *prefix,
+                              double timeout);
+
+// Checks every byte of a save, and publishes its names again, all or none. If the directory has no
+// save, it gives MOORINGS_NOT_FOUND.
+moorings_status moorings_load(moorings_worker worker, const char *directory, double timeout);
+
 // The message of the last call that failed on this thread. It lasts until another fails.
 const char *moorings_last_error(void);
 

@@ -12,6 +12,7 @@ mod layout;
 mod messages;
 mod published;
 mod requests;
+mod saves;
 mod status;
 mod tables;
 mod values;

@@ -3,6 +3,7 @@
 mod inspect;
 mod node;
 mod outlet;
+mod saves;
 mod secret;
 mod spelling;
 mod watch;
@@ -76,6 +77,15 @@ enum Command {
         #[command(flatten)]
         target: Target,
     },
+    /// Write the published names, with every value that they hold, to a directory that all hosts share.
+    ///
+    /// Workers go on meanwhile. The directory's earlier save is removed only once the new one is whole.
+    Save(saves::Save),
+    /// Publish a save's names again, all or none, in a cluster of any size.
+    Load(saves::Load),
+    /// Write or read this host's share of a save. Each node starts its own.
+    #[command(hide = true)]
+    Scribe(saves::Scribe),
     /// Move this host's copies to others, and wait until it can be stopped without risk.
     Drain(Target),
     /// Expel a host that does not answer, without waiting for the others to agree.
@@ -143,6 +153,9 @@ fn main() -> ExitCode {
         Command::Why { value, target } => inspect::why(&target, value),
         Command::Cancel { ticket, target } => inspect::cancel(&target, ticket),
         Command::Unpublish { name, target } => inspect::unpublish(&target, name),
+        Command::Save(save) => save.run(),
+        Command::Load(load) => load.run(),
+        Command::Scribe(scribe) => scribe.run(),
         Command::Drain(target) => inspect::drain(&target),
         Command::Expel { host, dead, target } => inspect::expel(&target, host, dead),
         Command::Init { voters, target } => inspect::init(&target, voters.into()),

@@ -60,8 +60,12 @@ impl Opener {
     }
 
     fn open(&self, whole: Buffer) -> Result<Fetched> {
+        let inner = self.inner(whole.get(self.nbytes as usize..).filter(|_| self.has_carried))?;
+        Ok(Fetched { buffer: whole.truncate(self.nbytes)?, inner })
+    }
+
+    fn inner(&self, tail: Option<&[u8]>) -> Result<Vec<Handle>> {
         let (worker, session) = (&self.worker, self.worker.session());
-        let tail = whole.get(self.nbytes as usize..).filter(|_| self.has_carried);
         let carried = tail.map_or(Ok(Vec::new()), postcard::from_bytes);
         let carried = carried.map_err(|_| nonsense("what a container carries"))?;
         // Out here, because no handle may be dropped under the outbox's lock.
@@ -82,7 +86,7 @@ impl Opener {
                 inner.iter_mut().for_each(|it| it.share_nest(&mut outbox.nests))
             });
         }
-        Ok(Fetched { buffer: whole.truncate(self.nbytes)?, inner })
+        Ok(inner)
     }
 }
 
@@ -105,6 +109,13 @@ impl Handle {
             carried => carried,
         };
         self.finish_whole(started, &opener, wait)
+    }
+
+    /// [`Fetched::inner`], for which only the bytes of carried handles move.
+    pub(crate) fn inner(&self, wait: Wait) -> Result<Vec<Handle>> {
+        let opener = Opener::of(self)?;
+        let tail = || self.bare().and_then(|it| it.fetch_range(self.nbytes()..it.nbytes(), wait));
+        opener.inner(opener.has_carried.then(tail).transpose()?.as_deref())
     }
 
     /// Starts a fetch, which goes on even if this handle is dropped. If it returns `Ok`, `done` is

@@ -261,6 +261,18 @@ impl Handle {
         })
     }
 
+    /// A duplicate for all the stored bytes and no nest, so it costs one handoff at any depth.
+    pub(crate) fn bare(&self) -> Result<Self> {
+        let mut bare = self.duplicate()?;
+        bare.tail = Tail::default();
+        if std::mem::take(&mut bare.is_container) {
+            let id = self.first_saved_as;
+            self.session()
+                .request(|it| it.change_nests(|nests, spare| nests.release(id, spare)))?;
+        }
+        Ok(bare)
+    }
+
     /// Fails as any use of this handle through `worker` would, without waiting.
     pub fn check(&self, worker: &Worker) -> Result<()> {
         self.lingers.store(false, Relaxed);

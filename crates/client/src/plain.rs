@@ -1,6 +1,8 @@
 //! The bodies of messages and tickets that every language can read.
 //!
 //! A plain body is [`MARK`] and then a tree of [`Token`]s, each container before its items.
+//!
+//! Saves have such bodies in them, so no token's bytes may ever change.
 
 use serde::{Deserialize, Serialize};
 

@@ -3,7 +3,10 @@
 //! The object goes in a value of its own, the body, so that it is copied and encrypted as values are,
 //! and the log has none of it. The published ticket holds the body and all that it lists.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use moorings_ipc::{Call, Outcome, PublishedCall, check_published_name};
 use moorings_types::{self as protocol, Ticket, TicketId, TicketKind};
@@ -14,7 +17,7 @@ use crate::{
     error::nonsense,
     label::Label,
     packing::{Layout, Packing, pack, unpack},
-    session::Undo,
+    session::{Pending, Undo},
     task,
 };
 
@@ -26,7 +29,7 @@ const SLOWEST_RETRY: Duration = Duration::from_millis(200);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// A name's ticket and body.
-type Edition = (TicketId, protocol::Handle);
+pub(crate) type Edition = (TicketId, protocol::Handle);
 
 /// What starts a body. The rest of the [packed](crate::packing) handles follows, then the payload.
 #[derive(Serialize, Deserialize)]
@@ -69,6 +72,18 @@ impl Worker {
         handles: &[Handle],
         wait: Wait,
     ) -> Result<()> {
+        let (_body, held, required) = self.put_body(name, payload, handles, wait)?;
+        self.change(name, held, required, wait).map(drop)
+    }
+
+    /// Also gives all that the name's ticket is to hold, and how many of those are in no nest.
+    pub(crate) fn put_body(
+        &self,
+        name: &str,
+        payload: &[u8],
+        handles: &[Handle],
+        wait: Wait,
+    ) -> Result<(Handle, Vec<protocol::Handle>, usize)> {
         let Packing { held, outer, layout, bytes } = pack(handles)?;
         let contents = Contents { handles: held, layout };
         let start = postcard::to_stdvec(&contents).expect("handles are plain data");
@@ -76,7 +91,43 @@ impl Worker {
         let site = &format!("the object published as {name}");
         let body = self.put(Value { site, ..Value::new(&parts) }, wait)?;
         let held = body.listed()?.into_iter().chain(contents.handles).collect();
-        self.change(name, held, 1 + outer, wait).map(drop)
+        Ok((body, held, 1 + outer))
+    }
+
+    /// Publishes all of these names or none, each with what [`Self::put_body`] gave for it.
+    pub(crate) fn publish_together(
+        &self,
+        names: Vec<(String, Vec<protocol::Handle>)>,
+        by: Option<protocol::WorkerId>,
+        wait: Wait,
+    ) -> Result<()> {
+        const WHAT: &str = "names to be published";
+        let count = names.len();
+        let start = |(name, handles)| {
+            let call = Call::Published(PublishedCall::OneOfSet { name, handles, count, by });
+            self.session().start(|| Ok(call))
+        };
+        let mut calls = names.into_iter().map(start).collect::<Result<VecDeque<_>>>()?;
+        while !calls.is_empty() {
+            // One that has failed holds up all the others.
+            calls[0].is_answered_within(LOOK_AGAIN_AFTER, WHAT, wait)?;
+            let answered = calls.iter().position(Pending::is_answered);
+            answered.and_then(|at| calls.remove(at)).map(|it| it.finish(WHAT, wait)).transpose()?;
+        }
+        Ok(())
+    }
+
+    /// Those of the names that start with `prefix`, at one index of the log.
+    pub(crate) fn editions(
+        &self,
+        prefix: &str,
+        outrun_for: Duration,
+        wait: Wait,
+    ) -> Result<Vec<(String, Edition)>> {
+        match self.ask(PublishedCall::Editions { prefix: prefix.into(), outrun_for }, wait)? {
+            Outcome::Editions(editions) => Ok(editions),
+            _ => Err(nonsense("the node's list of names")),
+        }
     }
 
     /// Lets go of what the name means. Says whether it meant anything.
@@ -185,7 +236,12 @@ impl Worker {
         self.session().call(Call::Published(call), "a published name", wait)
     }
 
-    fn read(&self, name: &str, edition: Edition, wait: Wait) -> Result<(Body, Vec<Handle>)> {
+    pub(crate) fn read(
+        &self,
+        name: &str,
+        edition: Edition,
+        wait: Wait,
+    ) -> Result<(Body, Vec<Handle>)> {
         let (_, body) = edition;
         self.admit(&[], wait)?;
         self.hold(name, edition, &[body], wait)?;
@@ -227,7 +283,7 @@ impl Worker {
     }
 }
 
-fn is_about_the_edition(error: &Error) -> bool {
+pub(crate) fn is_about_the_edition(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::HandleExpired | ErrorKind::Unavailable | ErrorKind::ValueLost)
 }
 
@@ -238,7 +294,7 @@ fn not_found(name: &str) -> Error {
     Error::new(ErrorKind::NotFound, message)
 }
 
-fn unreadable(name: &str, error: Error) -> Error {
+pub(crate) fn unreadable(name: &str, error: Error) -> Error {
     if error.kind != ErrorKind::HandleExpired {
         return Error::new(error.kind, format!("could not look up {name:?}: {error}"));
     }

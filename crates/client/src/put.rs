@@ -211,7 +211,7 @@ impl Worker {
         }
     }
 
-    fn allocate(&self, len: u64, wait: Wait) -> Result<Room> {
+    pub(crate) fn allocate(&self, len: u64, wait: Wait) -> Result<Room> {
         self.await_room(self.session().start(|| Ok(Call::Allocate { len }))?, len, wait)
     }
 
@@ -222,7 +222,7 @@ impl Worker {
 }
 
 /// Anything else may be unpickled one day, even plain bytes, so it is always encrypted.
-fn allow_in_clear_if_array(session: &Session, pin: u64, meta: &[u8]) {
+pub(crate) fn allow_in_clear_if_array(session: &Session, pin: u64, meta: &[u8]) {
     if let Ok(Description::Array { .. }) = Description::from_meta(meta) {
         session.tell(&Request::AllowInClear(pin), false);
     }

@@ -15,8 +15,8 @@ mod paths;
 use std::{ops::Range, time::Duration};
 
 use moorings_types::{
-    Body, CallId, ClusterId, Handle, Handles, NodeId, Slab, Ticket, TicketId, Unsaved, ValueId,
-    WorkerId,
+    Body, CallId, ClusterId, GroupId, Handle, Handles, NodeId, Slab, Ticket, TicketId, Unsaved,
+    ValueId, WorkerId,
 };
 pub use paths::{default_socket, path_as_typed};
 use serde::{Deserialize, Serialize};
@@ -110,6 +110,18 @@ pub enum Operation {
     },
     /// The members of this node's view. Unlike `Status`, it asks no other node.
     Members,
+    /// Has each host start a scribe, which greets this worker. The answer is [`Scribes`].
+    Scribes {
+        employer: WorkerId,
+    },
+}
+
+/// The hosts that have started a scribe, which is a worker that writes or reads their share of a save.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Scribes {
+    /// Each with the size of its store, or 0 if it takes no new values.
+    pub hosts: Vec<(NodeId, u64)>,
+    pub keepers: Vec<(GroupId, Vec<NodeId>)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -279,6 +291,11 @@ pub enum PublishedCall {
     Await { name: String },
     /// Gives `Names`.
     List { prefix: String },
+    /// Gives `Editions`, all from one index of the log. `outrun_for` is as in `LookUp`.
+    Editions { prefix: String, outrun_for: Duration },
+    /// A publish, as by `Change` with every handle required. The worker makes `count` of these, and
+    /// they take effect together or not at all. That is only while `by`, if given, has its name.
+    OneOfSet { name: String, handles: Vec<Handle>, count: usize, by: Option<WorkerId> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -335,6 +352,7 @@ pub enum Outcome {
     Published(Option<(TicketId, Handle)>),
     Names(Vec<String>),
     Nodes(Vec<NodeId>),
+    Editions(Vec<(String, (TicketId, Handle))>),
 }
 
 /// The worker that had a name when the table was read.

@@ -308,11 +308,20 @@ impl<'a> Piece<'a> {
         })
     }
 
+    /// Lends all of it to be written in place, as by a read of a file.
+    pub fn fill(self, write: impl FnOnce(&mut [u8])) -> io::Result<()> {
+        let len = self.len;
+        self.with_room(len, write)
+    }
+
     /// The room can be written to only during the call. `pwrite` would be as safe, but the kernel
     /// lets only one process at a time use it.
     fn with_room_for(self, parts: &[&[u8]], write: impl FnOnce(&mut [u8])) -> io::Result<()> {
+        self.with_room(parts.iter().map(|part| part.len()).fold(0, usize::saturating_add), write)
+    }
+
+    fn with_room(self, len: usize, write: impl FnOnce(&mut [u8])) -> io::Result<()> {
         let (arena, offset) = (self.arena, self.offset as usize);
-        let len = parts.iter().map(|part| part.len()).fold(0, usize::saturating_add);
         assert!(len <= self.len, "{len} bytes don't fit in {}", self.len);
         let write_through = |mapping: &Mapping, start| {
             mapping.populate(start..start + len)?;

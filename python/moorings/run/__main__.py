@@ -11,7 +11,7 @@ from typing import Any, NoReturn
 from .. import Error, LocalCluster
 from .._cluster import announcing_deaths
 from .._node_command import add_options
-from . import launchers
+from . import checkpoints, launchers
 from .channel import say
 from .job import Job
 
@@ -42,6 +42,12 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument_group("the nodes").add_argument
     add("--memory", metavar="SIZE", help="for each node (default: half of what the host has)")
     add_options(add)
+    parser.add_argument(
+        "--checkpoint",
+        metavar="DIR",
+        help="load the published names from here at the start, if they are there, and save them "
+        "when COMMAND exits with 0 or ends after a SIGUSR1",
+    )
     parser.add_argument("command", nargs=argparse.REMAINDER, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.command[:1] == ["--"]:
@@ -87,8 +93,11 @@ def cluster(options: argparse.Namespace) -> Iterator[tuple[dict[str, str], str |
             yield variables, local.nodes[0].page
 
 
-def run_command(command: list[str], variables: dict[str, str]) -> int:
-    """Passes signals on until the command ends, and gives its exit code as a shell would."""
+def run_command(command: list[str], variables: dict[str, str]) -> tuple[int, bool]:
+    """Passes signals on until the command ends.
+
+    Gives its exit code as a shell would, and whether a SIGUSR1 has come.
+    """
     awaited = {*PASSED_ON, signal.SIGCHLD}
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, awaited)
     python_ignores = (signal.SIGPIPE, signal.SIGXFSZ)
@@ -98,15 +107,18 @@ def run_command(command: list[str], variables: dict[str, str]) -> int:
         )
     except OSError as error:
         say(f"{command[0]}: {error.strerror}")
-        return NOT_FOUND if isinstance(error, FileNotFoundError) else CANNOT_RUN
+        return NOT_FOUND if isinstance(error, FileNotFoundError) else CANNOT_RUN, False
+    seen = set()
     while not (ended := os.waitpid(child, os.WNOHANG))[0]:
         arrived = signal.sigwaitinfo(awaited)
+        seen.add(arrived.si_signo)
         # The terminal has sent its Ctrl-C to the command too, and two often mean "abort".
         is_typed = arrived.si_code == SENT_BY_KERNEL and arrived.si_signo != signal.SIGHUP
         if arrived.si_signo in PASSED_ON and not is_typed:
             os.kill(child, arrived.si_signo)
     code = os.waitstatus_to_exitcode(ended[1])
-    return code if code >= 0 else 128 - code
+    # One that went to the whole job may have ended the command before it was taken here.
+    return code if code >= 0 else 128 - code, signal.SIGUSR1 in seen | signal.sigpending()
 
 
 def give_up(number: int, _: object) -> NoReturn:
@@ -125,7 +137,14 @@ def main() -> int:
         with cluster(options) as (variables, page):
             if page:
                 say(f"watch it at {page}")
-            return run_command(options.command, variables)
+            folder, node = options.checkpoint, variables["MOORINGS_NODE"]
+            if folder is not None:
+                checkpoints.load(folder, node)
+            code, was_warned = run_command(options.command, variables)
+            was_warned = was_warned or checkpoints.was_node_warned(node)
+            if folder is not None and (code == 0 or was_warned):
+                checkpoints.save(folder, node)
+            return code
     except (Error, OSError) as error:
         say(str(error))
         return NO_CLUSTER

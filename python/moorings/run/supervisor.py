@@ -24,6 +24,7 @@ from typing import IO, Any
 from .._node_command import executable, make_log_directory
 from ..errors import Error, Refused
 from .channel import PING, STOP, Channel, address_of, say
+from .checkpoints import note_warning
 from .launchers import SECRET_VARIABLE
 
 CALL_SECONDS = 20
@@ -192,6 +193,8 @@ def keep_node(launcher: Launcher, directory: Path, secret: str, interface: str |
         slurm_name = os.environ.get("SLURMD_NODENAME")
         launcher.channel.send({"host": HOST, "address": address, "slurm_name": slurm_name})
         output = stack.enter_context(node(directory, secret, **launcher.receive()))
+        # Only now, so that the node has begun by ignoring it.
+        signal.signal(signal.SIGUSR1, lambda *_: note_warning(directory))
         try:
             serve(launcher, output)
         except Stopped:

@@ -4,4 +4,5 @@ pub mod asking;
 pub mod operations;
 pub mod out_of_reach;
 pub mod questions;
+pub mod scribes;
 pub mod survey;

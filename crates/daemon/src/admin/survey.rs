@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    admin::scribes::Scribes,
     report::{
         Counts, HolderKind, Holding, HostStatus, Inventory, Member, PAGE, SilentWorker, Ticket,
         Value, holder_id, page_of,
@@ -39,6 +40,8 @@ pub enum Question {
     Runs,
     /// `(Vec<NodeId>, Vec<Member>)`: the members of its view, and its own workers.
     Workers,
+    /// `u64`: the size of its store, once it is starting a scribe for this worker.
+    Scribe(WorkerId),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -86,6 +89,7 @@ pub fn answer(
     workers: &Workers,
     copies: &Copies,
     transport: &Transport,
+    scribes: &Scribes,
     now: Time,
 ) -> Option<Vec<u8>> {
     if matches!(*question, Question::Survey { view, .. } if view > host.node()?.view().number) {
@@ -107,6 +111,7 @@ pub fn answer(
             let is_confirmed = node.has_confirmed_end(ticket);
             serde_json::to_vec(&Cancellation { was_here, is_confirmed, view: node.view().number })
         }
+        Question::Scribe(employer) => serde_json::to_vec(&scribes.start(employer)?),
         Question::Runs => serde_json::to_vec(&workers.stops.runs()),
         Question::Workers => {
             serde_json::to_vec(&(Vec::from_iter(node.view().members.keys()), survey.members()))

@@ -172,7 +172,7 @@ impl Dispatcher {
     }
 
     fn answer(&mut self, question: &Question) -> Option<Vec<u8>> {
-        let Self { host, workers, copies, transport, now, .. } = self;
-        survey::answer(question, host, workers, copies, transport, *now)
+        let Self { host, workers, copies, transport, scribes, now, .. } = self;
+        survey::answer(question, host, workers, copies, transport, scribes, *now)
     }
 }

@@ -29,7 +29,7 @@ pub use self::start::Stage;
 use self::{steps::Step, upkeep::Upkeep};
 use crate::{
     Config,
-    admin::questions::Questions,
+    admin::{questions::Questions, scribes::Scribes},
     control::Log,
     failures,
     inbox::Input,
@@ -68,6 +68,7 @@ pub struct Dispatcher {
     /// The members whose renewals the log has stopped hearing.
     lapsed: BTreeSet<NodeId>,
     questions: Questions,
+    scribes: Scribes,
     steering: Steering,
     short_values: ShortValues,
     dial_backs: DialBacks,
@@ -122,6 +123,7 @@ impl Dispatcher {
             has_inputs_left: false,
             ready: VecDeque::new(),
             questions: Questions::default(),
+            scribes: Scribes::new(config),
             is_outnumbered: false,
             start: start::Start::default(),
             leave_at: None,

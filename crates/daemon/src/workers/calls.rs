@@ -56,6 +56,7 @@ pub enum Waiting {
     },
     List {
         prefix: String,
+        with_editions: bool,
         read: Option<ReadId>,
     },
     /// For a name to be published.

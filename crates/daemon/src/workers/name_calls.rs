@@ -6,7 +6,7 @@
 use moorings_ipc::{Address, Call, Failure, Holder, Outcome, PublishedCall, check_published_name};
 use moorings_protocol::{
     Misuse, Reason, WorkerId,
-    published::{self, Proposal},
+    published::{self, EVERY_NAME, Proposal},
     table::ReadId,
 };
 use moorings_shm::boottime;
@@ -46,6 +46,7 @@ impl CallHandler<'_> {
 
     pub fn on_published_call(&mut self, key: CallKey, call: PublishedCall) -> Result<(), Misuse> {
         if let PublishedCall::Change { name, .. }
+        | PublishedCall::OneOfSet { name, .. }
         | PublishedCall::LookUp { name, .. }
         | PublishedCall::Await { name } = &call
         {
@@ -64,11 +65,28 @@ impl CallHandler<'_> {
                 let change = self.names.publications.change(self.host, name.clone(), proposal);
                 Waiting::Change { name, change: change.ok_or(Misuse)? }
             }
+            PublishedCall::OneOfSet { name, handles, count, by } => {
+                self.host.node().ok_or(Misuse)?.check_publishable(key.0, &handles)?;
+                let proposal = Proposal { required: handles.len(), handles, by };
+                let change = self
+                    .names
+                    .publications
+                    .change(self.host, name.clone(), proposal)
+                    .ok_or(Misuse)?;
+                self.names.publications.add_to_set(change, key.0, count);
+                Waiting::Change { name, change }
+            }
             PublishedCall::LookUp { name, outrun_for } => {
                 self.names.publications.note_outrun(self.host, &name, outrun_for, self.now);
                 Waiting::Edition { name, since: self.now, read: Some(self.read()) }
             }
-            PublishedCall::List { prefix } => Waiting::List { prefix, read: Some(self.read()) },
+            PublishedCall::List { prefix } => {
+                Waiting::List { prefix, with_editions: false, read: Some(self.read()) }
+            }
+            PublishedCall::Editions { prefix, outrun_for } => {
+                self.names.publications.note_outrun(self.host, EVERY_NAME, outrun_for, self.now);
+                Waiting::List { prefix, with_editions: true, read: Some(self.read()) }
+            }
             PublishedCall::Await { name } => Waiting::Appearance { name },
         };
         self.wait(key, waiting);
@@ -100,7 +118,13 @@ impl CallHandler<'_> {
                 }
                 Ok(Outcome::Published(edition))
             }
-            Some(Waiting::List { prefix, read: None }) => Ok(Outcome::Names(
+            Some(Waiting::List { prefix, with_editions: true, read: None }) => {
+                let editions = table.published.editions(prefix);
+                Ok(Outcome::Editions(
+                    editions.map(|(name, it)| (name.into(), (it.ticket.id, it.body))).collect(),
+                ))
+            }
+            Some(Waiting::List { prefix, read: None, .. }) => Ok(Outcome::Names(
                 table.published.editions(prefix).map(|(name, _)| name.into()).collect(),
             )),
             Some(Waiting::Appearance { name }) if table.published.edition(name).is_some() => {

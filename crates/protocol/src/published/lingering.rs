@@ -22,6 +22,9 @@ const LONGEST: Duration = Duration::from_secs(4);
 /// A reader that is further than this from the log asks without waiting to be outrun.
 const DISTANT: Duration = Duration::from_millis(100);
 
+/// Stands for every name, since it can't be published. A save reads many at one index.
+pub const EVERY_NAME: &str = "";
+
 /// Two loads and a fetch are left, which may have to dial and to queue.
 pub(super) fn time_after_read(round_trip: Duration) -> Duration {
     if round_trip < DISTANT { Duration::ZERO } else { round_trip.saturating_mul(12) }
@@ -57,7 +60,8 @@ impl Lingering {
 
     /// Says whether this job, which is about to end a ticket of the name, now waits here.
     pub fn put_off(&mut self, job: u64, name: &str, now: Time) -> bool {
-        let wish = self.wishes.get(name).filter(|(_, until)| now < *until);
+        let wishes = [name, EVERY_NAME].into_iter().filter_map(|name| self.wishes.get(name));
+        let wish = wishes.filter(|(_, until)| now < *until).max();
         wish.is_some_and(|(time, _)| self.jobs.insert((now + *time, job)))
     }
 

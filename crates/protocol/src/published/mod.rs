@@ -10,6 +10,7 @@ mod progress;
 mod publications;
 mod transaction;
 
+pub use lingering::EVERY_NAME;
 pub use publications::{ChangeId, Publications};
 pub use transaction::{Action, Failure, KeepersTask, Proposal, Reply, Transaction, Verdict};
 

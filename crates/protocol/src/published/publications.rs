@@ -1,7 +1,7 @@
 //! Drives one node's transactions, and sweeps up after nodes that could not finish theirs.
 //!
 //! Invariant: each job awaits exactly one thing: a read, an operation, a peer's word that it has applied
-//! an entry, the keepers, or the end of its [`Lingering`]. It runs to its end whatever becomes of its
+//! an entry, the keepers, the rest of its set, or the end of its [`Lingering`]. It runs to its end whatever becomes of its
 //! caller, unless this node's membership ends first.
 
 use std::{
@@ -40,6 +40,10 @@ pub struct Publications {
     last_job: u64,
     reads: BTreeSet<(ReadId, u64)>,
     ops: BTreeMap<OpId, u64>,
+    /// The jobs of each worker's set that have only their commit left.
+    sets: BTreeMap<WorkerId, BTreeSet<u64>>,
+    /// The sets whose commit has been submitted. It is never taken back.
+    committing: BTreeMap<OpId, BTreeSet<u64>>,
     /// Each job that waits for a peer to apply an entry, after those.
     held_up: BTreeSet<(NodeId, u64, u64)>,
     progress: Progress,
@@ -60,6 +64,8 @@ struct Job {
     has_caller: bool,
     /// The last that it submitted.
     op: Option<OpId>,
+    /// The worker whose set it is in, and how many are.
+    set: Option<(WorkerId, usize)>,
 }
 
 impl Publications {
@@ -70,6 +76,8 @@ impl Publications {
             last_job: 0,
             reads: BTreeSet::new(),
             ops: BTreeMap::new(),
+            sets: BTreeMap::new(),
+            committing: BTreeMap::new(),
             held_up: BTreeSet::new(),
             progress: Progress::default(),
             lingering: Lingering::default(),
@@ -97,6 +105,12 @@ impl Publications {
         Some(ChangeId(number))
     }
 
+    /// Makes a publish that has just begun one of the worker's set of `count`, which are committed in
+    /// one entry. If one of them fails, the rest wait until they are abandoned.
+    pub fn add_to_set(&mut self, ChangeId(number): ChangeId, worker: WorkerId, count: usize) {
+        self.jobs.entry(number).and_modify(|job| job.set = Some((worker, count)));
+    }
+
     /// Nobody waits any more, so no verdict follows. Says what the caller may be told.
     pub fn abandon(&mut self, host: &mut Host, ChangeId(number): ChangeId) -> Failure {
         let Some(job) = self.jobs.get_mut(&number) else { return Failure::Unknown };
@@ -104,7 +118,11 @@ impl Publications {
         let can_take_back = job.transaction.abandon();
         let failure = job.transaction.verdict().and_then(Result::err).unwrap_or(Failure::Unknown);
         let (action, op) = (job.transaction.action().filter(|_| can_take_back), job.op);
+        let set = job.set;
         let is_taken_back = match action {
+            Some(Action::Submit(_)) if set.is_some_and(|(of, _)| self.leave_set(of, number)) => {
+                true
+            }
             Some(Action::Read | Action::Await { .. }) => {
                 self.reads.retain(|(_, job)| *job != number);
                 self.held_up.retain(|(.., job)| *job != number);
@@ -216,9 +234,41 @@ impl Publications {
         self.jobs.is_empty()
     }
 
+    /// The last of a set to be ready submits the commit of them all.
+    fn await_set(&mut self, (worker, count): (WorkerId, usize), number: u64, host: &mut Host) {
+        let ready = self.sets.entry(worker).or_default();
+        ready.insert(number);
+        if ready.len() < count {
+            return;
+        }
+        let ready = self.sets.remove(&worker).unwrap_or_default();
+        let (mut intents, mut fence) = (Vec::new(), None);
+        for number in &ready {
+            if let Some(Action::Submit(Op::Commit { intent, body, by })) =
+                self.jobs[number].transaction.action()
+            {
+                intents.push((intent, body));
+                fence = fence.or(by);
+            }
+        }
+        let op = host.submit(table::Op::Published(Op::CommitAll { intents, by: fence }));
+        self.committing.insert(op, ready);
+    }
+
+    /// Says whether the job was waiting for the rest of its set.
+    fn leave_set(&mut self, worker: WorkerId, number: u64) -> bool {
+        let was_waiting = self.sets.get_mut(&worker).is_some_and(|ready| ready.remove(&number));
+        self.sets.retain(|_, ready| !ready.is_empty());
+        was_waiting
+    }
+
     fn on_applied(&mut self, op: OpId, result: OpResult, host: &mut Host, now: Time) {
-        let (Some(number), Some(table)) = (self.ops.remove(&op), host.table()) else { return };
-        self.reply(number, Reply::Applied(result, table.index), host);
+        let Some(reply) = host.table().map(|it| Reply::Applied(result, it.index)) else { return };
+        for number in self.committing.remove(&op).unwrap_or_default() {
+            self.reply(number, reply, host);
+        }
+        let Some(number) = self.ops.remove(&op) else { return };
+        self.reply(number, reply, host);
         if let OpResult::Changed(Some(discard)) = result {
             self.end(discard, host, now);
         }
@@ -254,7 +304,7 @@ impl Publications {
 
     fn add(&mut self, transaction: Transaction, has_caller: bool) -> u64 {
         self.last_job += 1;
-        self.jobs.insert(self.last_job, Job { transaction, has_caller, op: None });
+        self.jobs.insert(self.last_job, Job { transaction, has_caller, op: None, set: None });
         self.last_job
     }
 
@@ -274,10 +324,13 @@ impl Publications {
         };
         match job.transaction.action() {
             Some(Action::Read) => _ = self.reads.insert((host.read(), number)),
-            Some(Action::Submit(op)) => {
-                let op = *job.op.insert(host.submit(table::Op::Published(op)));
-                self.ops.insert(op, number);
-            }
+            Some(Action::Submit(op)) => match (job.set, &op) {
+                (Some(set), Op::Commit { .. }) => self.await_set(set, number, host),
+                _ => {
+                    let op = *job.op.insert(host.submit(table::Op::Published(op)));
+                    self.ops.insert(op, number);
+                }
+            },
             Some(Action::Await { index, groups, even_absent }) => {
                 match self.laggard(index, &groups, even_absent, host) {
                     Some(peer) => _ = self.held_up.insert((peer, index, number)),

@@ -65,6 +65,11 @@ pub enum Op {
         name: String,
         time: Duration,
     },
+    /// Commits all of these intents, each with its body, or none. The sweep ends what they displace.
+    CommitAll {
+        intents: Vec<(TicketId, Handle)>,
+        by: Option<WorkerId>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -120,10 +125,14 @@ impl Published {
         effects: &mut Vec<super::Effect>,
     ) -> OpResult {
         match op {
-            Op::Intend { .. } | Op::Commit { .. } | Op::Remove { .. } if is_in_doubt => {
+            Op::Intend { .. } | Op::Commit { .. } | Op::CommitAll { .. } | Op::Remove { .. }
+                if is_in_doubt =>
+            {
                 OpResult::InDoubt
             }
-            Op::Commit { by: Some(worker), .. } | Op::Remove { by: Some(worker), .. }
+            Op::Commit { by: Some(worker), .. }
+            | Op::CommitAll { by: Some(worker), .. }
+            | Op::Remove { by: Some(worker), .. }
                 if names.name_of(*worker).is_none() =>
             {
                 OpResult::Fenced
@@ -138,15 +147,14 @@ impl Published {
                 self.intents.insert(ticket.id, (name.clone(), ticket.clone()));
                 OpResult::Noted
             }
-            Op::Commit { intent, body, .. } => {
-                let Some((name, ticket)) = self.intents.remove(intent) else {
+            Op::Commit { intent, body, .. } => self.commit(*intent, *body, effects),
+            Op::CommitAll { intents, .. } => {
+                let is_its = |id: &TicketId| id.maker.node == node && self.intents.contains_key(id);
+                if !intents.iter().all(|(id, _)| is_its(id)) {
                     return OpResult::Stale;
-                };
-                let old = self.editions.insert(name.clone(), Edition { ticket, body: *body });
-                if old.is_none() {
-                    effects.push(super::Effect::Published(Effect::Appeared(name.clone())));
                 }
-                self.displace(name, old)
+                intents.iter().for_each(|&(id, body)| _ = self.commit(id, body, effects));
+                OpResult::Changed(None)
             }
             Op::Remove { name, .. } => {
                 let old = self.editions.remove(name);
@@ -172,6 +180,15 @@ impl Published {
         while let Some((&id, _)) = self.intents.range(first..=last).next() {
             self.discards.extend(self.intents.remove_entry(&id));
         }
+    }
+
+    fn commit(&mut self, id: TicketId, body: Handle, effects: &mut Vec<super::Effect>) -> OpResult {
+        let Some((name, ticket)) = self.intents.remove(&id) else { return OpResult::Stale };
+        let old = self.editions.insert(name.clone(), Edition { ticket, body });
+        if old.is_none() {
+            effects.push(super::Effect::Published(Effect::Appeared(name.clone())));
+        }
+        self.displace(name, old)
     }
 
     fn displace(&mut self, name: String, old: Option<Edition>) -> OpResult {

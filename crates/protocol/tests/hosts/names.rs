@@ -38,6 +38,38 @@ impl Hosts {
 }
 
 #[test]
+fn a_set_of_names_appears_at_once_or_not_at_all() {
+    for is_completed in [true, false] {
+        let mut hosts = Hosts::with(3, &Settings::default());
+        let add = |hosts: &mut Hosts, name| {
+            let body = hosts.put(0);
+            let change = hosts.change(0, name, Some(body)).unwrap();
+            hosts.all[0].publications.add_to_set(change, worker(0), 3);
+            hosts.run(seconds(1));
+            change
+        };
+        let abandon = |hosts: &mut Hosts, change| {
+            let Station { host, publications, .. } = &mut hosts.all[0];
+            publications.abandon(host, change);
+        };
+        let names =
+            |hosts: &Hosts| hosts.all[1].host.table().unwrap().published.editions("").count();
+        let (first, second) = (add(&mut hosts, "a"), add(&mut hosts, "b"));
+        assert_eq!((names(&hosts), hosts.published_on(0).len(), hosts.verdict(0)), (0, 2, None));
+        if !is_completed {
+            abandon(&mut hosts, first);
+        }
+        let third = add(&mut hosts, "c");
+        [second, third].into_iter().for_each(|change| abandon(&mut hosts, change));
+        hosts.run(seconds(2));
+        let count = if is_completed { 3 } else { 0 };
+        assert_eq!((names(&hosts), hosts.published_on(0).len()), (count, count));
+        assert_eq!(hosts.all[1].host.table().unwrap().published.intents().count(), 0);
+        assert!(hosts.all[0].publications.is_idle());
+    }
+}
+
+#[test]
 fn a_keeper_that_is_behind_the_log_holds_up_a_publish_and_no_mail() {
     shows(Flaw::ActBeforeApplied, "saved ahead of its intent", |settings| {
         let mut hosts = Hosts::with(3, settings);

@@ -14,9 +14,9 @@ use std::{
 };
 
 use moorings_control::Command;
-use moorings_ipc::{Failure, FailureKind, Operation, Outcome, check_published_name};
+use moorings_ipc::{Failure, FailureKind, Operation, Outcome, Scribes, check_published_name};
 use moorings_protocol::{
-    Group, Missing, NODE_ITSELF, NodeId, ParseIdError, TicketId, ValueId, View,
+    Group, Missing, NODE_ITSELF, NodeId, ParseIdError, TicketId, ValueId, View, WorkerId,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
@@ -76,6 +76,7 @@ pub fn perform(
         Operation::Members => {
             Ok(text(Vec::from_iter(reach()?.view.members.keys().map(NodeId::to_string))))
         }
+        Operation::Scribes { employer } => Ok(text(reach()?.start_scribes(employer))),
         Operation::Workers => reach()?.roll().map(text),
         Operation::List { limit } => reach()?.inventory(limit).map(text),
         Operation::ValuesAfter { nbytes, value } => reach()?.values_after(nbytes, &value).map(text),
@@ -381,6 +382,15 @@ impl<'a> Cluster<'a> {
             silent_hosts: names(&missing, true),
             late_hosts: names(&missing, false),
         })
+    }
+
+    /// A host that does not answer is left out, since any other can do its share.
+    fn start_scribes(&self, employer: WorkerId) -> Scribes {
+        let started = self.ask_all::<u64>(Question::Scribe(employer)).given.into_iter();
+        let room =
+            |(node, bytes)| (node, if self.view.members[&node].draining { 0 } else { bytes });
+        let keepers = self.view.groups.iter().map(|(id, group)| (*id, group.keepers.clone()));
+        Scribes { hosts: started.map(room).collect(), keepers: keepers.collect() }
     }
 
     fn inventory(&mut self, limit: usize) -> Result<Inventory> {

@@ -1,0 +1,202 @@
+//! The employer's side: finding a scribe on each host, and sharing the values out among them.
+//!
+//! Any scribe can do any other's work, so one that is lost or never comes costs only time.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::mpsc,
+    time::Duration,
+};
+
+use moorings_ipc::{Operation, Scribes};
+use moorings_types::{GroupId, NodeId, WorkerId};
+
+use super::{
+    UNTIL_CLOSED,
+    manifest::Stored,
+    scribe::{self, Report, Task},
+};
+use crate::{Error, ErrorKind, Handle, Message, Result, Wait, Worker, error::nonsense};
+
+const GREETINGS_WITHIN: Duration = Duration::from_secs(15);
+const LOOK_FOR_LOSSES_EVERY: Duration = Duration::from_millis(50);
+
+/// A task has one value, or else stays within these.
+const MOST_TASK_VALUES: usize = 64;
+const MOST_TASK_BYTES: u64 = 1 << 20;
+
+/// A scribe has one task, or else its tasks pin at most one part in this many of its store.
+const STORE_PARTS: u64 = 8;
+
+/// What a file costs beyond its bytes.
+const FILE_COST_BYTES: u64 = 16 << 10;
+
+/// One value's part in a save or a load.
+pub(super) struct Item {
+    pub nbytes: u64,
+    /// Its group, if it is stored already, so that one of its keepers should have it.
+    pub group: Option<GroupId>,
+}
+
+/// What came of a task.
+pub(super) struct Done {
+    pub places: Vec<usize>,
+    pub files: Vec<Stored>,
+    pub handles: Vec<Handle>,
+}
+
+pub(super) struct Crew<'a> {
+    employer: &'a Worker,
+    scribes: BTreeMap<NodeId, Scribe>,
+    keepers: BTreeMap<GroupId, Vec<NodeId>>,
+    lost: mpsc::Receiver<NodeId>,
+}
+
+struct Scribe {
+    id: WorkerId,
+    store_bytes: u64,
+    /// The cost of all that it has been dealt.
+    dealt: u64,
+    waiting: VecDeque<usize>,
+    /// Its tasks' places and bytes, by the first of those places.
+    tasks: BTreeMap<usize, (Vec<usize>, u64)>,
+}
+
+impl Scribe {
+    /// How full it would be with so much more, if each store were of one size.
+    fn burden(&self, more: u64) -> u128 {
+        (u128::from(self.dealt.saturating_add(more)) << 48) / u128::from(self.store_bytes.max(1))
+    }
+
+    fn next_task(&mut self, items: &[Item]) -> Option<&[usize]> {
+        let first = *self.waiting.front()?;
+        let (mut count, mut nbytes) = (1, items[first].nbytes);
+        while let Some(&next) = self.waiting.get(count).filter(|_| count < MOST_TASK_VALUES)
+            && nbytes.saturating_add(items[next].nbytes) <= MOST_TASK_BYTES
+        {
+            (count, nbytes) = (count + 1, nbytes + items[next].nbytes);
+        }
+        let pinned = self.tasks.values().map(|(_, it)| *it).fold(nbytes, u64::saturating_add);
+        let has_room =
+            self.tasks.len() < 2 * scribe::THREADS && pinned <= self.store_bytes / STORE_PARTS;
+        (has_room || self.tasks.is_empty()).then(|| {
+            &*self.tasks.entry(first).or_insert((self.waiting.drain(..count).collect(), nbytes)).0
+        })
+    }
+}
+
+impl<'a> Crew<'a> {
+    pub fn hire(employer: &'a Worker) -> Result<Self> {
+        let answer = employer
+            .operate(Operation::Scribes { employer: employer.worker_id() }, UNTIL_CLOSED)?;
+        let Scribes { hosts, keepers } =
+            serde_json::from_str(&answer).map_err(|_| nonsense("the list of scribes"))?;
+        let (mut awaited, (loss, lost)) = (BTreeMap::from_iter(hosts), mpsc::channel());
+        let keepers = keepers.into_iter().collect();
+        let mut crew = Self { employer, scribes: BTreeMap::new(), keepers, lost };
+        let patience = Wait::at_most(GREETINGS_WITHIN);
+        while !awaited.is_empty()
+            && let Some(Message { sender: id, .. }) = crew.hear(patience)?
+        {
+            let Some(store_bytes) = awaited.remove(&id.node) else { continue };
+            let (loss, waiting, tasks) = (loss.clone(), VecDeque::new(), BTreeMap::new());
+            employer.watch(id, move |_| _ = loss.send(id.node))?;
+            crew.scribes.insert(id.node, Scribe { id, store_bytes, dealt: 0, waiting, tasks });
+        }
+        Ok(crew)
+    }
+
+    /// Has each item done once. `task_for` is given places among `items`.
+    pub fn run(
+        mut self,
+        items: &[Item],
+        task_for: impl Fn(&[usize]) -> Result<(Task, Vec<Handle>)>,
+    ) -> Result<Vec<Done>> {
+        let (mut done, mut left) = (Vec::new(), items.len());
+        let mut undealt = Vec::from_iter(0..items.len());
+        while left > 0 {
+            for lost in self.lost.try_iter().filter_map(|host| self.scribes.remove(&host)) {
+                undealt.extend(lost.tasks.into_values().flat_map(|it| it.0).chain(lost.waiting));
+            }
+            let mut to_feed = Vec::new();
+            if !undealt.is_empty() {
+                self.deal(std::mem::take(&mut undealt), items)?;
+                to_feed.extend(self.scribes.keys());
+            } else if let Some(message) = self.hear(Wait::at_most(LOOK_FOR_LOSSES_EVERY))? {
+                to_feed.push(message.sender.node);
+                let report = self.take_report(message)?;
+                done.extend(report.inspect(|it| left -= it.places.len()));
+            }
+            for host in to_feed {
+                let Some(scribe @ &mut Scribe { id, .. }) = self.scribes.get_mut(&host) else {
+                    continue;
+                };
+                while let Some(places) = scribe.next_task(items) {
+                    let (task, handles) = task_for(places)?;
+                    let body =
+                        postcard::to_stdvec(&(places[0], task)).expect("a task is plain data");
+                    match self.employer.send(id, &body, &Vec::from_iter(&handles), UNTIL_CLOSED) {
+                        // Its watch says so too.
+                        Err(error) if error.kind == ErrorKind::PeerGone => break,
+                        sent => sent?,
+                    }
+                }
+            }
+        }
+        Ok(done)
+    }
+
+    /// The longest first, each to whichever of its keepers has least, or else to any that has.
+    fn deal(&mut self, mut places: Vec<usize>, items: &[Item]) -> Result<()> {
+        self.employer.check()?;
+        places.sort_by_key(|place| Reverse(items[*place].nbytes));
+        let rank = |host: NodeId, scribe: &Scribe| (scribe.burden(FILE_COST_BYTES), host);
+        let mut by_burden =
+            BTreeSet::from_iter(self.scribes.iter().map(|(host, it)| rank(*host, it)));
+        for place in places {
+            let Item { nbytes, group } = items[place];
+            let keepers = group.and_then(|it| self.keepers.get(&it)).into_iter().flatten();
+            let keeper =
+                keepers.filter_map(|host| Some(rank(*host, self.scribes.get(host)?))).min();
+            let chosen @ (_, host) = keeper.or(by_burden.first().copied()).ok_or_else(no_scribe)?;
+            let scribe = self.scribes.get_mut(&host).expect("it was just ranked");
+            scribe.dealt = scribe.dealt.saturating_add(nbytes).saturating_add(FILE_COST_BYTES);
+            scribe.waiting.push_back(place);
+            by_burden.remove(&chosen);
+            by_burden.insert(rank(host, scribe));
+        }
+        Ok(())
+    }
+
+    fn take_report(&mut self, message: Message) -> Result<Option<Done>> {
+        let Message { sender, body, handles, .. } = message;
+        let Some(scribe) = self.scribes.get_mut(&sender.node).filter(|it| it.id == sender) else {
+            return Ok(None);
+        };
+        let (number, report): (usize, Report) =
+            postcard::from_bytes(&body).map_err(|_| nonsense("a scribe's report"))?;
+        let files =
+            report.map_err(|why| Error::new(why.kind, format!("on {}, {why}", sender.node)))?;
+        Ok(scribe.tasks.remove(&number).map(|(places, _)| Done { places, files, handles }))
+    }
+
+    /// A program may well greet all that `workers` lists, so only a scribe's tag counts.
+    fn hear(&self, wait: Wait) -> Result<Option<Message>> {
+        loop {
+            match self.employer.recv(wait) {
+                Ok(message) if message.tag != Some(scribe::tag()) => {}
+                Err(error) if error.kind == ErrorKind::Timeout || wait.has_run_out() => {
+                    return self.employer.check().map(|()| None);
+                }
+                heard => return heard.map(Some),
+            }
+        }
+    }
+}
+
+fn no_scribe() -> Error {
+    let message =
+        "no host has a process left to write or read the save; see the nodes' logs, and try again";
+    Error::new(ErrorKind::Unavailable, message)
+}

@@ -1,0 +1,190 @@
+//! Writing and reading one file of a save, with its checksum.
+
+use std::{
+    fs::{self, File},
+    io::{self, Read, Write},
+    num::NonZeroU64,
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::Mutex,
+};
+
+use crc32fast::Hasher;
+use moorings_ipc::{Call, Request};
+use moorings_shm::{Piece, stripes};
+use rustix::fs::{Advice, fadvise};
+
+use super::{
+    UNTIL_CLOSED, in_parallel,
+    manifest::{FAILS_CHECKSUM, Stored, damaged},
+};
+use crate::{
+    Error, ErrorKind, Handle, Result, Worker,
+    copy::no_memory,
+    label::Label,
+    put::{WHAT, allow_in_clear_if_array},
+};
+
+/// Still in the cache when it is summed.
+const STEP_BYTES: usize = 256 << 10;
+
+/// The disk is set to work after each of these, and not only by the sync at the end.
+const WRITE_BACK_BYTES: usize = 8 << 20;
+
+/// Makes a new file, and gives it with its checksum. The caller must [`sync`] it.
+pub(super) fn write(path: &Path, parts: &[&[u8]]) -> Result<(File, u32)> {
+    let write = || {
+        let (mut file, mut sum, mut written) = (File::create_new(path)?, Hasher::new(), 0);
+        for run in parts.iter().flat_map(|part| part.chunks(WRITE_BACK_BYTES)) {
+            for step in run.chunks(STEP_BYTES) {
+                sum.update(step);
+                file.write_all(step)?;
+            }
+            if run.len() == WRITE_BACK_BYTES {
+                _ = fadvise(&file, written, NonZeroU64::new(run.len() as u64), Advice::DontNeed);
+            }
+            written += run.len() as u64;
+        }
+        _ = fadvise(&file, 0, None, Advice::DontNeed);
+        Ok((file, sum.finalize()))
+    };
+    write().map_err(|why| cannot_write(path, &why))
+}
+
+pub(super) fn sync(file: &File, path: &Path) -> Result<()> {
+    file.sync_all().map_err(|why| cannot_write(path, &why))
+}
+
+pub(super) fn write_synced(path: &Path, bytes: &[u8]) -> Result<u32> {
+    write(path, &[bytes]).and_then(|(file, sum)| sync(&file, path).map(|()| sum))
+}
+
+pub(super) fn sync_folder(path: &Path) -> Result<()> {
+    sync(&File::open(path).map_err(|why| cannot_write(path, &why))?, path)
+}
+
+pub(super) fn cannot_write(path: &Path, why: &io::Error) -> Error {
+    let advice = match why.kind() {
+        io::ErrorKind::NotFound => "save to a directory that all hosts share, at the same path",
+        _ => "make room, or save to another directory",
+    };
+    Error::new(ErrorKind::NotSaved, format!("can't write {} ({why}); {advice}", path.display()))
+}
+
+/// Follows no link, since that could lead out of the save.
+pub(super) fn open(save: &Path, file: &str) -> Result<File> {
+    let failed = |why| cannot_read(save, file, &why);
+    let mut steps = Vec::from_iter(Path::new(file).ancestors().enumerate());
+    steps.pop();
+    for (height, step) in steps.into_iter().rev() {
+        let found = fs::symlink_metadata(save.join(step)).map_err(failed)?;
+        if !(if height == 0 { found.is_file() } else { found.is_dir() }) {
+            return Err(damaged(save, file, "is not a plain file inside it"));
+        }
+    }
+    File::open(save.join(file)).map_err(failed)
+}
+
+pub(super) fn read(save: &Path, file: &str) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    open(save, file)?.read_to_end(&mut bytes).map_err(|why| cannot_read(save, file, &why))?;
+    Ok(bytes)
+}
+
+fn cannot_read(save: &Path, file: &str, why: &io::Error) -> Error {
+    match why.kind() {
+        io::ErrorKind::NotFound => {
+            damaged(save, file, "is missing, or this host does not share the disk")
+        }
+        _ => {
+            let path = save.join(file);
+            Error::new(
+                ErrorKind::Unavailable,
+                format!("can't read {} ({why}); check the disk", path.display()),
+            )
+        }
+    }
+}
+
+/// A value's file, of the right length.
+pub(super) struct Opened<'a> {
+    save: &'a Path,
+    stored: &'a Stored,
+    file: File,
+}
+
+impl<'a> Opened<'a> {
+    pub fn new(save: &'a Path, stored: &'a Stored) -> Result<Self> {
+        let file = open(save, &stored.file)?;
+        let len = file.metadata().map_err(|why| cannot_read(save, &stored.file, &why))?.len();
+        let expected = stored.nbytes.saturating_add(stored.offset.into());
+        if len != expected {
+            return Err(damaged(
+                save,
+                &stored.file,
+                &format!("has {len} bytes, and not {expected}"),
+            ));
+        }
+        Ok(Self { save, stored, file })
+    }
+
+    /// All of the file, once it has been checked.
+    pub fn read(&self) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; usize::from(self.stored.offset) + self.stored.nbytes as usize];
+        let mut sum = Hasher::new();
+        self.read_at(0, &mut bytes, &mut sum)?;
+        self.check(sum).map(|()| bytes)
+    }
+
+    /// Reads the value straight into the store, while its backup follows.
+    pub fn put(&self, worker: &Worker, meta: &[u8], site: &str) -> Result<Handle> {
+        let (session, Stored { offset, nbytes, .. }) = (worker.session(), self.stored);
+        let mut sum = Hasher::new();
+        self.read_at(0, &mut vec![0; usize::from(*offset)], &mut sum)?;
+        let mut room = worker.allocate(*nbytes, UNTIL_CLOSED)?;
+        let pin = room.pin().id();
+        let tell = |bytes| session.tell(&Request::Written { pin, bytes, sums: Vec::new() }, true);
+        tell(0..0);
+        allow_in_clear_if_array(session, pin, meta);
+        let saving = session.start(|| Ok(Call::Put { pin, site: site.into(), to: Vec::new() }))?;
+        let read_stripe = |first: u64, stripe: Piece| {
+            let (mut end, mut sum) = (first, Hasher::new());
+            for piece in stripe.split(stripes::UNIT_BYTES) {
+                let mut read = Ok(());
+                let fill = |place: &mut [u8]| {
+                    read = self.read_at(u64::from(*offset) + end, place, &mut sum);
+                    end += place.len() as u64;
+                };
+                session.check().and_then(|()| piece.fill(fill).map_err(no_memory))?;
+                read.map(|()| tell(first..end))?;
+            }
+            Ok(sum)
+        };
+        let stripe_len = stripes::len_for(*nbytes as usize);
+        let all = (0..).step_by(stripe_len).zip(room.whole().0.split(stripe_len));
+        let all = Vec::from_iter(all.map(|(first, stripe)| (first, Mutex::new(Some(stripe)))));
+        let sums = in_parallel(all.len(), &all, |(first, stripe)| {
+            let stripe = stripe.lock().ok().and_then(|mut it| it.take());
+            read_stripe(*first, stripe.expect("each is read once"))
+        })?;
+        sums.iter().for_each(|next| sum.combine(next));
+        self.check(sum)?;
+        let label = Label { meta, ..Label::default() };
+        Handle::from_outcome(worker, saving.finish(WHAT, UNTIL_CLOSED)?, &label)
+    }
+
+    fn read_at(&self, start: u64, place: &mut [u8], sum: &mut Hasher) -> Result<()> {
+        for (at, step) in (start..).step_by(STEP_BYTES).zip(place.chunks_mut(STEP_BYTES)) {
+            self.file
+                .read_exact_at(step, at)
+                .map_err(|why| cannot_read(self.save, &self.stored.file, &why))?;
+            sum.update(step);
+        }
+        Ok(())
+    }
+
+    fn check(&self, sum: Hasher) -> Result<()> {
+        let wrong = || damaged(self.save, &self.stored.file, FAILS_CHECKSUM);
+        (sum.finalize() == self.stored.crc32).then_some(()).ok_or_else(wrong)
+    }
+}

@@ -1,0 +1,227 @@
+//! `manifest.json`, as `docs/save-format.md` specifies it.
+//!
+//! Every later release must read what this one writes. So these types are the format's alone, and
+//! none of them is shared with the wire.
+
+use std::path::{Component, Path};
+
+use moorings_ipc::check_published_name;
+use serde::{Deserialize, Serialize};
+
+use super::Saved;
+use crate::{Description, Error, Order, Result, error::refused};
+
+pub(super) const FILE: &str = "manifest.json";
+/// The names' objects, end to end.
+pub(super) const OBJECTS_FILE: &str = "names.bin";
+
+const VERSION: u64 = 1;
+/// How the manifest of every version begins.
+const START: &str = r#"{"format": "moorings-save", "version": "#;
+
+/// They are committed in one entry of the log, which every node applies in one turn.
+pub(super) const MOST_NAMES: usize = 50_000;
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Manifest {
+    pub names_crc32: u32,
+    /// Sorted.
+    pub names: Vec<Name>,
+    /// Each comes after all that it contains. A handle is a place in this list.
+    pub values: Vec<Value>,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Name {
+    pub name: String,
+    pub nbytes: usize,
+    pub handles: Vec<usize>,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Value {
+    #[serde(flatten)]
+    pub stored: Stored,
+    #[serde(flatten)]
+    pub kind: Kind,
+    /// What Python needs to know beyond the kind.
+    #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
+    pub python: Vec<u8>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub handles: Vec<usize>,
+}
+
+/// A file, of which the value's bytes are all but the first `offset`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Stored {
+    pub file: String,
+    pub offset: u16,
+    pub nbytes: u64,
+    /// Of the whole file.
+    pub crc32: u32,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "lowercase")]
+pub(super) enum Kind {
+    Bytes,
+    Array { dtype: String, shape: Vec<u64>, fortran_order: bool },
+    Python,
+}
+
+impl Value {
+    pub fn new(stored: Stored, meta: &[u8], handles: Vec<usize>) -> Result<Self> {
+        let description = Description::from_meta(meta)?;
+        let python = meta.get(description.to_meta().len()..).unwrap_or_default().to_vec();
+        let kind = match description {
+            Description::Bytes => Kind::Bytes,
+            Description::Array { dtype, shape, order } => {
+                Kind::Array { dtype: dtype.into(), shape, fortran_order: order == Order::Fortran }
+            }
+            Description::Pickle => Kind::Python,
+        };
+        Ok(Self { stored, kind, python, handles })
+    }
+
+    pub fn meta(&self) -> Vec<u8> {
+        let description = match &self.kind {
+            Kind::Bytes => Description::Bytes,
+            Kind::Array { dtype, shape, fortran_order } => {
+                let order = if *fortran_order { Order::Fortran } else { Order::C };
+                Description::Array { dtype, shape: shape.clone(), order }
+            }
+            Kind::Python => Description::Pickle,
+        };
+        [&description.to_meta()[..], &self.python].concat()
+    }
+}
+
+impl Manifest {
+    /// JSON with a line for each name and value, after one that has the checksum of them all.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        fn lines(items: &[impl Serialize]) -> String {
+            let line = |item| serde_json::to_string(item).expect("a manifest is plain data");
+            Vec::from_iter(items.iter().map(line)).join(",\n")
+        }
+        let (sum, names, values) = (self.names_crc32, lines(&self.names), lines(&self.values));
+        let rest = format!(
+            "\"names_crc32\": {sum},\n\"names\": [\n{names}\n],\n\"values\": [\n{values}\n]}}\n"
+        );
+        (first_line(rest.as_bytes()) + &rest).into_bytes()
+    }
+
+    pub fn from_bytes(bytes: &[u8], save: &Path) -> Result<Self> {
+        let line_len = bytes.iter().position(|byte| *byte == b'\n').map_or(0, |end| end + 1);
+        let (line, rest) = bytes.split_at(line_len);
+        if let Some(version) = version_in(line).filter(|version| *version > VERSION) {
+            return Err(refused(format!(
+                "{} is in version {version} of the format, which is newer than this release's \
+                 {VERSION}; install a newer Moorings",
+                save.display()
+            )));
+        }
+        if line != first_line(rest).as_bytes() {
+            return Err(damaged(save, FILE, FAILS_CHECKSUM));
+        }
+        let manifest: Self = serde_json::from_slice(bytes)
+            .map_err(|why| damaged(save, FILE, &format!("is malformed ({why})")))?;
+        manifest.flaw().map_or(Ok(manifest), |flaw| Err(damaged(save, FILE, flaw)))
+    }
+
+    fn flaw(&self) -> Option<&'static str> {
+        let Self { names, values, .. } = self;
+        let are_before = |handles: &[usize], end| handles.iter().all(|place| *place < end);
+        let is_inside = |file: &str| {
+            Path::new(file).components().all(|part| matches!(part, Component::Normal(_)))
+        };
+        if !values.iter().all(|value| is_inside(&value.stored.file)) {
+            Some("names a file outside the save")
+        } else if !values.iter().enumerate().all(|(at, value)| are_before(&value.handles, at))
+            || !names.iter().all(|name| are_before(&name.handles, values.len()))
+        {
+            Some("has a handle to no earlier value")
+        } else if !names.is_sorted_by(|a, b| a.name < b.name)
+            || names.iter().any(|it| check_published_name(&it.name).is_err())
+            || names.len() > MOST_NAMES
+        {
+            Some("has names that can't be published together")
+        } else {
+            None
+        }
+    }
+
+    pub fn summary(self, path: &Path) -> Saved {
+        let objects: usize = self.names.iter().map(|name| name.nbytes).sum();
+        Saved {
+            path: path.into(),
+            values: self.values.len(),
+            nbytes: self.values.iter().map(|it| it.stored.nbytes).sum::<u64>() + objects as u64,
+            names: self.names.into_iter().map(|it| it.name).collect(),
+        }
+    }
+}
+
+fn first_line(rest: &[u8]) -> String {
+    format!("{START}{VERSION}, \"crc32\": {},\n", crc32fast::hash(rest))
+}
+
+fn version_in(line: &[u8]) -> Option<u64> {
+    let rest = str::from_utf8(line).ok()?.strip_prefix(START)?;
+    rest.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok()
+}
+
+pub(super) const FAILS_CHECKSUM: &str = "does not match its checksum";
+
+pub(super) fn damaged(save: &Path, file: &str, flaw: &str) -> Error {
+    refused(format!(
+        "the save {} is damaged: {file} {flaw}; put that file back, or load an earlier save",
+        save.display()
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn manifest() -> Manifest {
+        let stored = Stored { file: "0/0.npy".into(), offset: 128, nbytes: 48, crc32: 7 };
+        let array = Description::Array { dtype: "<f8", shape: vec![2, 3], order: Order::Fortran };
+        let meta = [&array.to_meta()[..], b"@torch"].concat();
+        let value = Value::new(stored, &meta, Vec::new()).unwrap();
+        assert_eq!(value.meta(), meta);
+        let name = Name { name: "../\"sst\"".into(), nbytes: 2, handles: vec![0, 0] };
+        Manifest { names_crc32: 1, names: vec![name], values: vec![value] }
+    }
+
+    fn read(bytes: &[u8]) -> Result<Manifest> {
+        Manifest::from_bytes(bytes, Path::new("save"))
+    }
+
+    #[test]
+    fn any_flipped_bit_or_lost_end_of_a_manifest_is_refused() {
+        let bytes = manifest().to_bytes();
+        assert_eq!(read(&bytes).unwrap(), manifest());
+        for bit in 0..bytes.len() * 8 {
+            let mut flipped = bytes.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(read(&flipped).is_err() && read(&bytes[..bit / 8]).is_err(), "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn a_manifest_that_makes_no_sense_is_refused_though_its_checksum_is_right() {
+        let changes: [fn(&mut Manifest); 6] = [
+            |it| it.values[0].stored.file = "0/../../secret".into(),
+            |it| it.values[0].stored.file = "/secret".into(),
+            |it| it.values[0].handles.push(0),
+            |it| it.names[0].handles.push(1),
+            |it| it.names[0].name.push('\n'),
+            |it| it.names.extend(manifest().names),
+        ];
+        for change in changes {
+            let mut wrong = manifest();
+            change(&mut wrong);
+            assert!(read(&wrong.to_bytes()).unwrap_err().message.contains("damaged"), "{wrong:?}");
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! One save, as its employer sees it.
+
+use std::{path::Path, time::Duration};
+
+use moorings_types::{TicketId, ValueId};
+use rustc_hash::FxHashMap;
+
+use super::{
+    CALLS_AT_ONCE, Saved, UNTIL_CLOSED,
+    crew::{Crew, Item},
+    directory::Unfinished,
+    files, in_parallel,
+    manifest::{self, MOST_NAMES, Manifest, Name},
+    scribe::Task,
+};
+use crate::{
+    Error, ErrorKind, Handle, Result, Worker, awake_time,
+    error::refused,
+    published::{is_about_the_edition, unreadable},
+};
+
+/// For how long names that keep being replaced may outrun a save.
+const CATCH_UP_WITHIN: Duration = Duration::from_secs(120);
+
+/// What a name means: its payload, and its handles.
+type Object = (Vec<u8>, Vec<Handle>);
+
+pub(super) fn save(
+    employer: &Worker,
+    directory: &Path,
+    prefix: &str,
+    keep: usize,
+) -> Result<Saved> {
+    // Before the names are read, so that a later save never has earlier names.
+    let unfinished = Unfinished::begin(directory)?;
+    let objects = hold_names(employer, prefix)?;
+    if objects.is_empty() && unfinished.previous().is_some_and(may_have_names) {
+        let which = if prefix.is_empty() { String::new() } else { format!(" under {prefix:?}") };
+        return Err(refused(format!(
+            "nothing is published{which}, and that would replace the save in {}; remove it yourself if you mean to",
+            directory.display()
+        )));
+    }
+    let (mut values, mut names, mut payloads) = (Values::default(), Vec::new(), Vec::new());
+    for (name, (payload, handles)) in objects {
+        let handles = values.add(handles).map_err(|error| unreadable(&name, error))?;
+        names.push(Name { name, nbytes: payload.len(), handles });
+        payloads.extend(payload);
+    }
+    let path = &unfinished.path;
+    let values = values.write(employer, path)?;
+    let names_crc32 = files::write_synced(&path.join(manifest::OBJECTS_FILE), &payloads)?;
+    let manifest = Manifest { names_crc32, names, values };
+    files::write_synced(&path.join(manifest::FILE), &manifest.to_bytes())?;
+    employer.check()?;
+    Ok(manifest.summary(&unfinished.commit(keep)?))
+}
+
+fn may_have_names(save: &Path) -> bool {
+    let manifest = files::read(save, manifest::FILE).and_then(|it| Manifest::from_bytes(&it, save));
+    !manifest.is_ok_and(|it| it.names.is_empty())
+}
+
+/// The names as they are at one index of the log. If an edition is freed before it is held, they are
+/// listed again, and only those that have changed are read. Meanwhile old editions are made to linger.
+fn hold_names(employer: &Worker, prefix: &str) -> Result<Vec<(String, Object)>> {
+    let (began, mut outrun_for) = (awake_time(), Duration::ZERO);
+    let mut known = FxHashMap::<TicketId, Result<Object>>::default();
+    loop {
+        let editions = employer.editions(prefix, outrun_for, UNTIL_CLOSED)?;
+        if editions.len() > MOST_NAMES {
+            return Err(refused(format!(
+                "a save can have {MOST_NAMES} names, and not {}; save a prefix at a time, or publish more under each name",
+                editions.len()
+            )));
+        }
+        let (mut current, mut unread) = (FxHashMap::default(), Vec::new());
+        for edition @ (name, (ticket, _)) in &editions {
+            match known.remove(ticket) {
+                // A failure counts only if the name has not been replaced meanwhile.
+                Some(Err(error)) => return Err(unreadable(name, error)),
+                Some(object) => _ = current.insert(*ticket, object),
+                None => unread.push(edition),
+            }
+        }
+        known = current;
+        known.extend(in_parallel(CALLS_AT_ONCE, &unread, |(name, edition)| {
+            match employer.read(name, *edition, UNTIL_CLOSED) {
+                Err(error) if !is_about_the_edition(&error) => Err(error),
+                read => Ok((edition.0, read.map(|(body, handles)| (body.to_vec(), handles)))),
+            }
+        })?);
+        if known.values().all(Result::is_ok) {
+            let object = |(name, (ticket, _))| Some((name, known.remove(&ticket)?.ok()?));
+            return Ok(editions
+                .into_iter()
+                .map(object)
+                .collect::<Option<_>>()
+                .expect("all are held"));
+        }
+        outrun_for = awake_time() - began;
+        if outrun_for > CATCH_UP_WITHIN {
+            let error = known.into_values().find_map(Result::err).expect("not all are held");
+            let message =
+                format!("could not hold all the names at one moment ({error}); try again");
+            return Err(Error::new(ErrorKind::Unavailable, message));
+        }
+    }
+}
+
+/// Every value that the names hold: each once, and after all that it contains.
+#[derive(Default)]
+struct Values {
+    /// Each with the places of the handles inside it.
+    all: Vec<(Handle, Vec<usize>)>,
+    places: FxHashMap<ValueId, usize>,
+}
+
+impl Values {
+    /// Gives these handles' places. It does not recurse, because a nest can be of any depth.
+    fn add(&mut self, handles: Vec<Handle>) -> Result<Vec<usize>> {
+        let ids = |handles: &[Handle]| Vec::from_iter(handles.iter().map(Handle::first_id));
+        let unopened = |handles: Vec<Handle>| handles.into_iter().rev().map(|it| (it, None));
+        let outer = ids(&handles);
+        let mut steps: Vec<(Handle, Option<Vec<ValueId>>)> = unopened(handles).collect();
+        while let Some((handle, inner)) = steps.pop() {
+            match inner {
+                _ if self.places.contains_key(&handle.first_id()) => {}
+                Some(inner) => {
+                    self.places.insert(handle.first_id(), self.all.len());
+                    self.all.push((handle, self.places_of(&inner)));
+                }
+                None => {
+                    let inner = handle.inner(UNTIL_CLOSED)?;
+                    steps.push((handle, Some(ids(&inner))));
+                    steps.extend(unopened(inner));
+                }
+            }
+        }
+        Ok(self.places_of(&outer))
+    }
+
+    fn places_of(&self, ids: &[ValueId]) -> Vec<usize> {
+        ids.iter().map(|id| self.places[id]).collect()
+    }
+
+    fn write(self, employer: &Worker, save: &Path) -> Result<Vec<manifest::Value>> {
+        let item = |(it, _): &(Handle, _)| Item {
+            nbytes: it.nbytes(),
+            group: Some(it.stored_as().group()),
+        };
+        let done =
+            Crew::hire(employer)?.run(&Vec::from_iter(self.all.iter().map(item)), |places| {
+                let values = places.iter().map(|&at| (at, self.all[at].0.nbytes())).collect();
+                let handles =
+                    places.iter().map(|&at| self.all[at].0.bare()).collect::<Result<_>>()?;
+                Ok((Task::Write { save: save.into(), values }, handles))
+            })?;
+        let mut files =
+            Vec::from_iter(done.into_iter().flat_map(|it| it.places.into_iter().zip(it.files)));
+        files.sort_unstable_by_key(|(place, _)| *place);
+        assert_eq!(files.len(), self.all.len(), "each value is written once");
+        let values = files.into_iter().zip(self.all);
+        values
+            .map(|((_, file), (it, inner))| manifest::Value::new(file, it.meta(), inner))
+            .collect()
+    }
+}

@@ -1,0 +1,130 @@
+//! A scribe: the worker that writes or reads one host's share of a save, as its employer asks.
+
+use std::{ffi::OsString, fs, io, path::Path, thread};
+
+use moorings_types::WorkerId;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    UNTIL_CLOSED,
+    files::{self, Opened},
+    manifest::Stored,
+    npy,
+};
+use crate::{Description, Handle, Order, Result, Tag, Value, Wait, Worker, error::nonsense};
+
+/// How many tasks it does at once.
+pub(super) const THREADS: usize = 8;
+
+/// A shorter value is read and then put, so that many puts are under way.
+const LEAST_BYTES_READ_IN_PLACE: u64 = 256 << 10;
+
+/// Sent with a number, which comes back with the [`Report`].
+#[derive(Serialize, Deserialize)]
+pub(super) enum Task {
+    /// Each value's place in the manifest, and its length. Their handles come with it.
+    Write { save: OsString, values: Vec<(usize, u64)> },
+    /// Each value's file and `meta`. Their handles come with the report.
+    Read { save: OsString, values: Vec<(Stored, Vec<u8>)> },
+}
+
+/// The files that were written and synced. A scribe's first message is empty, and is no report.
+pub(super) type Report = Result<Vec<Stored>>;
+
+/// What all its messages have.
+pub(super) fn tag() -> Tag {
+    Tag::Text("moorings scribe".into())
+}
+
+/// Returns once the employer has gone. The process should then exit, since threads may be stuck on a disk.
+pub fn work_as_scribe(address: &Path, employer: WorkerId) -> Result<()> {
+    let scribe = Worker::connect(Some(address), None, UNTIL_CLOSED)?;
+    let start = |_: &usize| {
+        let scribe = scribe.clone();
+        let work = move || {
+            while take_a_task(&scribe, employer).is_ok() {}
+            // So that the employer waits for no report.
+            scribe.close(Wait::at_most(Worker::CLOSE_PATIENCE))
+        };
+        thread::Builder::new().spawn(work).is_ok()
+    };
+    if (0..THREADS).filter(start).count() > 0
+        && scribe.send_tagged(employer.into(), Some(&tag()), &[], &[], UNTIL_CLOSED).is_ok()
+    {
+        _ = scribe.await_gone(employer, UNTIL_CLOSED);
+    }
+    scribe.close(Wait::at_most(Worker::CLOSE_PATIENCE))
+}
+
+fn take_a_task(scribe: &Worker, employer: WorkerId) -> Result<()> {
+    let message = scribe.recv(UNTIL_CLOSED)?;
+    // A program may well greet all that `workers` lists.
+    if message.sender != employer {
+        return Ok(());
+    }
+    let (number, task): (usize, Task) =
+        postcard::from_bytes(&message.body).map_err(|_| nonsense("a scribe's task"))?;
+    let mut handles = Vec::new();
+    let report: Report = match task {
+        Task::Write { save, values } => write(scribe, save.as_ref(), &values, &message.handles),
+        Task::Read { save, values } => read(scribe, save.as_ref(), &values).map(|read| {
+            handles = read;
+            Vec::new()
+        }),
+    };
+    let body = postcard::to_stdvec(&(number, report)).expect("a report is plain data");
+    scribe.send_tagged(
+        employer.into(),
+        Some(&tag()),
+        &body,
+        &Vec::from_iter(&handles),
+        UNTIL_CLOSED,
+    )
+}
+
+fn write(scribe: &Worker, save: &Path, values: &[(usize, u64)], handles: &[Handle]) -> Report {
+    // No other scribe writes there, so one that was given up on can spoil nothing.
+    let folder = scribe.worker_id().node.to_string();
+    if let Err(why) = fs::create_dir(save.join(&folder))
+        && why.kind() != io::ErrorKind::AlreadyExists
+    {
+        return Err(files::cannot_write(save, &why));
+    }
+    let fetched = scribe.fetch_many(&Vec::from_iter(handles), UNTIL_CLOSED)?;
+    let mut written = Vec::new();
+    for ((&(place, nbytes), handle), fetched) in values.iter().zip(handles).zip(fetched) {
+        let (header, ending) = match handle.description()? {
+            Description::Array { dtype, shape, order } => {
+                (npy::header(dtype, &shape, order == Order::Fortran), "npy")
+            }
+            Description::Bytes | Description::Pickle => (Vec::new(), "bin"),
+        };
+        let (file, offset) = (format!("{folder}/{place}.{ending}"), header.len() as u16);
+        let (open, crc32) =
+            files::write(&save.join(&file), &[&header, &fetched.buffer.truncate(nbytes)?])?;
+        written.push((open, Stored { file, offset, nbytes, crc32 }));
+    }
+    // Only now, so that the disk has them all to work on at once.
+    let synced =
+        written.into_iter().map(|(open, it)| files::sync(&open, &save.join(&it.file)).map(|()| it));
+    let stored = synced.collect::<Report>()?;
+    files::sync_folder(&save.join(folder)).map(|()| stored)
+}
+
+fn read(scribe: &Worker, save: &Path, values: &[(Stored, Vec<u8>)]) -> Result<Vec<Handle>> {
+    let site = &format!("loaded from {}", save.display());
+    let mut puts = Vec::<Box<dyn FnOnce() -> Result<Handle>>>::new();
+    for (stored, meta) in values {
+        let file = Opened::new(save, stored)?;
+        puts.push(if stored.nbytes < LEAST_BYTES_READ_IN_PLACE {
+            let parts = [&file.read()?[stored.offset.into()..]];
+            let (_, put) =
+                scribe.start_put(Value { meta, site, ..Value::new(&parts) }, UNTIL_CLOSED)?;
+            Box::new(|| put.finish(UNTIL_CLOSED))
+        } else {
+            let handle = file.put(scribe, meta, site)?;
+            Box::new(|| Ok(handle))
+        });
+    }
+    puts.into_iter().map(|finish| finish()).collect()
+}

@@ -26,7 +26,7 @@ pub mod store;
 pub mod stripes;
 pub mod sums;
 mod sync;
-mod uncached;
+pub mod uncached;
 
 use std::{fs, io, os::unix::fs::MetadataExt, time::Duration};
 

@@ -3,9 +3,9 @@
 //! `memcpy` does that too, but only when one call is long enough, and a value is copied in pieces.
 
 #[cfg(not(target_arch = "x86_64"))]
-pub(crate) use portable::copy;
+pub use portable::copy;
 #[cfg(target_arch = "x86_64")]
-pub(crate) use x86::copy;
+pub use x86::copy;
 
 #[cfg(not(target_arch = "x86_64"))]
 mod portable {

@@ -148,7 +148,7 @@ impl<'a> Source<'a> {
     pub fn joined<T>(all: &[Self], order: Order, read: impl FnOnce(&[&[u8]]) -> T) -> T {
         let prepare = |source: &Self| {
             let walk = Walk::new(source, &packed_strides(source.item_bytes, &source.shape, order));
-            let is_listed = walk.run_bytes >= LEAST_LISTED_RUN && source.nbytes() > 0;
+            let is_listed = walk.run_bytes >= if super::plan::x("pack") { 1024 } else { LEAST_LISTED_RUN } && source.nbytes() > 0;
             if is_listed { Ok(walk) } else { Err(source.to_vec(order)) }
         };
         let (prepared, mut parts) = (Vec::from_iter(all.iter().map(prepare)), Vec::new());
@@ -177,6 +177,7 @@ impl Target<'_> {
         let Walk { run_bytes, mut axes } = Walk::new(source, &self.strides);
         let row = axes.pop().unwrap_or(Axis { count: 1, from: 0, to: 0 });
         let mut band = row.count;
+        let (pre, nt) = (super::plan::x("pre"), super::plan::x("nt"));
         if let Some(closest) = (0..axes.len()).min_by_key(|&n| axes[n].from.unsigned_abs())
             && axes[closest].from.unsigned_abs() < row.from.unsigned_abs()
         {
@@ -195,6 +196,10 @@ impl Target<'_> {
                     4 => row.copy(4, from, to),
                     8 => row.copy(8, from, to),
                     16 => row.copy(16, from, to),
+                    32768.. if nt => for (from, to) in (0..row.count).map(|n| row.advance(n, from, to)) {
+                        moorings_shm::uncached::copy(slice::from_raw_parts_mut(to, run_bytes), slice::from_raw_parts(from, run_bytes))
+                    },
+                    ..2048 if pre => row.copy_ahead(run_bytes, axes.last().copied(), from, to),
                     _ => row.copy(run_bytes, from, to),
                 }
             });
@@ -220,6 +225,25 @@ struct Axis {
 impl Axis {
     fn advance(self, by: usize, from: *const u8, to: *mut u8) -> (*const u8, *mut u8) {
         (from.wrapping_offset(by as isize * self.from), to.wrapping_offset(by as isize * self.to))
+    }
+
+    unsafe fn copy_ahead(self, run_bytes: usize, outer: Option<Self>, first: *const u8, place: *mut u8) {
+        let ahead = (2048 / run_bytes).min(self.count);
+        for n in 0..self.count {
+            let (mut from, mut to) = self.advance((n + ahead) % self.count, first, place);
+            if let Some(outer) = outer.filter(|_| n + ahead >= self.count) {
+                (from, to) = outer.advance(1, from, to);
+            }
+            unsafe {
+                use std::arch::x86_64::*;
+                for line in (0..run_bytes + 63).step_by(64) {
+                    _mm_prefetch(from.wrapping_add(line).cast(), _MM_HINT_T1);
+                    _mm_prefetch(to.wrapping_add(line).cast(), _MM_HINT_T1);
+                }
+                let (from, to) = self.advance(n, first, place);
+                ptr::copy(from, to, run_bytes)
+            }
+        }
     }
 
     #[inline(always)]

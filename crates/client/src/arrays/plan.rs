@@ -17,7 +17,7 @@ use super::{
     team::{Member, Round, may_pass, open, unless_passing},
 };
 use crate::{
-    Description, Error, Order, Result, StartedPut, Tag, To, Value, Wait, Worker,
+    Description, Error, Message, Order, Result, StartedPut, Tag, To, Value, Wait, Worker,
     error::{nonsense, refused},
 };
 
@@ -199,6 +199,7 @@ impl Plan {
             }
             for (part, ((_, id), trade)) in parts.iter().zip(host) {
                 let bytes;
+                if trade.gives.is_none() && x("quiet") { run.round.told += 1; continue }
                 let (place, value) = match part {
                     None => (None, None),
                     Some((part, true)) => {
@@ -217,57 +218,79 @@ impl Plan {
         Ok(())
     }
 
+    /// It starts afresh each time, since a run that is carried on may be given another array to fill.
     fn take(&mut self, field: Result<&Field>, wait: Wait) -> Result<()> {
-        let senders = self.neighbours.iter().map(|((_, id), _)| *id);
-        self.run.round.hear((&self.worker, &self.tag, wait), senders)?;
-        let field = self.run.failure.clone().map_or(field, Err)?;
-        let (mut mailed, mut values, mut parts) = (Vec::new(), Vec::new(), Vec::new());
-        for (((rank, _), trade), heard) in self.neighbours.iter().zip(&self.run.round.heard) {
-            let (gift, value) = open::<Option<Gift>>(*rank, heard)?;
-            let Some((spans, into)) = trade.takes.as_ref().zip(field.into.as_ref()) else {
-                continue;
-            };
-            let garbled = || nonsense("another rank's part");
-            let (Gift { dtype, order, place }, into) =
-                (gift.ok_or_else(garbled)?, into.section(spans));
-            if dtype != field.dtype {
-                return Err(refused(format!(
-                    "rank {rank} gives dtype {dtype}, and this rank has {}; convert them to one",
-                    field.dtype
-                )));
+        let mut field = self.run.failure.clone().map_or(field, Err);
+        field.iter().for_each(|field| self.fill_from_here(field));
+        // Each host is first sent to by the one before it.
+        let senders = Vec::from_iter(self.neighbours.iter().rev().filter(|it| it.1.takes.is_some() || !x("quiet")));
+        let (line, round) = ((&self.worker, &self.tag, wait), &mut self.run.round);
+        let mut taken = 0;
+        for host in senders.chunk_by(|(a, _), (b, _)| a.1.node == b.1.node || !x("stream")) {
+            round.hear(line, senders[..taken + host.len()].iter().map(|((_, id), _)| *id))?;
+            if let Ok(own) = field {
+                let heard = host.iter().copied().zip(&round.heard[taken..]);
+                field = unless_passing(fill(&self.worker, own, heard, wait))?.and(field);
             }
-            match place {
-                Place::Mailed(bytes) => {
-                    let part = Source::packed(bytes, into.item_bytes(), into.shape(), order);
-                    mailed.push((part.ok_or_else(garbled)?, into));
-                }
-                Place::Stored(start) => {
-                    let all = Dims::from_iter(spans.iter().map(|span| Span::run(0, span.count)));
-                    values.push(value.ok_or_else(garbled)?);
-                    parts.push(Part::new((start, &counts(spans), order), &all, into)?);
-                }
-            }
+            taken += host.len();
         }
-        if let Some(into) = &field.into {
-            if let Some(((from, to), tile)) = self.kept.as_ref().zip(field.tile.as_ref()) {
-                let (mut part, order) = (tile.section(from), tile.order());
-                let (own, filled) = (part.addresses(), into.addresses());
-                if own.start < filled.end && filled.start < own.end {
-                    let copy = self.run.kept.get_or_insert_with(|| part.to_vec(order));
-                    part = Source::packed(copy, part.item_bytes(), &counts(from), order)
-                        .expect("it is a copy of that");
-                }
-                mailed.push((part, into.section(to)));
-            }
-            field.fill.filter(|_| self.has_gaps).inspect(|fill| into.fill(fill));
-        }
-        mailed.iter().for_each(|(part, into)| into.copy_from(part));
-        self.worker.fetch_parts(&values, &parts, wait)?;
-        while let Some(put) = self.run.puts.pop() {
+        while let Some(put) = self.run.puts.pop().filter(|_| field.is_ok()) {
             put.finish(wait)?;
         }
-        Ok(())
+        field.map(drop)
     }
+
+    /// The gaps, and the part that this rank keeps.
+    fn fill_from_here(&mut self, Field { tile, into, fill, .. }: &Field) {
+        let Some(into) = into else { return };
+        let kept = self.kept.as_ref().zip(tile.as_ref()).map(|((from, to), tile)| {
+            let (mut part, order) = (tile.section(from), tile.order());
+            let (own, filled) = (part.addresses(), into.addresses());
+            if own.start < filled.end && filled.start < own.end {
+                let copy = self.run.kept.get_or_insert_with(|| part.to_vec(order));
+                part = Source::packed(copy, part.item_bytes(), &counts(from), order)
+                    .expect("it is a copy of that");
+            }
+            (part, into.section(to))
+        });
+        fill.filter(|_| self.has_gaps).inspect(|fill| into.fill(fill));
+        kept.inspect(|(part, into)| into.copy_from(part));
+    }
+}
+
+pub fn x(name: &str) -> bool { std::env::var("X").is_ok_and(|it| it.contains(name)) }
+
+fn fill<'a>(
+    worker: &Worker,
+    field: &Field,
+    heard: impl Iterator<Item = (&'a (Member, Trade), &'a Result<Message>)>,
+    wait: Wait,
+) -> Result<()> {
+    let (mut values, mut parts) = (Vec::new(), Vec::new());
+    let garbled = || nonsense("another rank's part");
+    for (((rank, _), trade), heard) in heard {
+        let (gift, value) = open::<Option<Gift>>(*rank, heard)?;
+        let Some((spans, into)) = trade.takes.as_ref().zip(field.into.as_ref()) else { continue };
+        let (Gift { dtype, order, place }, into) = (gift.ok_or_else(garbled)?, into.section(spans));
+        if dtype != field.dtype {
+            return Err(refused(format!(
+                "rank {rank} gives dtype {dtype}, and this rank has {}; convert them to one",
+                field.dtype
+            )));
+        }
+        match place {
+            Place::Mailed(bytes) => {
+                let part = Source::packed(bytes, into.item_bytes(), into.shape(), order);
+                into.copy_from(&part.ok_or_else(garbled)?);
+            }
+            Place::Stored(start) => {
+                let all = Dims::from_iter(spans.iter().map(|span| Span::run(0, span.count)));
+                values.push(value.ok_or_else(garbled)?);
+                parts.push(Part::new((start, &counts(spans), order), &all, into)?);
+            }
+        }
+    }
+    worker.fetch_parts(&values, &parts, wait)
 }
 
 fn digest_of(tile: Option<&Source>) -> u64 {

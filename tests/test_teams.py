@@ -11,6 +11,7 @@ import moorings
 import moorings.aio
 from support import await_empty
 from tilings import offset_of, random_boxes, random_field, random_slice, random_view
+from toolchain import PROGRAMS
 
 SECONDS = 120
 
@@ -195,3 +196,25 @@ def test_ranks_on_one_event_loop_make_the_same_calls(a, b, c):
     g, *others = asyncio.run(main())
     assert others == [None, None]
     assert np.array_equal(g[...], field)
+
+
+def test_c_publishes_a_global_array_and_refuses_wrong_arguments(tools, cluster, a, tmp_path):
+    tools.run(tools.compile_c(PROGRAMS / "tiles.c", tmp_path), node=cluster.nodes[1])
+    assert a.lookup("depth")[...].tolist() == [[-1, -1, -1], [1, 2, 3], [4, 5, 6]]
+
+
+def test_a_run_is_right_or_fails_when_a_ranks_host_dies(start, connect):
+    cluster = start(3, expel_after=10)
+    workers = [connect(cluster.nodes[rank // 2]) for rank in range(6)]
+    teams = [moorings.Team(worker, [it.id for it in workers]) for worker in workers]
+
+    def scene(team):
+        plan = rows_to_columns(team)
+        for step in range(20):
+            if (team.rank, step) == (0, 5):
+                cluster.nodes[2].restart(repaired=False)
+            assert transposes(team, plan, step)
+
+    *survivors, fifth, sixth = on_each(teams, scene)
+    assert all(isinstance(error, moorings.PeerGone) for error in survivors), survivors
+    assert type(fifth) is type(sixth) is moorings.Expelled

@@ -17,7 +17,7 @@ use super::{
     team::{Member, Round, may_pass, open, unless_passing},
 };
 use crate::{
-    Description, Error, Message, Order, Result, StartedPut, Tag, To, Value, Wait, Worker,
+    Description, Error, ErrorKind, Message, Order, Result, Select, StartedPut, Tag, To, Value, Wait, Worker,
     error::{nonsense, refused},
 };
 
@@ -48,6 +48,8 @@ pub struct Plan {
     /// Those of one host are together.
     neighbours: Vec<(Member, Trade)>,
     run: Run,
+    /// Once a rank has gone, every run fails so.
+    end: Option<Error>,
 }
 
 #[derive(Default)]
@@ -99,7 +101,7 @@ impl Plan {
         // Each host starts with the next, so that they don't all send to the same one.
         neighbours.sort_by_key(|((_, id), _)| (id.node <= ids[rank].node, id.node));
         let (worker, run) = (worker.clone(), Run::default());
-        Ok(Self { worker, tag, has, wanted, has_gaps, kept, neighbours, run })
+        Ok(Self { worker, tag, has, wanted, has_gaps, kept, neighbours, run, end: None })
     }
 
     /// Of what this rank wants.
@@ -112,6 +114,7 @@ impl Plan {
     ///
     /// After a timeout, an interruption or `Unavailable`, the next call carries on with the same run.
     pub fn run(&mut self, field: Result<&Field>, wait: Wait) -> Result<()> {
+        self.end.clone().map_or(Ok(()), Err)?;
         let field = field.and_then(|field| self.check(field).map(|()| field));
         let digest = || digest_of(field.as_ref().ok().and_then(|field| field.tile.as_ref()));
         if self.run.digest.is_some_and(|earlier| earlier != digest()) {
@@ -120,11 +123,24 @@ impl Plan {
             ));
         }
         let outcome = self.give(field.clone(), wait).and_then(|()| self.take(field.clone(), wait));
-        match &outcome {
-            Err(error) if may_pass(error) => self.run.digest = Some(digest()),
-            _ => self.run = Run::default(),
+        if outcome.as_ref().is_err_and(may_pass) {
+            self.run.digest = Some(digest());
+            return outcome;
         }
-        outcome
+        let round = std::mem::take(&mut self.run).round;
+        self.end_if_a_rank_has_gone(round, wait).and(outcome)
+    }
+
+    /// A neighbour may have had all of this run's parts, and would wait for this rank in the next. So it is
+    /// told at once, and tells its own in turn.
+    fn end_if_a_rank_has_gone(&mut self, mut round: Round, wait: Wait) -> Result<()> {
+        let heard = self.neighbours.iter().rev().zip(&round.heard);
+        let mut errors = heard.filter_map(|(it, heard)| open::<Option<Gift>>(it.0.0, heard).err());
+        let Some(end) = errors.find(|it| it.kind == ErrorKind::PeerGone) else { return Ok(()) };
+        for ((_, id), _) in &self.neighbours {
+            _ = round.tell((&self.worker, &self.tag, wait.with_grace()), *id, Err::<((), _), _>(&end));
+        }
+        Err(self.end.insert(end).clone())
     }
 
     fn check(&self, Field { tile, into, fill, .. }: &Field) -> Result<()> {
@@ -255,6 +271,14 @@ impl Plan {
         });
         fill.filter(|_| self.has_gaps).inspect(|fill| into.fill(fill));
         kept.inspect(|(part, into)| into.copy_from(part));
+    }
+}
+
+impl Drop for Plan {
+    /// Lets go of any parts that came for a run that it never made.
+    fn drop(&mut self) {
+        let own = Select { sender: None, tag: Some(&self.tag) };
+        while self.end.is_some() && self.worker.try_recv_more(own).is_some() {}
     }
 }
 

@@ -117,9 +117,9 @@ pub(super) fn open<'a, T: Deserialize<'a>>(
     })?;
     let word: Result<T> =
         postcard::from_bytes(&message.body).map_err(|_| nonsense("another rank's message"))?;
-    let failed = |Error { kind, message }| {
-        let kind = if kind == ErrorKind::PeerGone { kind } else { ErrorKind::Refused };
-        Error::new(kind, format!("rank {rank} reports: {message}"))
+    let failed = |error: Error| match error.kind {
+        ErrorKind::PeerGone => error,
+        _ => refused(format!("rank {rank} reports: {error}")),
     };
     Ok((word.map_err(failed)?, message.handles.first()))
 }

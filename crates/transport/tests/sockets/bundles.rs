@@ -1,7 +1,8 @@
 use std::{collections::HashMap, sync::atomic::Ordering::SeqCst};
 
 use moorings_shm::Room;
-use moorings_transport::{Bundle, Event, Peer, Pull, PullId};
+use moorings_transport::{Bundle, Bundles, Event, Peer, Pull, PullId};
+use moorings_types::{Axis, Slab};
 
 use crate::{
     harness::*,
@@ -77,5 +78,46 @@ fn a_bundle_that_is_damaged_on_the_way_gives_back_the_rest() {
     let proxy = Proxy::on_replies(source.peer(), lane);
     let mut open = pull_bundle(&puller, &source, &proxy.peer, u64::MAX);
     assert!((1..COUNT).contains(&await_ends(&puller, &mut open, 0)));
+    eventually(|| puller.store.usage().used == 0);
+}
+
+/// Every other byte of each value.
+fn pull_slabs(puller: &Host, source: &Host, through: &Peer) -> Open {
+    let mut bundles = Bundles::default();
+    let slab = Slab::new(0, 1, vec![Axis { count: 5000, stride_bytes: 2 }]).unwrap();
+    let pull = |serial| {
+        let ((id, bytes), sources) = (value(serial, 10_000), vec![through.clone()]);
+        source.publish(id, &bytes);
+        let into = puller.store.allocate(slab.packed_bytes(), Room::Saved).unwrap();
+        let pull = puller.transport.pull_slab_in(&mut bundles, id, slab.clone(), into, sources);
+        (pull.id(), (pull, bytes.into_iter().step_by(2).collect()))
+    };
+    (0..COUNT as u64).map(pull).collect()
+}
+
+#[test]
+fn all_the_slabs_of_one_source_are_asked_for_on_one_connection_before_any_reply() {
+    let (puller, source) = (Host::new(1), Host::new(2));
+    let proxy = Proxy::on_replies(source.peer(), Lane::default());
+    let (id, bytes) = value(1000, 10);
+    source.publish(id, &bytes);
+    puller.fetch(id, &bytes, std::slice::from_ref(&proxy.peer));
+    let before = proxy.requests.bytes.load(SeqCst);
+    proxy.hold();
+
+    let mut open = pull_slabs(&puller, &source, &proxy.peer);
+    assert_eq!(await_ends(&puller, &mut open, 0), COUNT);
+    eventually(|| proxy.requests.bytes.load(SeqCst) > before + COUNT * FRAME_BYTES);
+    assert_eq!(proxy.connections.load(SeqCst), 1);
+    eventually(|| puller.store.usage().used == 0);
+}
+
+#[test]
+fn a_slab_that_is_damaged_in_its_bundle_is_given_back_with_those_behind_it() {
+    let (puller, source) = (Host::new(1), Host::new(2));
+    let lane = Lane { flip_at: Some(100_000), ..Lane::default() };
+    let proxy = Proxy::on_replies(source.peer(), lane);
+    let mut open = pull_slabs(&puller, &source, &proxy.peer);
+    assert!(await_ends(&puller, &mut open, 0) >= COUNT / 2);
     eventually(|| puller.store.usage().used == 0);
 }

@@ -26,7 +26,7 @@ pub mod store;
 pub mod stripes;
 pub mod sums;
 mod sync;
-pub mod uncached;
+mod uncached;
 
 use std::{fs, io, os::unix::fs::MetadataExt, time::Duration};
 

@@ -3,9 +3,9 @@
 //! `memcpy` does that too, but only when one call is long enough, and a value is copied in pieces.
 
 #[cfg(not(target_arch = "x86_64"))]
-pub use portable::copy;
+pub(crate) use portable::copy;
 #[cfg(target_arch = "x86_64")]
-pub use x86::copy;
+pub(crate) use x86::copy;
 
 #[cfg(not(target_arch = "x86_64"))]
 mod portable {

@@ -15,6 +15,9 @@ const LEAST_LISTED_RUN: usize = 128;
 /// A copy that changes the order reads so many rows side by side, which stay in the cache.
 const ROWS_OF_A_BAND: usize = 32;
 
+const LINE_BYTES: usize = 64;
+const BYTES_AHEAD: usize = 2048;
+
 #[derive(Clone)]
 pub struct Elements<'a, const IS_WRITABLE: bool> {
     first: *mut u8,
@@ -148,7 +151,7 @@ impl<'a> Source<'a> {
     pub fn joined<T>(all: &[Self], order: Order, read: impl FnOnce(&[&[u8]]) -> T) -> T {
         let prepare = |source: &Self| {
             let walk = Walk::new(source, &packed_strides(source.item_bytes, &source.shape, order));
-            let is_listed = walk.run_bytes >= if super::plan::x("pack") { 1024 } else { LEAST_LISTED_RUN } && source.nbytes() > 0;
+            let is_listed = walk.run_bytes >= LEAST_LISTED_RUN && source.nbytes() > 0;
             if is_listed { Ok(walk) } else { Err(source.to_vec(order)) }
         };
         let (prepared, mut parts) = (Vec::from_iter(all.iter().map(prepare)), Vec::new());
@@ -177,7 +180,6 @@ impl Target<'_> {
         let Walk { run_bytes, mut axes } = Walk::new(source, &self.strides);
         let row = axes.pop().unwrap_or(Axis { count: 1, from: 0, to: 0 });
         let mut band = row.count;
-        let (pre, nt) = (super::plan::x("pre"), super::plan::x("nt"));
         if let Some(closest) = (0..axes.len()).min_by_key(|&n| axes[n].from.unsigned_abs())
             && axes[closest].from.unsigned_abs() < row.from.unsigned_abs()
         {
@@ -196,10 +198,9 @@ impl Target<'_> {
                     4 => row.copy(4, from, to),
                     8 => row.copy(8, from, to),
                     16 => row.copy(16, from, to),
-                    32768.. if nt => for (from, to) in (0..row.count).map(|n| row.advance(n, from, to)) {
-                        moorings_shm::uncached::copy(slice::from_raw_parts_mut(to, run_bytes), slice::from_raw_parts(from, run_bytes))
-                    },
-                    ..2048 if pre => row.copy_ahead(run_bytes, axes.last().copied(), from, to),
+                    LINE_BYTES..BYTES_AHEAD => {
+                        row.copy_prefetching(run_bytes, axes.last().copied(), from, to)
+                    }
                     _ => row.copy(run_bytes, from, to),
                 }
             });
@@ -227,22 +228,28 @@ impl Axis {
         (from.wrapping_offset(by as isize * self.from), to.wrapping_offset(by as isize * self.to))
     }
 
-    unsafe fn copy_ahead(self, run_bytes: usize, outer: Option<Self>, first: *const u8, place: *mut u8) {
-        let ahead = (2048 / run_bytes).min(self.count);
+    /// The processor does not foresee short runs. Past this row's end come those of the `outer` axis's next.
+    unsafe fn copy_prefetching(
+        self,
+        run_bytes: usize,
+        outer: Option<Self>,
+        from: *const u8,
+        to: *mut u8,
+    ) {
+        let lead = (BYTES_AHEAD / run_bytes.max(LINE_BYTES)).min(self.count);
+        let next_row = outer.map_or((from, to), |outer| outer.advance(1, from, to));
         for n in 0..self.count {
-            let (mut from, mut to) = self.advance((n + ahead) % self.count, first, place);
-            if let Some(outer) = outer.filter(|_| n + ahead >= self.count) {
-                (from, to) = outer.advance(1, from, to);
+            let later = match (n + lead).checked_sub(self.count) {
+                None => self.advance(n + lead, from, to),
+                Some(n) => self.advance(n, next_row.0, next_row.1),
+            };
+            for line in (0..run_bytes + LINE_BYTES - 1).step_by(LINE_BYTES) {
+                prefetch(later.0.wrapping_add(line));
+                prefetch(later.1.wrapping_add(line));
             }
-            unsafe {
-                use std::arch::x86_64::*;
-                for line in (0..run_bytes + 63).step_by(64) {
-                    _mm_prefetch(from.wrapping_add(line).cast(), _MM_HINT_T1);
-                    _mm_prefetch(to.wrapping_add(line).cast(), _MM_HINT_T1);
-                }
-                let (from, to) = self.advance(n, first, place);
-                ptr::copy(from, to, run_bytes)
-            }
+            let (from, to) = self.advance(n, from, to);
+            // SAFETY: the caller's promise.
+            unsafe { ptr::copy(from, to, run_bytes) }
         }
     }
 
@@ -282,5 +289,13 @@ fn visit(axes: &[Axis], from: *const u8, to: *mut u8, each: &mut impl FnMut(*con
     let Some((axis, faster)) = axes.split_first() else { return each(from, to) };
     for (from, to) in (0..axis.count).map(|n| axis.advance(n, from, to)) {
         if faster.is_empty() { each(from, to) } else { visit(faster, from, to, each) }
+    }
+}
+
+fn prefetch(_line: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: it is only a hint, whatever the address.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(_line.cast(), std::arch::x86_64::_MM_HINT_T1)
     }
 }

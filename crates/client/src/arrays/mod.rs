@@ -18,7 +18,7 @@ mod tiling;
 
 pub use elements::{Elements, Source, Target};
 pub use parts::Part;
-pub use plan::{Field, Plan, x};
+pub use plan::{Field, Plan};
 pub use regions::{Dims, Region, Span};
 pub use routes::{Cut, Wish};
 pub use team::{Contribution, Team};

@@ -17,7 +17,8 @@ use super::{
     team::{Member, Round, may_pass, open, unless_passing},
 };
 use crate::{
-    Description, Error, ErrorKind, Message, Order, Result, Select, StartedPut, Tag, To, Value, Wait, Worker,
+    Description, Error, ErrorKind, Message, Order, Result, Select, StartedPut, Tag, To, Value,
+    Wait, Worker,
     error::{nonsense, refused},
 };
 
@@ -138,7 +139,11 @@ impl Plan {
         let mut errors = heard.filter_map(|(it, heard)| open::<Option<Gift>>(it.0.0, heard).err());
         let Some(end) = errors.find(|it| it.kind == ErrorKind::PeerGone) else { return Ok(()) };
         for ((_, id), _) in &self.neighbours {
-            _ = round.tell((&self.worker, &self.tag, wait.with_grace()), *id, Err::<((), _), _>(&end));
+            _ = round.tell(
+                (&self.worker, &self.tag, wait.with_grace()),
+                *id,
+                Err::<((), _), _>(&end),
+            );
         }
         Err(self.end.insert(end).clone())
     }
@@ -215,7 +220,6 @@ impl Plan {
             }
             for (part, ((_, id), trade)) in parts.iter().zip(host) {
                 let bytes;
-                if trade.gives.is_none() && x("quiet") { run.round.told += 1; continue }
                 let (place, value) = match part {
                     None => (None, None),
                     Some((part, true)) => {
@@ -239,10 +243,10 @@ impl Plan {
         let mut field = self.run.failure.clone().map_or(field, Err);
         field.iter().for_each(|field| self.fill_from_here(field));
         // Each host is first sent to by the one before it.
-        let senders = Vec::from_iter(self.neighbours.iter().rev().filter(|it| it.1.takes.is_some() || !x("quiet")));
+        let senders = Vec::from_iter(self.neighbours.iter().rev());
         let (line, round) = ((&self.worker, &self.tag, wait), &mut self.run.round);
         let mut taken = 0;
-        for host in senders.chunk_by(|(a, _), (b, _)| a.1.node == b.1.node || !x("stream")) {
+        for host in senders.chunk_by(|(a, _), (b, _)| a.1.node == b.1.node) {
             round.hear(line, senders[..taken + host.len()].iter().map(|((_, id), _)| *id))?;
             if let Ok(own) = field {
                 let heard = host.iter().copied().zip(&round.heard[taken..]);
@@ -281,8 +285,6 @@ impl Drop for Plan {
         while self.end.is_some() && self.worker.try_recv_more(own).is_some() {}
     }
 }
-
-pub fn x(name: &str) -> bool { std::env::var("X").is_ok_and(|it| it.contains(name)) }
 
 fn fill<'a>(
     worker: &Worker,

@@ -166,6 +166,17 @@ def test_a_rank_that_has_gone_is_an_error_and_no_wait(teams):
     await_empty(teams[0].worker)
 
 
+def test_word_that_a_rank_has_gone_reaches_ranks_that_are_not_its_neighbours(teams):
+    def scene(team):
+        plan = team.plan(team.rank, 1, slice(team.rank, team.rank + 2), timeout=SECONDS)
+        if team.rank == 5:
+            return team.worker.close()
+        return [plan.run(np.ones(1), timeout=SECONDS) for _ in range(6)]
+
+    for error in on_each(teams, scene)[:5]:
+        assert isinstance(error, moorings.PeerGone) and "rank 5" in str(error)
+
+
 def test_a_plan_runs_on_while_a_host_with_backups_and_no_rank_dies(cluster, connect):
     workers = [connect(cluster.nodes[rank // 2]) for rank in range(4)]
     teams = [moorings.Team(worker, [it.id for it in workers]) for worker in workers]

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     elements::{Source, Target},
     parts::{Part, check_shape},
-    regions::{Dims, Span, are_within, counts},
+    regions::{Dims, Region, Span, are_within, counts, size},
     routes::{Route, Trade},
     team::{Member, Round, may_pass, open, unless_passing},
 };
@@ -75,8 +75,12 @@ struct Gift<'a> {
 #[derive(Serialize, Deserialize)]
 enum Place<'a> {
     Mailed(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// From this byte of the message's value.
-    Stored(u64),
+    /// These spans of the array of this shape that starts at this byte of the message's value.
+    Stored {
+        start: u64,
+        shape: Dims<u64>,
+        spans: Dims<Span>,
+    },
 }
 
 impl Plan {
@@ -94,8 +98,8 @@ impl Plan {
             return Err(refused("an unfinished plan was repeated with another tile; plan again"));
         }
         let taken = neighbours.values().filter_map(|trade| trade.takes.as_deref());
-        let taken = taken.map(super::regions::size).fold(0, u64::saturating_add);
-        let has_gaps = wanted.as_deref().is_some_and(|all| taken < super::regions::size(all));
+        let taken = taken.map(size).fold(0, u64::saturating_add);
+        let has_gaps = wanted.as_deref().is_some_and(|all| taken < size(all));
         let kept = neighbours.remove(&rank).and_then(|own| own.gives.zip(own.takes));
         let mut neighbours =
             Vec::from_iter(neighbours.into_iter().map(|(n, it)| ((n, ids[n]), it)));
@@ -161,7 +165,7 @@ impl Plan {
             (Some(into), None) if into.nbytes() > 0 => {
                 return Err(refused("this rank wants nothing in this plan, so it fills no array"));
             }
-            (None, Some(wanted)) if super::regions::size(wanted) > 0 => {
+            (None, Some(wanted)) if size(wanted) > 0 => {
                 return Err(refused("give an array to fill, which also says what dtype to expect"));
             }
             _ => return Ok(()),
@@ -186,28 +190,20 @@ impl Plan {
         let tile = field.ok().and_then(|field| field.tile.as_ref());
         let order = tile.map_or(Order::C, Source::order);
         for host in neighbours[run.round.told..].chunk_by(|(a, _), (b, _)| a.1.node == b.1.node) {
-            // Each part, and whether it is mailed.
-            let parts = Vec::from_iter(host.iter().map(|(_, trade)| {
-                let part = tile?.section(trade.gives.as_ref()?);
-                let is_mailed = trade.may_mail && part.nbytes() <= MOST_MAILED_BYTES;
-                Some((part, is_mailed))
-            }));
-            let (mut stored, mut starts, mut len) = (Vec::new(), Vec::new(), 0);
-            for (part, (_, trade)) in parts.iter().zip(host) {
-                // Takers of the very same elements share them.
-                if let Some((part, false)) = part
-                    && !starts.iter().any(|(spans, _)| *spans == &trade.gives)
-                {
-                    starts.push((&trade.gives, len));
-                    stored.push(part.clone());
-                    len += part.nbytes() as u64;
-                }
-            }
-            let mut value = None;
-            if run.failure.is_none() && !stored.is_empty() {
-                let meta = Description::Array { dtype: "|u1", shape: vec![len], order }.to_meta();
+            let is_stored = |trade: &Trade| {
+                let nbytes =
+                    tile.zip(trade.gives.as_ref()).map(|(it, part)| it.section(part).nbytes());
+                nbytes.is_some_and(|nbytes| nbytes > MOST_MAILED_BYTES || !trade.may_mail)
+            };
+            let stored = host.iter().filter(|(_, trade)| is_stored(trade));
+            let stored = Vec::from_iter(stored.filter_map(|(_, trade)| trade.gives.as_deref()));
+            let (sections, places) = tile.map(|tile| lay_out(tile, &stored)).unwrap_or_default();
+            let (mut value, mut places) = (None, places.into_iter());
+            if run.failure.is_none() && !sections.is_empty() {
+                let shape = vec![sections.iter().map(|it| it.nbytes() as u64).sum()];
+                let meta = Description::Array { dtype: "|u1", shape, order }.to_meta();
                 let to = &[To::Id(host[0].0.1)];
-                let started = Source::joined(&stored, order, |parts| {
+                let started = Source::joined(&sections, order, |parts| {
                     worker.start_put(Value { parts, inner: &[], meta: &meta, site, to }, wait)
                 });
                 match unless_passing(started)? {
@@ -218,17 +214,14 @@ impl Plan {
                     Err(error) => run.failure = Some(error),
                 }
             }
-            for (part, ((_, id), trade)) in parts.iter().zip(host) {
+            for ((_, id), trade) in host {
                 let bytes;
-                let (place, value) = match part {
+                let (place, value) = match tile.zip(trade.gives.as_ref()) {
                     None => (None, None),
-                    Some((part, true)) => {
-                        bytes = part.to_vec(order);
+                    Some(_) if is_stored(trade) => (places.next(), value.as_ref()),
+                    Some((tile, part)) => {
+                        bytes = tile.section(part).to_vec(order);
                         (Some(Place::Mailed(&bytes)), None)
-                    }
-                    Some((_, false)) => {
-                        let start = starts.iter().find(|(spans, _)| *spans == &trade.gives);
-                        (start.map(|(_, start)| Place::Stored(*start)), value.as_ref())
                     }
                 };
                 let gift = (place.map(|place| Gift { dtype, order, place }), value);
@@ -286,6 +279,28 @@ impl Drop for Plan {
     }
 }
 
+/// The sections of the tile that make one host's value, and where each of these parts then lies. The box
+/// around parts that overlap may be smaller than they are.
+fn lay_out<'a>(tile: &Source<'a>, parts: &[&[Span]]) -> (Vec<Source<'a>>, Vec<Place<'static>>) {
+    let total: u64 = parts.iter().map(|part| size(part)).sum();
+    if let Some(around) = Region::around(parts).filter(|it| size(&it.spans()) < total) {
+        let place = |part: &&[Span]| Place::Stored {
+            start: 0,
+            shape: around.shape.clone(),
+            spans: around.overlap(part).in_region,
+        };
+        return (vec![tile.section(&around.spans())], parts.iter().map(place).collect());
+    }
+    let mut end = 0;
+    let each = parts.iter().map(|part| {
+        let (section, start) = (tile.section(part), end);
+        end += section.nbytes() as u64;
+        let spans = part.iter().map(|span| Span::run(0, span.count)).collect();
+        (section, Place::Stored { start, shape: counts(part), spans })
+    });
+    each.unzip()
+}
+
 fn fill<'a>(
     worker: &Worker,
     field: &Field,
@@ -309,10 +324,9 @@ fn fill<'a>(
                 let part = Source::packed(bytes, into.item_bytes(), into.shape(), order);
                 into.copy_from(&part.ok_or_else(garbled)?);
             }
-            Place::Stored(start) => {
-                let all = Dims::from_iter(spans.iter().map(|span| Span::run(0, span.count)));
+            Place::Stored { start, shape, spans } => {
                 values.push(value.ok_or_else(garbled)?);
-                parts.push(Part::new((start, &counts(spans), order), &all, into)?);
+                parts.push(Part::new((start, &shape, order), &spans, into)?);
             }
         }
     }

@@ -58,6 +58,21 @@ pub(super) struct Overlap {
 }
 
 impl Region {
+    /// The smallest that has all these selections, none of which is empty.
+    pub(super) fn around(all: &[&[Span]]) -> Option<Self> {
+        let along = |axis: usize| {
+            let spans = all.iter().map(|spans| spans[axis]);
+            let start = spans.clone().fold(u64::MAX, |start, it| start.min(it.start));
+            (
+                start,
+                spans.fold(0, |last, it| (it.start + (it.count - 1) * it.step).max(last)) + 1
+                    - start,
+            )
+        };
+        let (offset, shape) = (0..all.first()?.len()).map(along).unzip();
+        Some(Self { offset, shape })
+    }
+
     pub fn spans(&self) -> Dims<Span> {
         self.offset.iter().zip(&self.shape).map(|(&start, &n)| Span::run(start, n)).collect()
     }
@@ -94,7 +109,7 @@ impl Region {
         spans.iter().enumerate().all(|(axis, &span)| self.share_of(axis, span).count > 0)
     }
 
-    fn overlap(&self, spans: &[Span]) -> Overlap {
+    pub(super) fn overlap(&self, spans: &[Span]) -> Overlap {
         let both = spans.iter().enumerate().map(|(axis, &span)| {
             let share = self.share_of(axis, span);
             let start = span.start + share.start * span.step - self.offset[axis];

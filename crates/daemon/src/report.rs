@@ -202,6 +202,7 @@ counts! {
     /// Workers that their nodes have expelled, ever.
     expelled,
     handoffs,
+    direct_messages,
     bookkeeping_messages,
     bookkeeping_bytes,
     /// What the node was given.

@@ -11,7 +11,10 @@ use moorings_shm::Inlet;
 use moorings_types::WorkerId;
 use rustc_hash::FxHashSet;
 
-use super::{Aside, Filter, Letter, Place, Session};
+use super::{
+    Aside, Filter, Letter, Place, Session,
+    arrivals::{Arrivals, Numbers},
+};
 use crate::Error;
 
 /// More senders than this that have gone unasked about are forgotten. Following one again finds out.
@@ -23,6 +26,8 @@ const LEAST_ALLOWANCE_BYTES: u64 = 16 << 20;
 pub(crate) struct Inbox {
     pub inlet: Inlet,
     pub reader: frame::Reader,
+    pub arrivals: Arrivals,
+    pub numbers: Numbers,
     pub aside: Aside,
     /// Long bodies to be copied out of the store, where they would take the room of the next.
     pub to_copy_out: VecDeque<Place>,
@@ -36,7 +41,19 @@ pub(crate) struct Inbox {
 impl Inbox {
     pub fn new(inlet: Inlet) -> Self {
         let (reader, aside, to_copy_out, deferred, followed, exhausted) = Default::default();
-        Self { inlet, reader, aside, to_copy_out, failure: None, deferred, followed, exhausted }
+        let (arrivals, numbers) = Default::default();
+        Self {
+            inlet,
+            reader,
+            arrivals,
+            numbers,
+            aside,
+            to_copy_out,
+            failure: None,
+            deferred,
+            followed,
+            exhausted,
+        }
     }
 
     /// Sets aside a letter that `wanted` does not match.

@@ -2,10 +2,7 @@
 
 use std::{collections::BTreeSet, mem::replace, time::Duration};
 
-use moorings_protocol::{
-    NodeId,
-    table::{Entry, FromLog},
-};
+use moorings_protocol::{NodeId, table::FromLog};
 use moorings_shm::boottime;
 use tracing::warn;
 
@@ -15,18 +12,9 @@ use crate::{control::RESIGN_WITHIN, report};
 /// How long a node that is stopping tries to leave the cluster properly.
 const LEAVE_WITHIN: Duration = Duration::from_secs(1);
 
-/// Entries about names can come by the thousand, and end no membership.
-pub(super) fn may_expel(message: &FromLog) -> bool {
-    match message {
-        FromLog::Snapshot(_) => true,
-        FromLog::Entry(_, entry) => !matches!(**entry, Entry::Batches(_)),
-        FromLog::Upcoming(_) | FromLog::Read(_) | FromLog::Leader => false,
-    }
-}
-
 impl Dispatcher {
     pub(super) fn on_log(&mut self, message: FromLog) {
-        let may_change_members = may_expel(&message);
+        let may_change_members = self.host.may_change_view(&message);
         self.host.note_running(boottime());
         self.host.on_log(message);
         let done = self.readers.extract_if(.., |(read, _)| self.host.has_read(*read));

@@ -3,6 +3,7 @@
 //!
 //! A turn ends however much is waiting: see [`crate::pacing`].
 
+mod direct;
 mod events;
 mod inputs;
 mod log;
@@ -38,7 +39,8 @@ use crate::{
     poller::{Poller, Source},
     store::copies::Copies,
     workers::{
-        Workers, call_handler::CallHandler, calls::Calls, inherited_pins::Heirs, names::Names,
+        Workers, call_handler::CallHandler, calls::Calls, doors::Doors, inherited_pins::Heirs,
+        names::Names,
     },
 };
 
@@ -86,6 +88,8 @@ pub struct Dispatcher {
     has_inputs_left: bool,
     /// The workers with work that have yet to be served in this round.
     ready: VecDeque<WorkerId>,
+    /// The workers have been served in this turn, for what they have taken from datagrams.
+    knows_what_was_taken: bool,
     is_outnumbered: bool,
     start: start::Start,
     /// A node that is stopping leaves once it has given up its vote, or else then.
@@ -102,10 +106,11 @@ impl Dispatcher {
         transport: Arc<Transport>,
         log: Log,
         poller: Poller,
+        doors: Doors,
     ) -> io::Result<Self> {
         Ok(Self {
             links: Links::new(transport.clone(), poller.clone()),
-            workers: Workers::new(&config.settings, config.memory_bytes, poller)?,
+            workers: Workers::new(&config.settings, config.memory_bytes, poller, doors)?,
             calls: Calls::new(config.settings.expel_after),
             steering: Steering::new(transport.clone()),
             short_values: ShortValues::default(),
@@ -124,6 +129,7 @@ impl Dispatcher {
             ready: VecDeque::new(),
             questions: Questions::default(),
             scribes: Scribes::new(config),
+            knows_what_was_taken: false,
             is_outnumbered: false,
             start: start::Start::default(),
             leave_at: None,
@@ -185,6 +191,7 @@ impl Dispatcher {
 
     pub fn take_turn(&mut self, events: &Events, inputs: &mpsc::Receiver<Input>) {
         self.tick();
+        self.knows_what_was_taken = false;
         if self.upkeep.is_due(self.now) {
             self.step(Step::Steer);
         }
@@ -247,12 +254,16 @@ impl Dispatcher {
     }
 
     fn take_input(&mut self, input: Input) {
-        if matches!(&input, Input::Log(message) if log::may_expel(message)) {
-            // It may expel this node. Each ticket must by then be with its maker, or withdrawn.
-            self.serve_workers();
-            self.write_to_workers();
+        if !matches!(&input, Input::Log(message) if self.host.may_change_view(message)) {
+            return self.step(Step::Input(input));
         }
+        // It may expel a peer, and the report must then have every direct handoff to or from that. It may
+        // expel this node, and each ticket must by then be with its maker, or withdrawn.
+        self.workers.doors.shut();
+        self.serve_workers();
+        self.write_to_workers();
         self.step(Step::Input(input));
+        self.workers.doors.reopen(self.host.node());
     }
 
     /// When to let go of the handles of the workers that have gone, if any have.

@@ -117,6 +117,7 @@ impl Dispatcher {
             (Request::FetchParts(parts), _) => self.call_handler().on_parts(worker, parts)?,
             (Request::CancelShare(ticket), Some(node)) => node.cancel_share(worker, ticket),
             (Request::Pledge(put), Some(node)) => node.pledge(worker, put)?,
+            (Request::Direct(request), _) => self.on_direct(worker, request)?,
             (Request::Overslept, _) => self.workers.look_at_once(),
             (Request::Abandon(id), _) => self.call_handler().abandon((worker, id)),
         }

@@ -187,10 +187,23 @@ impl Host {
             self.bookkeeping.messages += 1;
             self.bookkeeping.bytes += length as u64;
         }
-        self.written_to.insert(to);
-        self.next_look.get_or_insert(self.now + LOOK_EVERY);
         if let (true, Some(node)) = (link.is_full(), &mut self.node) {
             node.set_link_full(to, true);
+        }
+        if !link.may_wait(&self.settings) {
+            link.release();
+            self.note_written(to);
+        }
+    }
+
+    fn note_written(&mut self, to: NodeId) {
+        self.written_to.insert(to);
+        self.next_look.get_or_insert(self.now + LOOK_EVERY);
+    }
+
+    pub(super) fn release_copies(&mut self, to: NodeId) {
+        if self.links.get_mut(&to).is_some_and(Link::release) {
+            self.note_written(to);
         }
     }
 
@@ -249,6 +262,7 @@ impl Host {
         // The last turn before a rest leaves no peer waiting.
         let due = if self.turns_left == 0 { self.links.keys().copied().collect() } else { peers };
         for peer in due {
+            self.release_copies(peer);
             if self.links.get(&peer).is_some_and(Link::owes_acknowledgement) {
                 self.acknowledge(peer);
             }

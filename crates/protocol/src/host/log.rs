@@ -69,6 +69,9 @@ impl Host {
 
     /// Says that this process is ending, so that its store is struck at once.
     pub fn leave(&mut self) {
+        Vec::from_iter(self.links.keys().copied())
+            .into_iter()
+            .for_each(|to| self.release_copies(to));
         self.membership.leave();
     }
 
@@ -88,6 +91,20 @@ impl Host {
         let until = self.membership.lease().until();
         self.membership.note_running(clock);
         self.note_lease(until);
+    }
+
+    /// Whether this may change the node's view, or end its membership. Entries about names can come by
+    /// the thousand, and do neither.
+    pub fn may_change_view(&self, input: &FromLog) -> bool {
+        let has_skipped = || {
+            (self.node.as_ref().zip(self.table.as_ref()))
+                .is_some_and(|(node, table)| node.view().number < table.view.number)
+        };
+        match input {
+            FromLog::Snapshot(_) => true,
+            FromLog::Entry(_, entry) => !matches!(**entry, Entry::Batches(_)) || has_skipped(),
+            FromLog::Upcoming(_) | FromLog::Read(_) | FromLog::Leader => false,
+        }
     }
 
     pub fn on_log(&mut self, input: FromLog) {

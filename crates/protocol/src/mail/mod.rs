@@ -6,6 +6,7 @@
 //! receiver and the link have room, or the receiver is gone. A receiver that follows a sender is told
 //! that it is exhausted only after the last of its parcels, and as soon as that is so.
 
+pub(crate) mod direct;
 pub(crate) mod pledges;
 
 use std::{
@@ -502,7 +503,7 @@ fn lacking(cx: &Context, parcel: &Parcel, is_here: impl Fn(ValueId) -> bool) -> 
 
 fn open(cx: &mut Context, sender: WorkerId, Parcel { receiver, handles, content, .. }: Parcel) {
     let call = match content {
-        Content::Body(body) => {
+        Content::Body(body) | Content::Copy { body, .. } => {
             return cx.emit(Event::Deliver {
                 receiver: cx.worker(receiver),
                 sender,
@@ -531,7 +532,7 @@ fn open(cx: &mut Context, sender: WorkerId, Parcel { receiver, handles, content,
 fn return_parcel(cx: &mut Context, from: NodeId, parcel: &Parcel) {
     let &Parcel { sender, receiver, .. } = parcel;
     let answer = match parcel.content {
-        Content::Body(_) => Message::Bounced { sender, receiver },
+        Content::Body(_) | Content::Copy { .. } => Message::Bounced { sender, receiver },
         Content::Probe(call) | Content::Ticket { call, .. } | Content::Cancel { call, .. } => {
             Message::Receipt { sender, call }
         }

@@ -5,6 +5,7 @@
 
 mod calls;
 mod description;
+mod direct;
 mod fused;
 mod inspect;
 mod published;
@@ -22,7 +23,7 @@ use crate::{
     context::{Context, Signal},
     holder::{HoldKind, Holdings},
     keeper::Keeper,
-    mail::{Mail, pledges::Pledges},
+    mail::{Mail, direct::Direct, pledges::Pledges},
     puts::Puts,
     replication::barrier::Gathering,
     replication::copies::Copies,
@@ -34,6 +35,7 @@ use crate::{
 pub struct Node {
     cx: Context,
     mail: Mail,
+    direct: Direct,
     pledges: Pledges,
     holdings: Holdings,
     gathering: Gathering,
@@ -61,6 +63,7 @@ impl Node {
         Self {
             cx: Context::new(me, Arc::new(View::empty(view.cluster, &settings)), settings),
             mail: Mail::default(),
+            direct: Direct::default(),
             pledges: Pledges::default(),
             holdings: Holdings::default(),
             gathering: Gathering::default(),
@@ -117,6 +120,7 @@ impl Node {
             }
         }
         self.mail.install(cx);
+        self.direct.install(cx);
         let view = cx.view().clone();
         self.give_up_routes(|to| view.has_expelled(to.node));
         let cx = &mut self.cx;
@@ -351,6 +355,7 @@ impl Node {
             Message::Owes { sender, receiver, owes } => {
                 self.mail.on_owes(cx, (receiver, there(sender)), owes)
             }
+            Message::Doors(news) => self.direct.on_news(cx, from, news),
             Message::Inquire { worker } => self.mail.on_inquiry(cx, from, worker),
             Message::AwaitEntry(index) => cx.emit(Event::AwaitsEntry { peer: from, index }),
             Message::Applied(index) => cx.emit(Event::HasApplied { peer: from, index }),
@@ -403,6 +408,9 @@ impl Node {
     }
 
     fn route_parcel(&mut self, from: NodeId, mut parcel: Parcel) {
+        if self.settle_copy(from, &parcel) {
+            return;
+        }
         let has_receiver = self.mail.has_worker(parcel.receiver);
         if parcel.long_body().is_some_and(|body| body.size > self.cx.settings().store_bytes) {
             self.strip(from, &mut parcel);

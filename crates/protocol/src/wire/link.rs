@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 
 use crate::{
-    Flaw, Message, Settings,
+    Content, Flaw, Message, Parcel, Settings,
     wire::{self, Frame},
 };
 
@@ -26,6 +26,9 @@ const ACKNOWLEDGE_BODY_BYTES: usize = BACKLOG_LIMIT / 4;
 
 /// After this many messages an acknowledgement goes without waiting for the window.
 const ACKNOWLEDGE_EVERY: u64 = 64;
+
+/// No more copies than this wait, so that no other message is long behind them.
+const MOST_WAITING: u64 = 256;
 
 /// How many messages may wait for this node to catch up with their view.
 const EARLY_LIMIT: usize = 4096;
@@ -68,6 +71,16 @@ pub(crate) struct Link {
     last_parcel: Place,
     /// The latest view that the peer is known to have.
     peers_view: u64,
+    waiting: Waiting,
+}
+
+/// The last frames, if they are copies of direct messages that are not to be written yet.
+#[derive(Clone, Copy, Debug, Default, Hash)]
+struct Waiting {
+    frames: u64,
+    bytes: usize,
+    /// Of the values in them, which can't be freed meanwhile.
+    value_bytes: u64,
 }
 
 /// A message's number on its link, and the view that the peer needs to handle it.
@@ -86,7 +99,14 @@ impl Link {
         if let Some(Message::Parcel(_)) = message {
             self.last_parcel = (self.sent, view);
         }
-        (self.received_told, self.body_bytes_untold) = (self.received, 0);
+        let lazy_bytes = match &message {
+            Some(Message::Parcel(Parcel {
+                handles,
+                content: Content::Copy { may_wait: true, .. },
+                ..
+            })) => Some(handles.iter().fold(0, |sum, handle| handle.size.saturating_add(sum))),
+            _ => None,
+        };
         let body_bytes = message.as_ref().map_or(0, body_bytes_of);
         self.body_bytes += body_bytes;
         let start = self.outgoing.len();
@@ -94,7 +114,26 @@ impl Link {
         wire::encode(&frame, &mut self.outgoing);
         let length = self.outgoing.len() - start;
         self.frames.push_back((self.sent, length, body_bytes));
+        if let Some(value_bytes) = lazy_bytes {
+            self.waiting.frames += 1;
+            self.waiting.bytes += length;
+            self.waiting.value_bytes = self.waiting.value_bytes.saturating_add(value_bytes);
+        } else {
+            (self.received_told, self.body_bytes_untold) = (self.received, 0);
+            self.release();
+        }
         length
+    }
+
+    /// Whether the last frame is a copy, and those that wait with it are few and small.
+    pub fn may_wait(&self, settings: &Settings) -> bool {
+        (1..MOST_WAITING).contains(&self.waiting.frames)
+            && self.waiting.value_bytes < settings.large_size.min(settings.store_bytes / 64)
+    }
+
+    /// Lets every frame be written. Returns whether any was waiting.
+    pub fn release(&mut self) -> bool {
+        std::mem::take(&mut self.waiting).frames > 0
     }
 
     pub fn receive(&mut self, frame: Frame, settings: &Settings) -> Result<(), LinkError> {
@@ -121,7 +160,7 @@ impl Link {
     }
 
     pub fn unwritten(&self) -> &[u8] {
-        &self.outgoing[self.written..]
+        &self.outgoing[self.written..self.outgoing.len() - self.waiting.bytes]
     }
 
     pub fn wrote(&mut self, length: usize, settings: &Settings) {
@@ -146,7 +185,7 @@ impl Link {
     }
 
     pub fn awaits_acknowledgement(&self) -> bool {
-        self.acknowledged < self.sent
+        self.acknowledged < self.sent - self.waiting.frames
     }
 
     /// How many messages the peer has acknowledged, if it has yet to acknowledge others.

@@ -17,6 +17,11 @@ impl Node {
         self.direct.allow(key);
     }
 
+    /// The view in which this node's workers may now send and take datagrams, if any.
+    pub fn direct_view(&self) -> Option<u64> {
+        Some(self.view().number)
+    }
+
     /// The worker takes datagrams at this port, or no longer does.
     pub fn set_door(&mut self, worker: WorkerId, port: Option<u16>) {
         if self.has_worker(worker) {

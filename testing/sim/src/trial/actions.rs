@@ -228,8 +228,13 @@ impl Trial {
         actor: Actor,
         call: impl FnOnce(&mut Node) -> Result<(), Misuse>,
     ) -> Verdict {
+        let outcome = self.cluster.call(actor.1, call);
+        self.check_was_taken(actor, outcome)
+    }
+
+    fn check_was_taken(&self, actor: Actor, outcome: Result<(), Misuse>) -> Verdict {
         // A flawed client does use handles that it lacks, and it is the oracle that should notice.
-        let is_proper = self.cluster.call(actor.1, call).is_ok() || self.client_flaw.is_some();
+        let is_proper = outcome.is_ok() || self.client_flaw.is_some();
         ensure!(is_proper, Cause, "{} made a proper call, and was refused", actor.0);
         Ok(())
     }
@@ -299,7 +304,8 @@ impl Trial {
     pub(super) fn drop(&mut self, actor @ (id, _): Actor, handle: Handle) -> Verdict {
         self.log(format_args!("{id} drops {handle:?}"));
         self.forget(id, handle);
-        self.call_without_judging(actor, |node| node.drop_handle(id, handle))?;
+        let outcome = self.cluster.drop_handle(actor.1, id, handle);
+        self.check_was_taken(actor, outcome)?;
         if !self.oracle.contents(handle.value).1.is_empty() {
             self.hold_nests(actor, Unpacking::default())?;
         }
@@ -344,7 +350,9 @@ impl Trial {
         self.log(format_args!("{id} sends {number} to {}: {handles:?}", to.0));
         self.report.handoffs += handles.len() as u64;
         self.oracle.note_sent(id, to, number, bundle);
-        self.call(actor, |node| node.send(id, to.0, handles, body))
+        let outcome = self.cluster.send(actor.1, (id, to.0), handles.into(), body);
+        self.check_was_taken(actor, outcome)?;
+        self.judge()
     }
 
     fn make_ticket(

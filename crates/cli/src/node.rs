@@ -123,7 +123,7 @@ pub struct Options {
     // takes more CPU. Turn it on if a site's rules forbid those ports, or its network loses many
     // datagrams. See journal/direct-delivery.md.
     /// Pass every message through the nodes, and none straight between workers over UDP.
-    #[arg(long, env = "MOORINGS_NO_DIRECT", value_parser = clap::builder::BoolishValueParser::new())]
+    #[arg(long)]
     no_direct: bool,
     /// How long a worker or a host may be silent. The same on every host.
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]

@@ -95,6 +95,12 @@ def test_a_handle_outlives_a_host_that_died_without_knowing_it_was_sent(start, c
     await_empty(b)
 
 
+def test_a_flush_is_content_with_a_receiver_that_took_the_message_and_left(cluster, a, b):
+    with sent_past(cluster.nodes[0], a, b, "stop"):
+        b.close()
+    a.flush(timeout=PATIENCE)
+
+
 ECHO = """
     import sys, moorings
     worker = moorings.connect(sys.argv[1], name="echo")

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use moorings_types::STRIPPED;
+use moorings_types::{COPY, STRIPPED};
 use serde::{Deserialize, Serialize};
 
 use crate::{Result, error::refused, packing::Layout};
@@ -74,7 +74,7 @@ impl<'a> Envelope<'a, Tag> {
     #[inline]
     pub fn read(body: &'a [u8]) -> Option<(Self, &'a [u8])> {
         let (&flags, mut rest) =
-            body.split_first().filter(|(f, _)| *f & !STRIPPED < 2 * NUMBERED)?;
+            body.split_first().filter(|(f, _)| *f & !(COPY | STRIPPED) < 2 * NUMBERED)?;
         let layout = Layout { has_carried: flags & CARRIED != 0, has_nests: flags & NESTS != 0 };
         let number = if flags & NUMBERED != 0 { Some(take(&mut rest)?) } else { None };
         let tag = if flags & TAGGED != 0 { Some(take(&mut rest)?) } else { None };

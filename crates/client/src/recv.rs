@@ -3,7 +3,7 @@
 use std::{iter::from_fn, mem::take, ops::Deref, sync::Arc};
 
 use moorings_ipc::{Call, Delivery, Direct, Outcome, Request};
-use moorings_types::{STRIPPED, WorkerId};
+use moorings_types::{COPY, STRIPPED, WorkerId};
 use smallvec::SmallVec;
 
 use crate::{
@@ -191,12 +191,15 @@ impl Worker {
                 session.drop_all(&handles);
                 return Err(nonsense("a message"));
             };
-            if let Some(number) = number.filter(|number| !inbox.numbers.note(sender, *number)) {
-                session.request(|outbox| {
-                    outbox.push(&Request::Direct(Direct::Repeated { sender, number }), false)?;
-                    handles.iter().try_for_each(|handle| outbox.let_go(*handle))
-                })?;
-                continue;
+            if let Some(number) = number {
+                if !inbox.numbers.note(sender, number) {
+                    session
+                        .request(|outbox| handles.iter().try_for_each(|it| outbox.let_go(*it)))?;
+                    continue;
+                }
+                if body[0] & COPY != 0 {
+                    session.tell(&Request::Direct(Direct::Read { sender, number }), false);
+                }
             }
             if let Some((name, claim)) = name {
                 session.notices().peers.note_holder(name, sender, Rank::Claimed(claim));

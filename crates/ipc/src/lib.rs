@@ -232,8 +232,8 @@ pub enum Direct<'a> {
     Took { sender: WorkerId, number: u64, handles: Handles },
     /// Otherwise this asks. It is answered like a call, and fails if that did not count.
     DidItCount { sender: WorkerId, number: u64, call: CallId },
-    /// The worker has been delivered a message that it had taken.
-    Repeated { sender: WorkerId, number: u64 },
+    /// The worker has read a [copy](moorings_types::COPY), and so will never take its datagram.
+    Read { sender: WorkerId, number: u64 },
     /// The port at which the worker takes datagrams, if it does.
     Door(Option<u16>),
     /// A datagram to or from this node, or any, has failed.

@@ -19,8 +19,8 @@ use rustix::mm::ProtFlags;
 use crate::mapping::{Shareable, Shared};
 
 /// Of two hosts whose numbers share a row, the second is left out. Of two such workers, the first is.
-const HOSTS: usize = if cfg!(test) { 1 } else { 1024 };
-const WORKERS: usize = if cfg!(test) { 1 } else { 256 };
+const HOSTS: usize = if cfg!(test) { 2 } else { 1024 };
+const WORKERS: usize = if cfg!(test) { 2 } else { 256 };
 
 #[cfg_attr(test, derive(Default))]
 #[repr(C, align(64))]

@@ -12,7 +12,7 @@ mod slab;
 mod table;
 mod unsaved;
 
-pub use body::{Body, Handles, STRIPPED};
+pub use body::{Body, COPY, Handles, STRIPPED};
 pub use encoding::append;
 pub use ids::*;
 pub use room::{Budget, Room};

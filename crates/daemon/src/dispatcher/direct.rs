@@ -29,7 +29,7 @@ impl Dispatcher {
                 };
                 self.workers.notify(worker, &Notice::Done(call, answer));
             }
-            Direct::Repeated { sender, number } => node.note_repeat(worker, (sender, number)),
+            Direct::Read { sender, number } => node.read_copy(worker, (sender, number)),
             Direct::Door(port) => node.set_door(worker, port),
             Direct::Hurry(peer) => node.hurry_copies(peer),
         }

@@ -4,8 +4,9 @@
 //! takes the way through both nodes, but need not hurry. So every rule about parcels holds as it did, and
 //! all that is new is that a receiver may have the message before its node does.
 //!
-//! Invariant: a message is noted as taken from when its receiver says so until its copy arrives, the
-//! receiver finds that copy in its mailbox, or either end has gone. A copy that is noted is not delivered.
+//! The receiver's node hears of each such message twice, in either order: the copy arrives, and the receiver
+//! says that it has taken the datagram or read the copy. Invariant: the message is noted in between, unless
+//! the second can no longer come. A copy that comes second is neither delivered nor bounced.
 
 use std::{collections::BTreeMap, fmt, mem::replace, time::Duration};
 
@@ -39,7 +40,14 @@ pub enum DoorNews {
 }
 
 /// A sender, a receiver here, and the message's number between those two.
-pub(crate) type Taken = (WorkerId, u32, u64);
+pub(crate) type Letter = (WorkerId, u32, u64);
+
+/// What has come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Word {
+    Copy,
+    Taken,
+}
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Direct {
@@ -47,7 +55,7 @@ pub(crate) struct Direct {
     key: Option<DoorKey>,
     doors: BTreeMap<u32, u16>,
     peers: Table<NodeId, Peer>,
-    taken: Table<Taken, ()>,
+    unmatched: Table<Letter, Word>,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -69,19 +77,19 @@ impl Direct {
         let gone = self.peers.keys_where(|peer, _| !cx.is_member(peer));
         if !gone.is_empty() {
             gone.iter().for_each(|peer| _ = self.peers.remove(peer));
-            self.forget_taken(|(sender, ..)| !cx.is_member(sender.node));
+            self.forget(|(sender, ..), _| !cx.is_member(sender.node));
         }
     }
 
     /// Its going tells the peers that its door is shut.
     pub fn remove_worker(&mut self, worker: u32) {
         self.doors.remove(&worker);
-        self.forget_taken(|(_, receiver, _)| receiver == worker);
+        self.forget(|(_, receiver, _), first| receiver == worker && *first == Word::Copy);
     }
 
-    fn forget_taken(&mut self, is_over: impl Fn(Taken) -> bool) {
-        for taken in self.taken.keys_where(|taken, ()| is_over(taken)) {
-            self.taken.remove(&taken);
+    fn forget(&mut self, is_over: impl Fn(Letter, &Word) -> bool) {
+        for letter in self.unmatched.keys_where(is_over) {
+            self.unmatched.remove(&letter);
         }
     }
 
@@ -149,16 +157,22 @@ impl Direct {
         self.peers.get(&peer).is_none_or(|peer| cx.now() < peer.hurried_until)
     }
 
-    pub fn note_taken(&mut self, cx: &mut Context, taken @ (sender, ..): Taken) {
-        self.taken.insert(taken, ());
+    pub fn note_taken(&mut self, cx: &mut Context, letter @ (sender, ..): Letter) {
+        if self.unmatched.insert(letter, Word::Taken).is_some() {
+            self.strike_off(letter);
+        }
         if self.peers.entry(sender.node).or_default().heard_at.replace(cx.now()).is_none() {
             cx.tell(sender.node, Message::Doors(DoorNews::Heard(true)));
         }
     }
 
     /// Returns whether it was noted.
-    pub fn strike_off(&mut self, taken: Taken) -> bool {
-        self.taken.remove(&taken).is_some()
+    pub fn strike_off(&mut self, letter: Letter) -> bool {
+        self.unmatched.remove(&letter).is_some()
+    }
+
+    pub fn note_copy(&mut self, letter: Letter) {
+        self.unmatched.insert(letter, Word::Copy);
     }
 
     /// A copy has waited for a datagram that nobody took. Its receiver may merely be busy.
@@ -171,6 +185,6 @@ impl Direct {
 
     /// Entries in the one table that has more than one for each worker or member.
     pub fn len(&self) -> usize {
-        self.taken.len()
+        self.unmatched.len()
     }
 }

@@ -71,8 +71,9 @@ impl Node {
         Ok(true)
     }
 
-    /// The copy of a message that it took was in its mailbox already. It drops that one's handles itself.
-    pub fn note_repeat(&mut self, receiver: WorkerId, (sender, number): (WorkerId, u64)) {
+    /// The receiver has read a [copy](crate::COPY) whose datagram it had not taken. If it had, it only drops
+    /// the copy's handles.
+    pub fn read_copy(&mut self, receiver: WorkerId, (sender, number): (WorkerId, u64)) {
         self.direct.strike_off((sender, receiver.index, number));
     }
 
@@ -82,13 +83,17 @@ impl Node {
     }
 
     /// Returns whether the parcel's receiver has it already. It is then only covered (listing rule 3).
-    pub(super) fn settle_copy(&mut self, from: NodeId, parcel: &Parcel) -> bool {
-        let Content::Copy { number, may_wait, .. } = parcel.content else {
+    pub(super) fn settle_copy(&mut self, from: NodeId, parcel: &mut Parcel) -> bool {
+        let Content::Copy { ref mut body, number, may_wait } = parcel.content else {
             self.direct.count_parcel(&mut self.cx, from);
             return false;
         };
-        let sender = WorkerId { node: from, index: parcel.sender };
-        if !self.direct.strike_off((sender, parcel.receiver, number)) {
+        let letter = (WorkerId { node: from, index: parcel.sender }, parcel.receiver, number);
+        if !self.direct.strike_off(letter) {
+            if self.mail.has_worker(parcel.receiver) {
+                self.direct.note_copy(letter);
+                body.mark_as_copy();
+            }
             if may_wait {
                 self.direct.note_miss(&mut self.cx, from);
             }

@@ -408,7 +408,7 @@ impl Node {
     }
 
     fn route_parcel(&mut self, from: NodeId, mut parcel: Parcel) {
-        if self.settle_copy(from, &parcel) {
+        if self.settle_copy(from, &mut parcel) {
             return;
         }
         let has_receiver = self.mail.has_worker(parcel.receiver);

@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use moorings_protocol::{DoorNews, Event, Handle, Handles, Misuse, Node, NodeId, WorkerId};
+use moorings_protocol::{COPY, DoorNews, Event, Handle, Handles, Misuse, Node, NodeId, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Cluster, Input, Notice};
@@ -33,9 +33,10 @@ pub(super) struct Datagram {
     body: Vec<u8>,
 }
 
-/// It follows the oracle's own number.
-fn number_in(body: &[u8]) -> Option<u64> {
-    Some(u64::from_le_bytes(*body.get(8..)?.first_chunk()?))
+/// A body has a byte for the node's flags and its number, before the oracle's own. A fused one has neither.
+fn split(body: &[u8]) -> Option<(u64, &[u8])> {
+    let (number, rest) = body.get(1..)?.split_first_chunk()?;
+    Some((u64::from_le_bytes(*number), rest))
 }
 
 impl Doors {
@@ -70,7 +71,7 @@ impl Cluster {
             return self.call(machine, |node| node.send(from, to, handles, body));
         }
         let number = self.next_number(machine, pair);
-        body.splice(8..8, number.to_le_bytes());
+        body.splice(..0, [0].into_iter().chain(number.to_le_bytes()));
         let is_fit = body.len() < 1000 && !handles.iter().any(|handle| handle.is_body);
         let view = self.node(machine).and_then(Node::direct_view);
         let doors = &self.process(machine).doors;
@@ -131,7 +132,7 @@ impl Cluster {
         let is_in_view = self.node(machine).and_then(Node::direct_view) == Some(view);
         let process = self.process(machine);
         let is_awake = process.hearts.get(&receiver).is_some_and(|it| it.stopped_until <= now);
-        let number = number_in(&body).expect("a datagram has one");
+        let (number, body) = split(&body).expect("a datagram has a number");
         let next = process.doors.received.get(&pair).unwrap_or(&0) + 1;
         if !is_serving
             || !is_awake
@@ -154,18 +155,26 @@ impl Cluster {
     }
 
     /// Whether this delivers what its receiver has taken already. It then lets go of that.
-    pub(super) fn is_repeat(&mut self, machine: usize, event: &Event) -> bool {
-        let &Event::Deliver { receiver, sender, ref handles, ref body } = event else {
+    /// Otherwise the body is left as the oracle knows it.
+    pub(super) fn is_repeat(&mut self, machine: usize, event: &mut Event) -> bool {
+        let &mut Event::Deliver { receiver, sender, ref handles, ref mut body } = event else {
             return false;
         };
-        let Some(number) = number_in(body).filter(|_| self.is_direct) else { return false };
+        let Some((number, rest)) = split(body).filter(|_| self.is_direct) else { return false };
+        let is_copy = body[0] & COPY != 0;
+        *body = rest.into();
         let last = self.process(machine).doors.received.entry((sender, receiver)).or_default();
         if std::mem::replace(last, number.max(*last)) < number {
+            if is_copy {
+                self.write_lazily(machine, move |node| {
+                    node.read_copy(receiver, (sender, number));
+                    Ok(())
+                });
+            }
             return false;
         }
         let handles = handles.clone();
         self.write_lazily(machine, move |node| {
-            node.note_repeat(receiver, (sender, number));
             handles.iter().try_for_each(|handle| node.drop_handle(receiver, *handle))
         });
         true

@@ -578,7 +578,10 @@ impl Cluster {
         }
     }
 
-    fn on_node_event(&mut self, machine: usize, event: Event) {
+    fn on_node_event(&mut self, machine: usize, mut event: Event) {
+        if self.is_repeat(machine, &mut event) {
+            return;
+        }
         match event {
             Event::Adopt { worker, call, value } => self.adopt(machine, worker, call, value),
             Event::Pull { value, size, sources, purpose } if self.has_admission => {
@@ -620,7 +623,6 @@ impl Cluster {
             }
             Event::Gone(_) => {}
             Event::Doors(peer, news) => self.process(machine).doors.note(peer, news),
-            event if self.is_repeat(machine, &event) => {}
             event => self.notices.push_back(Notice::ForWorker(event, None)),
         }
     }

@@ -281,6 +281,7 @@ impl Trial {
         let (id, number) = (actor.0, self.next_serial());
         self.log(format_args!("{id} sends {number} to {}: that put", to.0));
         self.oracle.note_fused((id, call), to, number);
+        self.cluster.next_number(actor.1, (id, to.0));
         let pledge = Handle { value: ValueId::pledge(call), size, is_body: false };
         self.call(actor, |node| {
             node.pledge(id, call)?;

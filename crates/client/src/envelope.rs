@@ -4,7 +4,6 @@
 
 use std::sync::Arc;
 
-use moorings_types::{COPY, STRIPPED};
 use serde::{Deserialize, Serialize};
 
 use crate::{Result, error::refused, packing::Layout};
@@ -15,6 +14,7 @@ const TAGGED: u8 = 4;
 const NAMED: u8 = 8;
 const CARRIED: u8 = 16;
 const NUMBERED: u8 = 32;
+// The last two bits are the node's.
 
 /// Marks a message, so that its receiver can pick it out. A number never equals a text.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -73,8 +73,7 @@ impl<'a> Envelope<'a, Tag> {
     /// Also gives what follows.
     #[inline]
     pub fn read(body: &'a [u8]) -> Option<(Self, &'a [u8])> {
-        let (&flags, mut rest) =
-            body.split_first().filter(|(f, _)| *f & !(COPY | STRIPPED) < 2 * NUMBERED)?;
+        let (&flags, mut rest) = body.split_first()?;
         let layout = Layout { has_carried: flags & CARRIED != 0, has_nests: flags & NESTS != 0 };
         let number = if flags & NUMBERED != 0 { Some(take(&mut rest)?) } else { None };
         let tag = if flags & TAGGED != 0 { Some(take(&mut rest)?) } else { None };

@@ -156,7 +156,7 @@ impl Worker {
                 None
             } else {
                 datagrams_left -= 1;
-                match inbox.arrivals.take(&inbox.numbers, session) {
+                match inbox.arrivals.take(&inbox.numbers, &inbox.inlet, session) {
                     Taking::Taken(it) => {
                         taken = it.body;
                         Some(Delivery::Message {

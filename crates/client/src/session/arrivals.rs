@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use moorings_ipc::{Direct, Request};
+use moorings_shm::Inlet;
 use moorings_types::{CallId, Handles, NodeId, WorkerId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -78,7 +79,7 @@ impl Arrivals {
         self.unsure.is_some()
     }
 
-    pub fn take(&mut self, numbers: &Numbers, session: &Session) -> Taking {
+    pub fn take(&mut self, numbers: &Numbers, ring: &Inlet, session: &Session) -> Taking {
         if let Some((call, _)) = &self.unsure {
             let Some(answer) = session.notices().answers.remove(call) else {
                 return Taking::Unsure;
@@ -93,6 +94,11 @@ impl Arrivals {
             let next = numbers.last(sender) + 1;
             if number < next {
                 continue;
+            }
+            // What is there may have been flushed before this was sent.
+            if ring.has_more() {
+                self.fresh.push_front(arrival);
+                break;
             }
             if number == next && tell_node(&arrival, numbers, session) {
                 if session.directory.number() == Some(view) {

@@ -213,7 +213,7 @@ def test_a_network_that_loses_datagrams_or_passes_none_loses_no_message(tmp_path
         shell("""
             nft add table inet lossy
             nft add chain inet lossy in '{ type filter hook input priority 0; }'
-            nft add rule inet lossy in 'udp checksum & 7 == 0 drop'
+            nft add rule inet lossy in 'meta l4proto udp @th,200,8 < 32 drop'  # One in eight.
         """)
         mix([a], b, 500)
         shell("nft add rule inet lossy in 'meta l4proto udp drop'")

@@ -211,6 +211,9 @@ impl Dispatcher {
         self.write_to_workers();
         self.serve_some_workers();
         if self.upkeep.is_due(self.now) || !self.questions.is_empty() {
+            // Upkeep touches much that is not in the cache, and nobody should wait for that.
+            self.write_to_workers();
+            self.step(Step::WriteLinks);
             self.end_turn_with_upkeep();
             let view = self.view.as_ref().map_or(0, |view| view.number);
             self.upkeep.note_done(self.now, self.next_timer(), view);

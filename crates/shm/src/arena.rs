@@ -73,6 +73,7 @@ use crate::{
     arena_lock::ArenaLock,
     descriptors::Opened,
     janitor::Leftovers,
+    keyed::Keyed,
     mapping::{Mapping, READ_WRITE},
     stripes, uncached,
 };
@@ -86,11 +87,15 @@ const BYTES_MOVED_AT_ONCE: usize = 2 << 20;
 /// A shorter write costs as little through a mapping of its own.
 const LEAST_BYTES_TO_OPEN: usize = 64 << 10;
 
-/// The whole arena, mapped once and read-only, so that a stray write can't reach any value. Only the
-/// pages that are being copied into are writable, and only during the copy.
+/// Nearly all values lie in the first of so many parts of the arena, and a process may map many arenas.
+const PARTS_FOR_ONE_KEYED: usize = 8;
+
+/// The whole arena, mapped read-only, so that a stray write can't reach any value. A copy goes through a
+/// second mapping that only the copying thread can touch, or else its own pages are writable while it lasts.
 pub struct Arena {
     file: Opened,
     mapping: Mapping,
+    keyed: Option<Keyed>,
     /// Without one, `file` is the node's own opening, whose lock then outlives the node.
     lock: Option<Arc<ArenaLock>>,
 }
@@ -112,7 +117,9 @@ impl Arena {
         let len = rustix::fs::fstat(file.fd()?)?.st_size as usize;
         let mapping = Mapping::shared(file.fd()?, 0, len, ProtFlags::READ)?;
         mapping.leave_out_of_core_dumps();
-        Ok(Self { file, mapping, lock })
+        let keyed_len = (len / PARTS_FOR_ONE_KEYED).next_multiple_of(page_bytes());
+        let keyed = Keyed::new(file.fd()?, keyed_len);
+        Ok(Self { file, mapping, keyed, lock })
     }
 
     /// If the node is dead, frees all that neither these stretches nor another process's cover.
@@ -332,6 +339,9 @@ impl<'a> Piece<'a> {
         let lead = offset % page_bytes();
         if len == 0 {
             return write_through(&arena.mapping, 0);
+        }
+        if let Some(keyed) = arena.keyed.as_ref().filter(|keyed| offset + len <= keyed.len()) {
+            return keyed.with_key(|mapping| write_through(mapping, offset));
         }
         if lead == 0 && len >= LEAST_BYTES_TO_OPEN {
             // SAFETY: pieces don't overlap, so no two that start on a page can share one.

@@ -16,6 +16,7 @@ pub mod fork;
 #[cfg(test)]
 mod interleavings;
 pub mod janitor;
+mod keyed;
 mod mapping;
 mod marks;
 mod pin_table;

@@ -77,6 +77,11 @@ pub fn boottime() -> Duration {
     Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
 }
 
+/// Of this thread.
+fn cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
 /// The kernel fixes this inode number.
 const HOSTS_TIME_NAMESPACE: u64 = 0xEFFF_FFFA;
 

@@ -23,7 +23,7 @@ use rustix::{
     mm::{self, Advice, MapFlags, MprotectFlags, ProtFlags},
 };
 
-use crate::boottime;
+use crate::{boottime, cpu_time};
 
 pub(crate) const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 
@@ -35,8 +35,10 @@ pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 const MADV_COLLAPSE: libc::c_int = 25;
 
 /// Where memory is fragmented the kernel makes a huge page by moving other programs' pages, which
-/// costs far more than it saves. So after a slow one, small pages do for a thousand times as long.
+/// costs far more than it saves. So once they have taken too much CPU beyond this for each, small pages do
+/// for a thousand times as long. A single slow one says nothing, and nor does the clock on a busy host.
 const SLOWEST_HUGE_PAGE: Duration = Duration::from_millis(4);
+const MOST_EXCESS: Duration = Duration::from_millis(30);
 const PAUSE_PER_TIME_TAKEN: u32 = 1000;
 
 pub(crate) struct Mapping {
@@ -151,6 +153,7 @@ impl Mapping {
 
     fn try_huge_page(&self, offset: usize) {
         static PAUSED_UNTIL_S: AtomicU64 = AtomicU64::new(0);
+        static EXCESS_US: AtomicU64 = AtomicU64::new(0);
         let began = boottime();
         // Warm pages are quicker as they are: even for one that is huge already, the kernel would
         // stop every core.
@@ -158,8 +161,12 @@ impl Mapping {
             return;
         }
         let took = self.make_huge_page(offset);
-        if took > SLOWEST_HUGE_PAGE {
-            PAUSED_UNTIL_S.store((began + took * PAUSE_PER_TIME_TAKEN).as_secs(), Relaxed);
+        let excess = Duration::from_micros(EXCESS_US.swap(0, Relaxed));
+        let excess = (excess + took).saturating_sub(SLOWEST_HUGE_PAGE);
+        if excess > MOST_EXCESS {
+            PAUSED_UNTIL_S.store((began + excess * PAUSE_PER_TIME_TAKEN).as_secs(), Relaxed);
+        } else {
+            EXCESS_US.fetch_add(excess.as_micros() as u64, Relaxed);
         }
     }
 
@@ -172,16 +179,16 @@ impl Mapping {
         found & 1 == 1
     }
 
-    /// Only a hint. Says how long the kernel took over it.
+    /// Only a hint. Says how much CPU the kernel took for it.
     pub fn make_huge_page(&self, offset: usize) -> Duration {
         assert!(offset + HUGE_PAGE_BYTES <= self.len);
         let address = self.start.addr() + offset;
         // The kernel will only collapse a stretch that has a page already.
         let _ = self.bring_in(address..address + 1);
-        let began = boottime();
+        let before = cpu_time();
         // SAFETY: the range is ours, and this advice changes no contents.
         unsafe { libc::madvise(self.start.with_addr(address), HUGE_PAGE_BYTES, MADV_COLLAPSE) };
-        boottime() - began
+        cpu_time() - before
     }
 
     /// Makes the pages of these bytes writable for a while, in a mapping that is read-only. They stay

@@ -12,12 +12,11 @@ use rustix::{
     fs::{self, FallocateFlags, MemfdFlags, SealFlags, SeekFrom},
     mm::{self, Advice},
     process::{Resource, getrlimit},
-    time::{ClockId, clock_gettime},
 };
 
 use crate::{
     arena_lock::lock_all,
-    boottime,
+    boottime, cpu_time,
     mapping::{HUGE_PAGE_BYTES, Mapping, READ_WRITE},
 };
 
@@ -39,8 +38,6 @@ pub(super) struct Allowance {
 
 impl Allowance {
     fn spend_on(&mut self, work: impl FnOnce()) {
-        let cpu_time =
-            || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
         let (now, before) = (boottime(), cpu_time());
         if self.spent_until <= now + LONGEST_SAVING {
             work();

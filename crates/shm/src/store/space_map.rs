@@ -154,7 +154,7 @@ impl SpaceMap {
         let aligned = start.next_multiple_of(HUGE_PAGE_BYTES);
         let fits =
             || aligned <= last_start && self.free.overlap(&(aligned..aligned + bytes)) == bytes;
-        Some(if bytes > 8 * HUGE_PAGE_BYTES && fits() { aligned } else { start })
+        Some(if bytes > 2 * HUGE_PAGE_BYTES && fits() { aligned } else { start })
     }
 
     /// Above all that is used or warm, if the ceiling allows.

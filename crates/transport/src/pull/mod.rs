@@ -313,7 +313,7 @@ impl Race {
             let is_due = self.order.lane == Lane::Short || self.incoming.is_some();
             if let Some(prefaulter) = prefaulter.take_if(|_| is_due) {
                 let start = into.finished().range().start as u64;
-                prefaulting = Some(Prefaulting::start(prefaulter, start..start + self.len));
+                prefaulting = Prefaulting::start(prefaulter, start..start + self.len);
             }
             tokio::select! {
                 // Timers come last: after a pause of our own, what has arrived counts first.
@@ -324,7 +324,13 @@ impl Race {
                 },
                 read = read(&mut self.incoming, &mut into) => match read {
                     Ok(true) => break,
-                    Ok(false) => self.on_progress(into.finished()).await,
+                    Ok(false) => {
+                        let so_far = into.finished().range();
+                        if let Some(helper) = prefaulting.as_mut().filter(|_| so_far.len() > self.checked) {
+                            helper.stay_behind(so_far.end as u64).await;
+                        }
+                        self.on_progress(into.finished()).await;
+                    }
                     Err(error) => self.on_broken_reply(&error),
                 },
                 Some((source, outcome)) = self.replies.next() => self.on_reply(source, outcome),

@@ -179,6 +179,12 @@ impl Handle {
     }
 
     fn start_fetch(&self, slab: Option<&Slab>) -> Result<Started<'_>> {
+        if slab.is_none()
+            && let Some(listed) = self.session().request(|_| self.listed())?
+            && let Some(answered) = self.session().fetch_from_shelf(listed.value)
+        {
+            return Ok(Started::Asked(answered));
+        }
         let call = |handle| Call::Fetch { handle, slab: slab.cloned() };
         if let Some(call) = self.session().start_if(|| Ok(self.listed()?.map(call)))? {
             return Ok(Started::Asked(call));

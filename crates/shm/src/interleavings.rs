@@ -6,8 +6,8 @@ use std::{os::fd::AsFd, sync::Arc, time::Duration};
 use loom::sync::Notify;
 
 use crate::{
-    Bellpull, BlobMut, Doorbell, NodeSession, Room, Signal, Store, Wake, WorkerEnds, WorkerSession,
-    page_bytes, ring::Ring, sync::thread,
+    Bellpull, BlobMut, Doorbell, NodeSession, Room, Shelf, Signal, Store, Wake, WorkerEnds,
+    WorkerSession, page_bytes, ring::Ring, sync::thread,
 };
 
 const ANY_NUMBER: usize = u8::MAX as usize;
@@ -124,6 +124,26 @@ fn a_node_that_has_filled_a_ring_sees_new_room_or_is_rung() {
         doorbell.arm(Wake::Urgent);
         let has_seen = node.has_work(Wake::Urgent);
         assert!(worker.join().unwrap() == Ok(0) || has_seen || has_rung(&doorbell));
+    });
+}
+
+#[test]
+fn a_shelved_pin_goes_whole_to_the_worker_or_back_to_the_node() {
+    explore(3, || {
+        let (shelf, pin) = (Arc::new(Shelf::default()), |id| (id, [id; 3]));
+        shelf.lay(2, pin(1));
+        let workers = shelf.clone();
+        let worker = thread::spawn(move || workers.take(2));
+        // Another key has its place for a while, and then the first comes again.
+        let is_first_back = shelf.take_back(2, 1);
+        shelf.lay(4, pin(2));
+        assert!(shelf.take_back(4, 2));
+        shelf.lay(2, pin(3));
+        let mut all = Vec::from_iter(worker.join().unwrap());
+        all.extend(is_first_back.then_some(pin(1)));
+        all.extend(shelf.take_back(2, 3).then_some(pin(3)));
+        all.sort();
+        assert_eq!(all, [pin(1), pin(3)]);
     });
 }
 

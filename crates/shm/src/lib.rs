@@ -24,6 +24,7 @@ mod pins;
 mod private;
 mod ring;
 mod session;
+mod shelf;
 pub mod socket;
 pub mod store;
 pub mod stripes;
@@ -48,6 +49,7 @@ pub use private::Private;
 pub use ring::{Corrupt, RING_BYTES, Signal};
 use rustix::time::{ClockId, clock_gettime};
 pub use session::{Inlet, NodeSession, Outlet, Sleeper, WorkerEnds, WorkerSession};
+pub use shelf::Shelf;
 pub use store::{Blob, BlobMut, Fence, Room, Store, Usage};
 
 /// About what a node takes to move a megabyte.

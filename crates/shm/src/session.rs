@@ -1,4 +1,4 @@
-//! The memory that one worker shares with its node: three rings, a heartbeat and two leases.
+//! The memory that one worker shares with its node: three rings, a heartbeat, two leases and a shelf.
 
 use std::{
     io,
@@ -13,7 +13,7 @@ use std::{
 };
 
 use crate::{
-    Bellpull, Corrupt, RING_BYTES, Signal, Wake, boottime, boottime_offset_ns,
+    Bellpull, Corrupt, RING_BYTES, Shelf, Signal, Wake, boottime, boottime_offset_ns,
     door::{self, Door},
     mapping::{READ_WRITE, Shareable, Shared},
     pins::PinsTaken,
@@ -58,6 +58,7 @@ struct Layout {
     standing: Standing,
     requests: Ring,
     to_worker: [Ring; 2],
+    shelf: Shelf,
     pins_taken: PinsTaken,
 }
 
@@ -281,6 +282,11 @@ impl NodeSession {
         self.wake_worker();
     }
 
+    #[inline]
+    pub fn shelf(&self) -> &Shelf {
+        &self.shared.shelf
+    }
+
     /// If this is read after [`expel`](Self::expel), the worker will never take a later pin there.
     pub fn last_taken_in_slot_of(&self, pin: u64) -> u64 {
         self.shared.pins_taken.last_in_slot_of(pin)
@@ -374,6 +380,10 @@ impl WorkerSession {
 
     pub fn is_expelled(&self) -> bool {
         self.shared.standing.expelled.load(Acquire) != 0
+    }
+
+    pub fn shelf(&self) -> &Shelf {
+        &self.shared.shelf
     }
 
     /// Whether the pin may be used. Each side writes before it reads, so either the node sees that

@@ -63,6 +63,11 @@ impl ValueId {
     }
 
     #[inline]
+    pub fn to_bits(self) -> u64 {
+        self.0
+    }
+
+    #[inline]
     pub fn serial(self) -> u64 {
         self.0 & ((1 << Self::SERIAL_BITS) - 1)
     }

@@ -2,8 +2,8 @@
 
 use std::{mem, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use moorings_ipc::{Call, Outcome, Request};
-use moorings_types::{self as protocol, CallId, Ticket};
+use moorings_ipc::{Call, Outcome, Pin, Request};
+use moorings_types::{self as protocol, CallId, Ticket, ValueId};
 
 use super::{End, Session, Step, spin::spin_until};
 use crate::{Error, ErrorKind, Result, Wait, wait::GRACE};
@@ -68,6 +68,14 @@ impl Session {
             call()?.map(|call| outbox.push(&Request::Call(id, call), true)).transpose()
         })?;
         Ok(sent.map(|()| Pending { session: self, id, undo: Undo::Nothing, state: State::Open }))
+    }
+
+    /// A fetch that is answered already, if the node has laid out a pin for this value.
+    pub fn fetch_from_shelf(&self, value: ValueId) -> Option<Pending<'_>> {
+        let (pin, [row, offset, len]) = self.shared.shelf().take(value.to_bits())?;
+        let (id, pin) = (self.new_call_id(), Pin { id: pin, row, offset, len });
+        self.notices().answers.insert(id, Ok(Outcome::Pinned(pin)));
+        Some(Pending { session: self, id, undo: Undo::Nothing, state: State::Open })
     }
 
     /// Makes a call after which the node begins a second, under `id`.

@@ -59,6 +59,7 @@ impl Dispatcher {
         match event {
             Event::Send { .. } => unreachable!("the host puts messages on its links"),
             Event::Deliver { receiver, sender, handles, body } => {
+                self.shelve(receiver, &handles);
                 self.workers.deliver(receiver, &Delivery::Message { sender, handles, body: &body });
             }
             Event::Exhausted { receiver, sender } => {
@@ -99,7 +100,10 @@ impl Dispatcher {
             Event::Pull { value, size, sources, purpose } => {
                 self.copies.want(value, size, sources, purpose, &mut self.host);
             }
-            Event::Discard(value) => self.copies.discard(value),
+            Event::Discard(value) => {
+                self.workers.unshelve(value);
+                self.copies.discard(value);
+            }
             Event::Withhold(value) => self.copies.withhold(value),
             Event::Serve(value) => self.copies.serve(value),
             Event::Trial(peer) => self.transport.try_receiver(peer),
@@ -118,6 +122,21 @@ impl Dispatcher {
                 self.on_gone(worker);
             }
             Event::Doors(peer, news) => self.on_door_news(peer, news),
+        }
+    }
+
+    /// Saves a worker that is about to get these handles from asking for the bytes that are here.
+    #[inline]
+    fn shelve(&mut self, receiver: WorkerId, handles: &[Handle]) {
+        for &handle in handles.iter().filter(|handle| !handle.is_body) {
+            if !self.workers.take_wish(receiver) {
+                return;
+            }
+            if self.host.node().is_some_and(|node| node.can_fetch_alone(handle))
+                && let Some(blob) = self.copies.use_blob(handle.value)
+            {
+                self.workers.shelve(receiver, handle.value, blob);
+            }
         }
     }
 

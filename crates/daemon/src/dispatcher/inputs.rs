@@ -181,6 +181,7 @@ impl Dispatcher {
     }
 
     fn answer(&mut self, question: &Question) -> Option<Vec<u8>> {
+        self.workers.clear_shelves();
         let Self { host, workers, copies, transport, scribes, now, .. } = self;
         survey::answer(question, host, workers, copies, transport, scribes, *now)
     }

@@ -337,6 +337,9 @@ impl Dispatcher {
     /// Makes the room that allocations have missed, from spares and then by spilling. It is apart from
     /// them because they happen in the middle of the protocol's events, when its state is ahead of ours.
     fn make_room(&mut self) {
+        if self.copies.lacks_room(self.now) {
+            self.workers.clear_shelves();
+        }
         if let Some(node) = self.host.node() {
             let eviction = self.copies.make_room(node, self.now);
             self.evict(eviction);
@@ -349,6 +352,9 @@ impl Dispatcher {
             return;
         }
         self.step(Step::StartRepairs);
+        if self.copies.admission.has_repairs() {
+            self.workers.clear_shelves();
+        }
         for make_room in [Copies::make_room_for_repairs, Copies::make_room_for_a_group] {
             let node = self.host.node();
             let Some(eviction) = node.and_then(|node| make_room(&mut self.copies, node)) else {

@@ -295,6 +295,11 @@ impl Copies {
         self.seek(value, 0, host);
     }
 
+    /// Whether [`Self::make_room`] may look for copies that no worker is using.
+    pub fn lacks_room(&self, now: Time) -> bool {
+        self.admission.has_shortfall() || self.spills().is_some_and(|it| it.is_pressed(now))
+    }
+
     /// For what allocations have missed, and for the headroom that a pressed disk keeps.
     pub fn make_room(&mut self, node: &Node, now: Time) -> Eviction {
         let pressed = self.spills().filter(|spills| spills.is_pressed(now));

@@ -7,6 +7,7 @@ pub mod inherited_pins;
 pub mod name_calls;
 pub mod names;
 pub mod session;
+mod shelves;
 pub mod waker;
 pub mod watches;
 mod writing;
@@ -20,7 +21,7 @@ use std::{
     time::Duration,
 };
 
-use moorings_ipc::{Delivery, Notice, Pin, frame};
+use moorings_ipc::{Delivery, FailureKind, Notice, Pin, frame};
 use moorings_protocol::{CallId, ClusterId, Flaw, Misuse, Node, Settings, Silence, Time, WorkerId};
 use moorings_shm::{Blob, NodeSession, Wake};
 use moorings_transport::Stripes;
@@ -37,6 +38,7 @@ use crate::{
         doors::Doors,
         inherited_pins::Heirs,
         session::{PinUse, Session, Staged},
+        shelves::Shelves,
         waker::Waker,
     },
 };
@@ -78,6 +80,7 @@ pub struct Workers {
     waker: Waker,
     mailbox_body_bytes: u64,
     sessions: FxHashMap<WorkerId, Session>,
+    shelves: Shelves,
     silence: Silence<WorkerId>,
     next_look: Time,
     lease: Time,
@@ -112,6 +115,7 @@ impl Workers {
             waker: Waker::start()?,
             mailbox_body_bytes: mailbox_body_bytes(memory_bytes),
             sessions: FxHashMap::default(),
+            shelves: Shelves::default(),
             silence: Silence::of_workers(settings),
             next_look: Time::ZERO,
             lease: Time::ZERO,
@@ -191,6 +195,7 @@ impl Workers {
 
     /// Returns whether it was a member.
     pub fn end_membership(&mut self, worker: WorkerId) -> bool {
+        self.clear_shelf(worker);
         self.member(worker).map(Session::end_membership).is_some()
     }
 
@@ -213,6 +218,7 @@ impl Workers {
     /// The node's own membership has ended.
     pub fn expel_all(&mut self) {
         self.lease = Time::ZERO;
+        self.clear_shelves();
         for session in self.sessions.values_mut().filter(|session| session.is_member()) {
             session.shared.expel_unheard();
             session.end_membership();
@@ -335,6 +341,9 @@ impl Workers {
     }
 
     pub fn notify(&mut self, worker: WorkerId, notice: &Notice) {
+        if matches!(notice, Notice::Done(_, Err(it)) if it.kind == FailureKind::ValueLost) {
+            self.clear_shelves();
+        }
         if let Some(session) = self.sessions.get_mut(&worker) {
             match (notice, self.log_trouble.as_deref()) {
                 (Notice::Done(call, Err(failure)), trouble @ Some(_)) => session

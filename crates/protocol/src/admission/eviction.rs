@@ -29,6 +29,11 @@ pub struct Eviction {
 }
 
 impl<S: Space> Admission<S> {
+    /// Whether an allocation has missed since [`Self::make_room`] was last called.
+    pub fn has_shortfall(&self) -> bool {
+        self.shortfall > 0
+    }
+
     /// Makes up for what allocations have missed since the last call, or `wished_bytes` if that is more.
     pub fn make_room(
         &mut self,

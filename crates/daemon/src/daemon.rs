@@ -132,7 +132,7 @@ impl Daemon {
     fn take_turns(&mut self, announce: impl Fn(String, SocketAddr, Stage)) -> io::Result<()> {
         let mut events = Events::with_capacity(MOST_EVENTS);
         while self.dispatcher.is_running() {
-            match if self.polls { self.spin(&mut events) } else { self.await_work(&mut events) } {
+            match self.await_work(&mut events) {
                 // A process that has been stopped and continued finds its wait interrupted.
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
                 _ => {}
@@ -148,6 +148,14 @@ impl Daemon {
 
     fn await_work(&mut self, events: &mut Events) -> io::Result<()> {
         let wake = self.dispatcher.wakes_for();
+        // The doorbell stays unarmed, so no worker rings it.
+        while self.polls || self.dispatcher.keeps_vigil(awake_time()) {
+            self.poll.poll(events, Some(Duration::ZERO))?;
+            if !events.is_empty() || self.dispatcher.next_turn(wake) <= awake_time() {
+                return Ok(());
+            }
+            thread::yield_now();
+        }
         self.doorbell.arm(wake);
         let rest = self.dispatcher.next_turn(wake).saturating_sub(awake_time());
         if rest.is_zero() {
@@ -156,17 +164,5 @@ impl Daemon {
         let outcome = self.poll.poll(events, Some(rest.min(READ_AWAKE_TIME_EVERY)));
         self.doorbell.disarm();
         outcome
-    }
-
-    /// The doorbell stays unarmed, so no worker rings it.
-    fn spin(&mut self, events: &mut Events) -> io::Result<()> {
-        let wake = self.dispatcher.wakes_for();
-        loop {
-            self.poll.poll(events, Some(Duration::ZERO))?;
-            if !events.is_empty() || self.dispatcher.next_turn(wake) <= awake_time() {
-                return Ok(());
-            }
-            thread::yield_now();
-        }
     }
 }

@@ -22,6 +22,7 @@ mod poller;
 pub mod report;
 mod startup;
 mod store;
+mod vigil;
 mod workers;
 
 use std::{net::SocketAddr, path::PathBuf};

@@ -70,6 +70,7 @@ impl Dispatcher {
             | Event::HasApplied { .. } => {}
             Event::Done { worker, call, result } => {
                 let saved = if let Ok(Outcome::Handle(h)) = result { Some(h.value) } else { None };
+                self.vigil.note_end(self.now);
                 self.steering.on_done((worker, call), saved);
                 if let Ok(Outcome::Handle(handle @ Handle { is_body: false, .. })) = result {
                     let group = self.view.as_ref().and_then(|view| view.group_of(handle.value));
@@ -86,6 +87,7 @@ impl Dispatcher {
                 let followers = || group.into_iter().flat_map(|group| group.followers());
                 let blob = self.copies.blob(value);
                 let size = blob.as_ref().map_or(0, |blob| blob.len());
+                self.vigil.note_transfer(size, self.now);
                 for follower in followers() {
                     if self.short_values.goes_on_link(size, follower, &self.host, self.now)
                         && let Some(blob) = blob.as_ref().filter(|blob| blob.is_whole())
@@ -98,6 +100,7 @@ impl Dispatcher {
                 self.steering.on_attempt((worker, call), value, size, followers());
             }
             Event::Pull { value, size, sources, purpose } => {
+                self.vigil.note_transfer(size, self.now);
                 self.copies.want(value, size, sources, purpose, &mut self.host);
             }
             Event::Discard(value) => {

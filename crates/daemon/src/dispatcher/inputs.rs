@@ -103,6 +103,7 @@ impl Dispatcher {
             transport::Event::Reached { peer } => self.host.on_reached(peer),
             transport::Event::Control(_) => unreachable!("it goes straight to the log's thread"),
             transport::Event::Pulled { pull, blob } => {
+                self.vigil.note_end(self.now);
                 if let Some(value) = self.copies.value_of(pull) {
                     self.copies.on_pulled(value, blob, &mut self.host);
                 } else if let Some(call) = self.calls.caller_of(pull) {

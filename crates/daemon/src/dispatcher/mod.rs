@@ -38,6 +38,7 @@ use crate::{
     peers::{dial_backs::DialBacks, links::Links, short_values::ShortValues, slow_peers::Steering},
     poller::{Poller, Source},
     store::copies::Copies,
+    vigil::Vigil,
     workers::{
         Workers, call_handler::CallHandler, calls::Calls, doors::Doors, inherited_pins::Heirs,
         names::Names,
@@ -79,6 +80,7 @@ pub struct Dispatcher {
     /// Stands still while the process is suspended, so that nothing which waits then runs out of time.
     now: Time,
     upkeep: Upkeep,
+    vigil: Vigil,
     next_chores: Time,
     next_tidying: Time,
     next_warning_of_no_room: Time,
@@ -120,6 +122,7 @@ impl Dispatcher {
             view: None,
             now: awake_time(),
             upkeep: Upkeep::new(&config.settings),
+            vigil: Vigil::new(),
             next_chores: Time::ZERO,
             next_tidying: Time::ZERO,
             next_warning_of_no_room: Time::ZERO,
@@ -154,6 +157,11 @@ impl Dispatcher {
     /// Which of the workers' requests should end a sleep.
     pub fn wakes_for(&self) -> Wake {
         if self.host.is_busy() { Wake::Urgent } else { Wake::Anything }
+    }
+
+    /// Whether to wait for the next turn without sleeping.
+    pub fn keeps_vigil(&mut self, now: Time) -> bool {
+        self.vigil.lasts(now)
     }
 
     /// When the next turn is due, unless something comes in first.

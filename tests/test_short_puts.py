@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 import moorings
+from network import cut_off, isolated, shell
 from support import MB, await_empty, noise
 
 LONGEST = 32 << 10
@@ -35,3 +36,20 @@ def test_a_full_store_holds_back_short_puts_that_do_not_wait_and_loses_none(star
         with future.result(60) as handle:
             assert np.array_equal(handle.fetch(), array)
     await_empty(worker)
+
+
+@pytest.mark.slow
+@isolated
+def test_messages_pass_a_wrong_mtu_that_begins_while_puts_go_on_the_link(start, connect, tmp_path):
+    """With no third host to go through."""
+    shell("ip link set lo mtu 9000 gso_max_segs 1")
+    near, far = start(2).nodes
+    writer, reader = connect(near), connect(far)
+    value = bytes(range(250)) * 80
+    for _ in range(3):
+        writer.put(value).drop()
+    cut_off([near], [far], "meta length > 1500 drop")
+    writer.put_async(value)
+    for body in "behind the put", value:
+        writer.send(reader, body)
+        assert reader.recv(timeout=25).body == body

@@ -8,7 +8,7 @@ use std::{
     collections::HashMap,
     io::{self, Read, Write},
     mem::{Discriminant, discriminant},
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -220,7 +220,12 @@ pub async fn dial_through(
     };
     let directly = async |to: &Peer, purpose| {
         let began = Instant::now();
-        let socket = socket::connect(shared, &to.address).await?;
+        let socket = match purpose {
+            Purpose::Link if membership.pool(to.node).has_narrow_link.load(Relaxed) => {
+                socket::connect_narrowly(shared, &to.address).await?
+            }
+            _ => socket::connect(shared, &to.address).await?,
+        };
         let session = greet(shared, socket, greeting(to.node, purpose, false)).await?;
         lock(&membership.congestion).note_handshake(to.node, began, Instant::now());
         Ok::<_, Failure>(session)

@@ -325,6 +325,14 @@ impl Transport {
         });
     }
 
+    /// For a link that has stalled, perhaps on a packet that is too large for its path. The same frame would
+    /// stop each new connection, so those that are dialled from now on have only small packets.
+    pub fn narrow_link(&self, peer: NodeId) {
+        if let Some(membership) = self.shared.membership() {
+            membership.pool(peer).has_narrow_link.store(true, Ordering::Relaxed);
+        }
+    }
+
     /// Lets peers pull `value`.
     pub fn publish(&self, value: ValueId, blob: Blob) {
         let _replaced = lock(&self.shared.published).insert(value, Published::Whole(blob));

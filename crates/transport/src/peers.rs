@@ -5,7 +5,7 @@ use std::{
     io,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -85,6 +85,7 @@ impl Membership {
                 reversals: Default::default(),
                 path: Arc::default(),
                 ahead: Mutex::default(),
+                has_narrow_link: AtomicBool::default(),
                 warming: Semaphore::new(1),
                 state: Mutex::default(),
                 received_bytes: AtomicU64::default(),
@@ -161,6 +162,7 @@ pub struct Pool {
     pub closed: CancellationToken,
     pub path: Arc<Path>,
     pub ahead: Mutex<Ahead>,
+    pub has_narrow_link: AtomicBool,
     /// For each lane.
     turns: [Arc<Semaphore>; 2],
     reversals: [Reversals; 2],

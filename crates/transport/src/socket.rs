@@ -10,7 +10,7 @@ use std::{
 
 use nix::sys::socket::{
     setsockopt,
-    sockopt::{IpBindAddressNoPort, Ipv4RecvErr, Ipv6RecvErr},
+    sockopt::{IpBindAddressNoPort, Ipv4RecvErr, Ipv6RecvErr, TcpMaxSeg},
 };
 use rustix::net::{RecvFlags, sockopt};
 use tokio::{
@@ -22,6 +22,9 @@ use crate::{Shared, lock};
 
 /// A connection on which nothing moves for this long is given up, and with it any blob it holds.
 pub const STALL_LIMIT: Duration = Duration::from_secs(5);
+
+/// With its headers, this is within the least MTU that IPv6 allows.
+const NARROW_SEGMENT_BYTES: u32 = 1200;
 
 fn open(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -84,11 +87,25 @@ pub async fn connect(shared: &Shared, address: &str) -> io::Result<TcpStream> {
     connect_to_any(shared, look_up(shared, address).await?).await
 }
 
+/// The same, for packets that fit any network, both ways.
+pub async fn connect_narrowly(shared: &Shared, address: &str) -> io::Result<TcpStream> {
+    connect_with(shared, look_up(shared, address).await?, Some(NARROW_SEGMENT_BYTES)).await
+}
+
 pub async fn connect_to_any(shared: &Shared, remotes: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    connect_with(shared, remotes, None).await
+}
+
+async fn connect_with(
+    shared: &Shared,
+    remotes: Vec<SocketAddr>,
+    segment_bytes: Option<u32>,
+) -> io::Result<TcpStream> {
     let (local, mut outcome) = (shared.local_addr, Err(io::ErrorKind::AddrNotAvailable.into()));
     let mut rejection = None;
     for remote in remotes {
         let socket = open(remote)?;
+        segment_bytes.map_or(Ok(()), |bytes| setsockopt(&socket, TcpMaxSeg, &bytes))?;
         if !local.ip().is_unspecified() && local.is_ipv4() == remote.is_ipv4() {
             // Otherwise each connection takes a port that no other destination may share.
             let _ = setsockopt(&socket, IpBindAddressNoPort, &true);

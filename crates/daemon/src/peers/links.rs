@@ -366,6 +366,9 @@ impl Links {
             route.dialing = true;
             route.redial = (route.redial * 2).clamp(FIRST_REDIAL, SLOWEST_REDIAL);
             route.dial_after = now + route.redial;
+            if route.quiet_since.is_some_and(|since| now > since + STALL_LIMIT) {
+                self.transport.narrow_link(node);
+            }
             self.transport.dial_link(peer);
         }
     }

@@ -1,5 +1,6 @@
 """Freed pages wait for the next value, and still go back in time, by the kernel's count."""
 
+import ctypes
 import subprocess
 import time
 
@@ -86,7 +87,13 @@ def test_nothing_stays_writable_after_a_put(start, connect):
     worker = connect(start(1, memory=2 * SIZE, copies=1).nodes[0])
     handles = [worker.put(noise(size)) for size in (100, 5000, MB + 1, SIZE + 1)]
     maps = psutil.Process().memory_maps(grouped=False)
-    assert {m.perms for m in maps if "moorings-arena" in m.path and m.perms[3] == "s"} == {"r--s"}
+    shared = [m.addr.split("-") for m in maps if "moorings-arena" in m.path and m.perms[3] == "s"]
+    assert shared
+    # A protection key does not show in the permissions. Where a write would fault, a read fails.
+    with open("/dev/zero", "rb", buffering=0) as zeros:
+        for first, _ in shared:
+            with pytest.raises(OSError, match="Bad address"):
+                zeros.readinto((ctypes.c_char * 1).from_address(int(first, 16)))
     del handles
 
 

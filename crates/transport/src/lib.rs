@@ -431,8 +431,8 @@ impl Transport {
         let id = PullId(self.next_pull.fetch_add(1, Ordering::Relaxed));
         let (shared, place) = (self.shared.clone(), Place::Alone);
         let order = pull::Order { shared, id, value, offset: 0, slab: None, lane, place };
-        let (pull, begun) = order.begin(sources);
-        bundle.add(begun, into);
+        let (mut pull, begun) = order.begin(sources);
+        pull.bundled = bundle.add(begun, into);
         pull
     }
 

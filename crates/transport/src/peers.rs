@@ -359,13 +359,16 @@ async fn reply_to(channel: &mut Channel, request: &Request) -> io::Result<Reply>
     }
 }
 
-/// Throws away a value that came ahead and is not wanted.
-async fn skip_value(channel: &mut Channel, mut rest: u64) -> io::Result<()> {
-    while rest > 0 {
+/// Throws away a value that is not wanted. Even an empty one has a piece.
+pub async fn skip_value(channel: &mut Channel, mut rest: u64) -> io::Result<()> {
+    loop {
         match channel.receive().await? {
             Next::Piece(piece) => {
                 channel.skip_piece(piece.len as usize).await?;
                 rest = rest.saturating_sub(piece.len.into());
+                if rest == 0 {
+                    break;
+                }
             }
             Next::Waiting => {}
             Next::Stalled => break,

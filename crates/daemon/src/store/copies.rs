@@ -228,7 +228,12 @@ impl Copies {
     ) {
         self.admission.want(value, size, sources, purpose, awake_time());
         match self.pulls.get(&value) {
-            Some(pull) => pull.set_sources(peers::among(self.admission.sources_of(value), host)),
+            Some(pull) => {
+                pull.set_sources(peers::among(self.admission.sources_of(value), host));
+                if purpose != Purpose::Repair {
+                    pull.hurry();
+                }
+            }
             None => self.seek(value, 0, host),
         }
     }

@@ -1,24 +1,26 @@
 //! Many short pulls from one source, in one round trip: all their requests go at once, on one connection.
 //!
 //! A bundle is only a first try. It asks no other source, and gives back what it has not got in time.
-//! A worker is waiting for a bundle of slabs, so that ends as soon as its source falls silent.
+//! A worker is waiting for a bundle of slabs, so that ends as soon as its source falls silent. A pull of a whole
+//! value can be taken out of its bundle instead, when somebody comes to wait for it.
 
 use std::{
     collections::{HashMap, VecDeque},
     io,
-    sync::Arc,
+    sync::{Arc, Mutex, Weak},
     time::Duration,
 };
 
 use moorings_shm::store::BlobMut;
 use moorings_types::NodeId;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use super::{Begun, Incoming, Prefaulting};
+use super::{Begun, Incoming, Order, Prefaulting};
 use crate::{
     Event, Peer, Shared,
     crew::Seat,
-    peers::{Connection, Lane, MOST_PATIENCE},
+    lock,
+    peers::{Connection, Lane, MOST_PATIENCE, skip_value},
     wire::{Reply, Request, Route},
 };
 
@@ -36,7 +38,7 @@ pub struct Bundles(HashMap<NodeId, [Bundle; 2]>);
 impl Bundles {
     pub(crate) fn to(&mut self, source: NodeId, lane: Lane) -> &mut Bundle {
         let bundle = &mut self.0.entry(source).or_default()[lane as usize];
-        if bundle.0.iter().map(|(_, into)| into.len()).sum::<u64>() >= BYTES_OF_A_STREAM {
+        if bundle.0.iter().map(|pull| pull.len).sum::<u64>() >= BYTES_OF_A_STREAM {
             *bundle = Bundle::default();
         }
         bundle
@@ -45,28 +47,51 @@ impl Bundles {
 
 /// Pulls of whole values or else of slabs, which have the same first source. They begin when this is dropped.
 #[derive(Default)]
-pub struct Bundle(VecDeque<(Begun, BlobMut)>);
+pub struct Bundle(VecDeque<Arc<Bundled>>);
+
+pub struct Bundled {
+    order: Order,
+    len: u64,
+    /// Until its reply has begun, or it has left the bundle.
+    waiting: Mutex<Option<(Begun, BlobMut)>>,
+}
+
+impl Bundled {
+    fn take(&self) -> Option<(Begun, BlobMut)> {
+        lock(&self.waiting).take()
+    }
+
+    /// It goes on as an ordinary pull.
+    pub fn leave(&self) {
+        self.take().into_iter().for_each(|(pull, into)| pull.race(into));
+    }
+}
 
 impl Bundle {
-    pub(crate) fn add(&mut self, pull: Begun, into: BlobMut) {
+    pub(crate) fn add(&mut self, pull: Begun, into: BlobMut) -> Weak<Bundled> {
         if self.0.len() == MOST_BUNDLED {
             *self = Self::default();
         }
-        self.0.push_back((pull, into));
+        let (order, len) = (pull.order.clone(), into.len());
+        let bundled = Arc::new(Bundled { order, len, waiting: Some((pull, into)).into() });
+        let place = Arc::downgrade(&bundled);
+        self.0.push_back(bundled);
+        place
     }
 }
 
 impl Drop for Bundle {
     fn drop(&mut self) {
         let mut pulls = std::mem::take(&mut self.0);
-        let Some((first, _)) = pulls.front() else { return };
+        let Some(first) = pulls.front() else { return };
         let (shared, lane) = (first.order.shared.clone(), first.order.lane);
         let is_of_slabs = first.order.slab.is_some();
-        let source = first.updates.borrow().first().cloned();
+        let source =
+            lock(&first.waiting).as_ref().and_then(|(it, _)| it.updates.borrow().first().cloned());
         let Some(source) = source.filter(|_| pulls.len() > 1) else {
-            return pulls.into_iter().for_each(|(pull, into)| pull.race(into));
+            return pulls.iter().for_each(|pull| pull.leave());
         };
-        let bytes = pulls.iter().map(|(_, into)| into.len()).sum();
+        let bytes = pulls.iter().map(|pull| pull.len).sum();
         let job = shared.crew(lane).take_on(bytes, Seat::FIRST);
         job.runtime.clone().spawn(async move {
             let _job = job;
@@ -78,7 +103,8 @@ impl Drop for Bundle {
             } else if receiving.await.is_err() {
                 shared.membership().inspect(|membership| membership.pool(source.node).suspect());
             }
-            for pull in current.into_iter().chain(pulls.into_iter().map(|(pull, _room)| pull)) {
+            for pull in current.into_iter().chain(pulls.iter().filter_map(|it| Some(it.take()?.0)))
+            {
                 (shared.on_event)(Event::GivenBack { pull: pull.order.id });
             }
         });
@@ -89,17 +115,17 @@ impl Drop for Bundle {
 async fn receive_all(
     shared: &Shared,
     (source, patience): (&Peer, Duration),
-    pulls: &mut VecDeque<(Begun, BlobMut)>,
+    pulls: &mut VecDeque<Arc<Bundled>>,
     current: &mut Option<Begun>,
 ) -> io::Result<()> {
-    let slabs = Vec::from_iter(pulls.iter().map(|(pull, _)| pull.order.slab.clone()));
-    let requests = Vec::from_iter(pulls.iter().zip(&slabs).map(|((pull, into), slab)| {
+    let slabs = Vec::from_iter(pulls.iter().map(|pull| pull.order.slab.clone()));
+    let requests = Vec::from_iter(pulls.iter().zip(&slabs).map(|(pull, slab)| {
         let route = slab.as_ref().map_or(Route::Direct, |slab| Route::Slab(slab.len() as u16));
-        (Request { value: pull.order.value, offset: 0, len: into.len(), route }, slab.as_deref())
+        (Request { value: pull.order.value, offset: 0, len: pull.len, route }, slab.as_deref())
     }));
     let membership = shared.membership().ok_or(io::ErrorKind::ConnectionAborted)?;
     let pool = membership.pool(source.node);
-    let asking = pool.request_many(shared, &membership, source, &requests, pulls[0].0.order.lane);
+    let asking = pool.request_many(shared, &membership, source, &requests, pulls[0].order.lane);
     let (mut connection, first) = timeout(patience, asking).await??;
     let mut first = Some(first);
     for (request, _) in &requests {
@@ -107,14 +133,25 @@ async fn receive_all(
             Some(reply) => reply,
             None => timeout(patience, connection.reply_to(request)).await??,
         };
-        let (pull, into) = pulls.pop_front().expect("each request has its pull");
-        if matches!(reply, Reply::Sending | Reply::Ahead(..)) {
-            connection =
-                receive(connection, (source, patience), current.insert(pull), into).await?;
+        let bundled = pulls.pop_front().expect("each request has its pull");
+        if !matches!(reply, Reply::Sending | Reply::Ahead(..)) {
+            // As a rule it has just been freed, and the pull is about to be cancelled.
+            bundled.leave();
+        } else if let Some((pull, into)) = bundled.take() {
+            let mut updates = pull.updates.clone();
+            let hurried = async {
+                updates.changed().await.ok()?;
+                sleep(MOST_PATIENCE).await;
+                Some(())
+            };
+            connection = tokio::select! {
+                biased;
+                done = receive(connection, (source, patience), current.insert(pull), into) => done?,
+                Some(()) = hurried => return Err(io::ErrorKind::TimedOut.into()),
+            };
             *current = None;
         } else {
-            // As a rule it has just been freed, and the pull is about to be cancelled.
-            pull.race(into);
+            timeout(patience, skip_value(&mut connection.channel, request.len)).await??;
         }
     }
     connection.recycle();

@@ -14,7 +14,7 @@ mod prefault;
 
 use std::{
     fmt, io,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, Weak},
     time::Duration,
 };
 
@@ -60,6 +60,7 @@ pub struct Pull {
     progress: Arc<Mutex<Progress>>,
     /// Where its bytes are offered to the hosts behind it, if it is in line.
     offer: Option<(Arc<Shared>, ValueId)>,
+    pub(crate) bundled: Weak<bundle::Bundled>,
 }
 
 /// Of all a pull's stripes together.
@@ -115,6 +116,15 @@ impl Pull {
     /// Whether it has had bytes since this was last asked.
     pub fn take_advance(&self) -> bool {
         std::mem::take(&mut lock(&self.progress).has_advanced)
+    }
+
+    /// For a pull that somebody has come to wait for. It no longer waits for its bundle, unless its own
+    /// bytes are arriving, and then only for a moment.
+    pub fn hurry(&self) {
+        if let Some(bundled) = self.bundled.upgrade() {
+            self.sources.send_modify(|_| ());
+            bundled.leave();
+        }
     }
 
     /// Replaces the sources. If the list differs, the wait between rounds is cut short.
@@ -196,7 +206,13 @@ impl Order {
             line_of: None,
             has_advanced: false,
         }));
-        let pull = Pull { id: self.id, sources: sender, progress: progress.clone(), offer };
+        let pull = Pull {
+            id: self.id,
+            sources: sender,
+            progress: progress.clone(),
+            offer,
+            bundled: Weak::new(),
+        };
         (pull, Begun { order: self, updates, progress })
     }
 

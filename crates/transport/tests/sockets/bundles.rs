@@ -121,3 +121,31 @@ fn a_slab_that_is_damaged_in_its_bundle_is_given_back_with_those_behind_it() {
     assert!(await_ends(&puller, &mut open, 0) >= COUNT / 2);
     eventually(|| puller.store.usage().used == 0);
 }
+
+#[test]
+fn a_pull_that_is_hurried_leaves_a_silent_bundle_and_the_rest_keep_their_own_bytes() {
+    let [puller, silent, other] = [1, 2, 3].map(Host::new);
+    let hurried = [0, 7, 8, COUNT - 1].map(|serial| value(serial as u64, serial * 997));
+    hurried.iter().for_each(|(id, bytes)| other.publish(*id, bytes));
+    let proxy = Proxy::on_replies(silent.peer(), Lane::default());
+    proxy.hold();
+    let open = pull_bundle(&puller, &silent, &proxy.peer, u64::MAX);
+    let (mut awaited, mut rest): (Open, Open) =
+        open.into_iter().partition(|(_, (_, bytes))| hurried.iter().any(|it| it.1 == *bytes));
+    for (pull, _) in awaited.values() {
+        pull.set_sources(vec![other.peer(), proxy.peer.clone()]);
+        pull.hurry();
+    }
+    while !awaited.is_empty() {
+        match puller.event() {
+            Event::Pulled { pull, blob } => {
+                assert!(blob.as_slice() == awaited.remove(&pull).unwrap().1)
+            }
+            Event::GivenBack { pull } => assert!(rest.remove(&pull).is_some()),
+            other => panic!("{other:?}"),
+        }
+    }
+    proxy.release();
+    await_ends(&puller, &mut rest, 0);
+    eventually(|| puller.store.usage().used == 0);
+}

@@ -16,3 +16,9 @@ A drain with too few hosts is undone by its command, but the command ends when i
 | Let a draining member be a newcomer of last resort | It would break "a finished drain stays finished", on which an operator relies to stop the host. |
 | Have the protocol undo any drain that lacks hosts | The command has that rule already, and the two would race. |
 | **Only a finished drain outlasts an expulsion** | One line. The command has reported a failure, and the manual says that a drain that fails is undone. |
+
+## A test that took a guess for granted
+
+`test_they_are_right_or_unseen_and_leave_nothing` failed in 2 of 12 runs on busy cores, before it had tested anything. It needs bytes that were sent ahead to lie unread in
+a paused node. But [sending ahead](sending-ahead.md) is a guess with a budget, and a put also goes round a host that has just stalled. We did not find out which of the two it was.
+The test now sets its scene again until the bytes are there, checks the values of the tries in between, and fails if ten tries send none.

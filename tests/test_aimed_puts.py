@@ -4,7 +4,7 @@ import concurrent.futures
 import itertools
 import os
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import numpy as np
@@ -180,6 +180,26 @@ def exchange_all_ways(workers):
                 saved.check()
 
 
+@contextmanager
+def sent_ahead_to_a_paused(host, sender, receiver):
+    """Sending ahead is a guess, which a node does not make just after a stall or wrong guesses."""
+    for _ in range(10):
+        with paused(host.pid):
+            saved = Saved.put(sender, MB, to=receiver)
+            with saved.handle:
+                sender.send(receiver.id, saved.handle)
+            time.sleep(0.2)
+            # A node that is paused has asked for nothing.
+            if unread_bytes(host) > MB // 32:
+                yield saved
+                return
+        with receiver.recv(timeout=10).body as handle:
+            Saved(handle, saved.seed).check()
+        time.sleep(1)
+        exchange_all_ways([sender, receiver])
+    pytest.fail("no bytes were ever sent ahead")
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("fate", ["nobody reads", "sender's host dies", "receiver is expelled"])
 def test_they_are_right_or_unseen_and_leave_nothing(start, connect, fate):
@@ -190,12 +210,7 @@ def test_they_are_right_or_unseen_and_leave_nothing(start, connect, fate):
     owner, backup, host = cluster.nodes
     receiver = workers[host]
 
-    with paused(host.pid):
-        saved = Saved.put(sender, MB, to=receiver)
-        with saved.handle:
-            sender.send(receiver.id, saved.handle)
-        # A node that is paused has asked for nothing.
-        eventually(lambda: unread_bytes(host) > MB // 32, 3)
+    with sent_ahead_to_a_paused(host, sender, receiver) as saved:
         if fate == "sender's host dies":
             owner.kill()
         elif fate == "receiver is expelled":

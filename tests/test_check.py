@@ -102,6 +102,7 @@ def verdict_of(request, tmp_path_factory):
         runs[flaw] = ["--seconds", 90, "--faults", faults, "--flaw", flaw, "--binary", binary]
     for flaw in ("KeepDisowned", "WipeWhenExpelled"):  # they show only in one host's share
         runs[flaw] += ["--puts", 60, "--handoffs", 50]
+    runs["detours"].append("--no-direct")
     runs["crowd"] = ["--seconds", CLEAN_SECONDS, *CROWD]
     runs["copies"] = [*runs["two-at-once"], "--copies", 3]
     runs["aimed"] = ["--seconds", CLEAN_SECONDS, "--faults", ",".join(AIMED + WORKER_FAULTS)]
@@ -240,6 +241,8 @@ def test_every_promise_holds(verdict_of, name):
     assert (broken(verdict), verdict["untested"]) == ({}, [])
     assert {"kill-worker", "pause-worker 29 s", "pause-worker 33 s"} <= set(verdict["faults"])
     assert verdict["counts"]["uses of an expelled worker's handles"]
+    if name == "crowd":
+        assert verdict["counts"]["messages straight from their senders"] > 1000
     if name == "aimed":
         assert {"aimed puts", "background fetches", "hosts filled"} <= set(verdict["counts"])
     if name == "detours":

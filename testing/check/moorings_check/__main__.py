@@ -98,6 +98,10 @@ def parser() -> argparse.ArgumentParser:
     # Gains proof that the check can fail; there is nothing to measure. Off, since it breaks a
     # safety rule. Turn it on only to test the check. See journal/checking.md.
     add("--flaw", help="a deliberate fault for a debug build of the node, to test the check")
+    # Gains cuts and delays that strike every message, since datagrams go round the proxies; there
+    # is nothing to measure. Off, since it is not what users run. Turn it on to judge detours. See
+    # journal/direct-delivery.md.
+    add("--no-direct", action="store_true", help="the nodes' own: no datagrams between workers")
     add = command(load_one_host, load, binary, one)
     add("--seed", type=int, default=0, help="the same on every machine (0)")
     add("--faults", default="none", help=f"some of {','.join(plan.WORKER_FAULTS)} (none)")
@@ -161,7 +165,7 @@ def run_here(options: argparse.Namespace) -> int:
     shape = f"{options.voters} voters" if options.voters else "one arbiter"
     note(f"Seed {options.seed}, {options.seconds:.0f} s of load, on {shape}. Record: {folder}")
     proxies = any(plan.needs(name) in ("proxies", "arbiter", "voters", "racks") for name in names)
-    settings = options.binary, options.memory, proxies, options.flaw
+    settings = options.binary, options.memory, proxies, options.flaw, options.no_direct
     new = make_plan(options, names, options.series)
     new.spill_directory = options.spill_directory
     new.has_racks, new.probes = options.racks, options.probes

@@ -42,6 +42,7 @@ class Cluster:
     memory_bytes: int
     proxies: bool
     flaw: str | None
+    no_direct: bool
 
     def run(self) -> None:
         with self.running():
@@ -137,6 +138,7 @@ class Cluster:
             "copies": self.plan.copies,
             "secret-file": self.scratch / "secret",
             "flaw": self.flaw,
+            "no_direct": self.no_direct,
         }
         if founds:
             settings["voters"] = self.plan.voters or 1

@@ -60,6 +60,8 @@ class Host:
             os.kill(pid, signal.SIGABRT)  # it prints where it was
         for pid in watchers:
             os.kill(pid, signal.SIGKILL)
+        if status := self.ask("status"):
+            self.log("direct", status["direct_messages"])
         self.log("done")
 
     def work(self, slot: int) -> None:
@@ -132,7 +134,7 @@ class Host:
         while True:
             self.clock.sleep_until(moment)
             began = log.stamp()
-            if listing := self.list_values():
+            if listing := self.ask("ls", "--limit", "10000000"):
                 log("listed", began, *summarise(listing["values"]))
                 log("open", began, held_by_open_tickets(listing["values"]))
                 if listing["published"]:
@@ -140,8 +142,8 @@ class Host:
             while moment < self.clock.now():
                 moment += self.plan.hosts * gap_s
 
-    def list_values(self) -> Any:
-        command = [self.command, "ls", "--json", "--limit", "10000000", "--node", self.address]
+    def ask(self, *question: str) -> Any:
+        command = [self.command, *question, "--json", "--node", self.address]
         try:
             output = subprocess.check_output(command, timeout=10, stderr=subprocess.DEVNULL)
         except subprocess.SubprocessError:

@@ -125,6 +125,7 @@ impl Dispatcher {
     }
 
     pub(super) fn write_to_workers(&mut self) {
+        self.workers.doors.follow(self.host.node());
         while let Some((worker, is_full)) = self.workers.write() {
             self.step(Step::MailboxFull(worker, is_full));
         }

@@ -22,6 +22,9 @@ pub struct Doors {
     is_allowed: bool,
     own: Option<(NodeId, DoorKey)>,
     listed: BTreeSet<NodeId>,
+    /// It is shut for a change of view.
+    is_held: bool,
+    shown: Option<u64>,
 }
 
 impl Doors {
@@ -29,7 +32,16 @@ impl Doors {
         let (directory, file) = DirectoryWriter::create()?;
         // Where nothing sleeps there is no wake-up to save.
         let (ip, is_allowed) = (config.listen.ip(), config.is_direct && !config.polls);
-        Ok(Self { directory, file, ip, is_allowed, own: None, listed: BTreeSet::new() })
+        Ok(Self {
+            directory,
+            file,
+            ip,
+            is_allowed,
+            own: None,
+            listed: BTreeSet::new(),
+            is_held: false,
+            shown: None,
+        })
     }
 
     pub fn begin_membership(&mut self, node: &mut Node) {
@@ -40,7 +52,8 @@ impl Doors {
     }
 
     /// No worker sends or takes a datagram from now on, unless its ring says so already.
-    pub fn shut(&self) {
+    pub fn shut(&mut self) {
+        (self.is_held, self.shown) = (true, None);
         self.directory.shut();
     }
 
@@ -54,7 +67,17 @@ impl Doors {
             }
             stays
         });
-        view.inspect(|view| self.directory.open(view.number));
+        self.is_held = false;
+        self.follow(node);
+    }
+
+    /// Call it before any handle is written to a worker.
+    pub fn follow(&mut self, node: Option<&Node>) {
+        let may_open = !self.is_held && !self.listed.is_empty();
+        let view = node.filter(|_| may_open).and_then(Node::direct_view);
+        if std::mem::replace(&mut self.shown, view) != view {
+            view.map_or_else(|| self.directory.shut(), |view| self.directory.open(view));
+        }
     }
 
     /// `ip` is the peer's. This node lists itself, and so has its workers open ports, with its first peer.
@@ -65,7 +88,7 @@ impl Doors {
                 self.directory.add_host(me.0, self.ip, own_key.0);
                 self.directory.add_host(peer.0, ip, key.0);
                 self.listed.extend([me, peer]);
-                self.reopen(Some(node));
+                self.follow(Some(node));
             }
             DoorNews::Doors(doors) => {
                 for (worker, port) in doors {

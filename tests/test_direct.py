@@ -19,6 +19,8 @@ from support import SETTLE_SECONDS, await_empty, eventually, noise, script
 from toolchain import need
 
 PATIENCE = 60
+# With less time between them, messages to one receiver go through the nodes.
+NO_FLOOD = 0.0015
 
 
 def taken(worker):
@@ -28,6 +30,7 @@ def taken(worker):
 def pass_on(sender, receiver, count):
     """Each is sent when the last has come, so the receiver has to wait for it."""
     for number in range(count):
+        time.sleep(NO_FLOOD)
         sender.send(receiver, number)
         assert receiver.recv(timeout=PATIENCE).body == number
 
@@ -147,8 +150,8 @@ def mix(senders, receiver, count):
                 if rng.random() < 0.02:
                     extra = sender.put_async(array)
                 sender.send(receiver, (number, extra), tag=sender.id)
-                if rng.random() < 0.2:
-                    time.sleep(0.001)
+                if rng.random() < 0.3:
+                    time.sleep(NO_FLOOD)
 
     def receive(sender):
         for number in range(count):
@@ -178,8 +181,10 @@ def test_messages_of_every_kind_reach_several_threads_once_and_in_order(a, b, c)
 def test_more_than_a_socket_holds_arrive_once_and_in_order(cluster, connect, b):
     senders = [connect(cluster.nodes[0]) for _ in range(20)]
     open_way(senders[0], b)
-    for number, sender in itertools.product(range(150), senders):
-        sender.send(b, number)
+    for number in range(150):
+        time.sleep(NO_FLOOD)
+        for sender in senders:
+            sender.send(b, number)
     got = [b.recv(timeout=PATIENCE) for _ in range(150 * len(senders))]
     for sender in senders:
         assert [message.body for message in got if message.sender == sender.id] == [*range(150)]

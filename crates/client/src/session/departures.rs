@@ -20,39 +20,56 @@ use crate::Result;
 /// A datagram takes a system call, and a ring takes a flood with none. So messages go through the node
 /// once a worker is [`BURST`] ahead of one in this time.
 const PACE: Duration = Duration::from_micros(20);
+/// The same for a message whose receiver has had one in the same run. Nodes deliver those together.
+const PACE_OF_REPEATS: Duration = Duration::from_micros(250);
 const BURST: Duration = Duration::from_millis(5);
+/// A flood is remembered for so long, since its worker may have to wait for a core.
+const MOST_AHEAD: Duration = Duration::from_millis(100);
+/// A run of sends ends with such a gap, or a sleep for mail.
+const END_OF_A_RUN: Duration = Duration::from_millis(1);
 
 /// How often a worker tries a datagram to a host that none is known to reach.
 const TRIAL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(crate) struct Departures {
-    /// The last number for each receiver.
-    numbers: FxHashMap<WorkerId, u64>,
+    last: FxHashMap<WorkerId, Last>,
     /// The highest that has been forgotten. A receiver that was thought to have gone may yet turn up.
     floor: u64,
     datagrams: u64,
+    run: u64,
+    /// When the last message was sent that could have gone directly, and after how many sleeps.
+    sent_at: (Duration, u64),
     busy_until: Duration,
     next_trial: Duration,
     sealed: Vec<u8>,
 }
 
+struct Last {
+    number: u64,
+    run: u64,
+}
+
 impl Departures {
     pub fn next_number(&self, to: WorkerId) -> u64 {
-        self.numbers.get(&to).unwrap_or(&self.floor) + 1
+        self.last.get(&to).map_or(self.floor, |last| last.number) + 1
     }
 
     pub fn note_sent(&mut self, to: WorkerId, number: u64) {
-        self.numbers.insert(to, number);
+        self.last.insert(to, Last { number, run: self.run });
     }
 
     pub fn forget(&mut self, receiver: WorkerId) {
-        self.floor = self.floor.max(self.numbers.remove(&receiver).unwrap_or(0));
+        self.floor = self.floor.max(self.last.remove(&receiver).map_or(0, |last| last.number));
     }
 
-    fn has_time_for_one(&mut self, is_heard: bool) -> bool {
+    fn has_time_for_one(&mut self, to: WorkerId, sleeps: u64, is_heard: bool) -> bool {
         let now = boottime();
-        self.busy_until = (self.busy_until.max(now) + PACE).min(now + 2 * BURST);
+        let (then, sleeps_then) = std::mem::replace(&mut self.sent_at, (now, sleeps));
+        self.run += u64::from(sleeps != sleeps_then || then + END_OF_A_RUN < now);
+        let is_repeat = self.last.get(&to).is_some_and(|last| last.run == self.run);
+        let pace = if is_repeat { PACE_OF_REPEATS } else { PACE };
+        self.busy_until = (self.busy_until.max(now) + pace).min(now + MOST_AHEAD);
         let has_time = self.busy_until < now + BURST && (is_heard || self.next_trial <= now);
         if has_time && !is_heard {
             self.next_trial = now + TRIAL_INTERVAL;
@@ -80,7 +97,8 @@ impl Session {
         let way = directory.number().and_then(|view| {
             let (address, is_heard) = directory.door(to.node.0, to.index)?;
             let is_fit = datagram::fits(handles.len(), body) && handles.iter().all(may_go_direct);
-            (is_fit && outbox.departures.has_time_for_one(is_heard)).then_some(())?;
+            (is_fit && outbox.departures.has_time_for_one(to, self.doorway.sleeps(), is_heard))
+                .then_some(())?;
             self.port()?;
             Some((view, address, is_heard, directory.key(me.node.0)?))
         });

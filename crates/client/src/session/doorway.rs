@@ -6,7 +6,7 @@
 
 use std::{
     sync::atomic::{
-        AtomicBool, AtomicU8, AtomicUsize,
+        AtomicBool, AtomicU8, AtomicU64, AtomicUsize,
         Ordering::{Relaxed, SeqCst},
     },
     time::Duration,
@@ -27,11 +27,16 @@ pub(super) struct Doorway {
     state: AtomicU8,
     waiters: AtomicUsize,
     has_sleeper: AtomicBool,
+    sleeps: AtomicU64,
     /// The socket is read only when this says that it is worth a system call.
     is_readable: AtomicBool,
 }
 
 impl Doorway {
+    pub fn sleeps(&self) -> u64 {
+        self.sleeps.load(Relaxed)
+    }
+
     pub fn set_readable(&self) {
         self.is_readable.store(true, SeqCst);
     }
@@ -72,6 +77,7 @@ impl Waiter<'_> {
     /// Like [`Signal::wait`].
     pub fn sleep(&self, signal: &Signal, key: u32, timeout: Duration) {
         let (session, doorway) = (self.0, &self.0.doorway);
+        doorway.sleeps.fetch_add(1, Relaxed);
         if doorway.state.load(Relaxed) == UNOPENED && session.directory.number().is_some() {
             session.set_door(session.port());
         }

@@ -138,7 +138,6 @@ class Cluster:
             "copies": self.plan.copies,
             "secret-file": self.scratch / "secret",
             "flaw": self.flaw,
-            "no_direct": self.no_direct,
         }
         if founds:
             settings["voters"] = self.plan.voters or 1
@@ -148,6 +147,7 @@ class Cluster:
             settings |= {"memory": self.memory_bytes, "spill-directory": self.plan.spill_directory}
             settings["rack"] = self.plan.has_racks and f"rack{host % RACKS}"
         command = [self.command, "node", *(f"--{k}={v}" for k, v in settings.items() if v)]
+        command += ["--no-direct"] * self.no_direct
         command += ["--found"] * founds + ["--arbiter"] * (host == ARBITER)
         # Any other fault must not wait for the last one's repairs.
         command += ["--print-joined"] * (not in_turn)

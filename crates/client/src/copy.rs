@@ -11,7 +11,10 @@ use std::{
     time::Duration,
 };
 
-use moorings_shm::{Piece, Writable, stripes, sums};
+use moorings_shm::{
+    Piece, Writable, stripes,
+    sums::{self, Sum},
+};
 
 use crate::{
     Error, ErrorKind, Result, Wait,
@@ -24,8 +27,9 @@ const PIECE_BYTES: usize = stripes::UNIT_BYTES;
 
 pub(crate) type Room = Writable<Loan>;
 
-/// Is told, in order, what is in place from the start of a stripe. The last may come with the sums.
-type OnProgress<'a> = &'a (dyn Fn(Range<u64>, Vec<u64>) + Sync);
+/// Is told, in order, what is in place from the start of a stripe. A short value's comes with its last piece's sum.
+type OnProgress<'a> = &'a (dyn Fn(Range<u64>, Option<Sum>) + Sync);
+type SumOf = fn(&[u8]) -> Sum;
 
 pub(crate) fn total_len(parts: &[&[u8]]) -> u64 {
     parts.iter().map(|part| part.len() as u64).sum()
@@ -35,23 +39,20 @@ pub(crate) fn copy_in(
     room: &mut Room,
     parts: &[&[u8]],
     wait: Wait,
-    on_progress: Option<OnProgress>,
+    follower: Option<(OnProgress, SumOf)>,
 ) -> Result<()> {
     let len = total_len(parts) as usize;
     let (whole, loan) = room.whole();
     if len > stripes::LONGEST_UNCUT_BYTES {
-        let on_progress = on_progress.unwrap_or(&|_, _| ());
+        let on_progress = follower.map_or::<OnProgress, _>(&|_, _| (), |(told, _)| told);
         return copy_in_pieces(whole, &loan.session, parts, wait, on_progress);
     }
-    let mut running = sums::Running::default();
     let on_written = |so_far: &[u8]| {
-        let Some(on_progress) = on_progress else { return };
-        if so_far.len() < len {
-            on_progress(0..so_far.len() as u64, Vec::new());
-        }
-        running.catch_up(so_far);
-        if so_far.len() == len {
-            on_progress(0..len as u64, running.sums());
+        if let Some((on_progress, sum_of)) = follower {
+            on_progress(
+                0..so_far.len() as u64,
+                so_far.chunks(sums::PIECE_BYTES).last().map(sum_of),
+            );
         }
     };
     whole.write(parts, on_written).map_err(no_memory)
@@ -74,7 +75,7 @@ fn copy_in_pieces(
     let progress = Mutex::new(Progress::new(len));
     let note = |index, written| {
         let mut progress = progress.lock().expect("copying does not panic");
-        on_progress(progress.note(index, written), Vec::new());
+        on_progress(progress.note(index, written), None);
     };
     let write = |index, place: Piece, piece: &[&[u8]]| match index % per_stripe {
         // A connection is waiting for these bytes. After them the copy stays ahead of it.

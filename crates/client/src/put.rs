@@ -6,7 +6,10 @@ use std::{
 };
 
 use moorings_ipc::{Call, LEAST_COLD_DRAFT_BYTES, Outcome, Pin, Request};
-use moorings_shm::{Window, page_bytes};
+use moorings_shm::{
+    Window, page_bytes,
+    sums::{self, Sum},
+};
 use moorings_types as protocol;
 
 use crate::{
@@ -193,9 +196,12 @@ impl Worker {
             session.start_two(Call::AllocateAndPut { len, put, site, to }, put)?;
         let mut room = self.await_room(allocating.spin(len), len, wait)?;
         let pin = room.pin().id();
-        let tell = |bytes, sums| session.tell(&Request::Written { pin, bytes, sums }, true);
-        allow_in_clear_if_array(self.session(), room.pin().id(), value.meta);
-        copy_in(&mut room, value.parts, wait, Some(&tell))?;
+        let tell = |bytes, sum| session.tell(&Request::Written { pin, bytes, sum }, true);
+        let sum_of: fn(&[u8]) -> Sum = match allow_in_clear_if_array(session, pin, value.meta) {
+            true => |piece| Sum::Keyed(sums::keyed(piece)),
+            false => |piece| Sum::Plain(sums::plain(piece)),
+        };
+        copy_in(&mut room, value.parts, wait, Some((&tell, sum_of)))?;
         Ok((Place::Store { _room: room }, saving))
     }
 
@@ -221,11 +227,13 @@ impl Worker {
     }
 }
 
-/// Anything else may be unpickled one day, even plain bytes, so it is always encrypted.
-pub(crate) fn allow_in_clear_if_array(session: &Session, pin: u64, meta: &[u8]) {
-    if let Ok(Description::Array { .. }) = Description::from_meta(meta) {
+/// Anything else may be unpickled one day, even plain bytes, so it is always encrypted. Says whether it is one.
+pub(crate) fn allow_in_clear_if_array(session: &Session, pin: u64, meta: &[u8]) -> bool {
+    let is_array = matches!(Description::from_meta(meta), Ok(Description::Array { .. }));
+    if is_array {
         session.tell(&Request::AllowInClear(pin), false);
     }
+    is_array
 }
 
 fn await_pin(allocating: Pending, wait: Wait) -> Result<Pin> {
@@ -323,6 +331,6 @@ impl Draft {
     }
 
     fn tell_written(&self, pin: u64, bytes: std::ops::Range<u64>) {
-        self.worker.session().tell(&Request::Written { pin, bytes, sums: Vec::new() }, true);
+        self.worker.session().tell(&Request::Written { pin, bytes, sum: None }, true);
     }
 }

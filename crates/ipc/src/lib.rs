@@ -177,8 +177,8 @@ pub enum Request<'a> {
     Written {
         pin: u64,
         bytes: Range<u64>,
-        /// With the last, the checksum of each chunk. Otherwise none.
-        sums: Vec<u64>,
+        /// Of the piece that these bytes end with.
+        sum: Option<moorings_types::Sum>,
     },
     /// This allocation is to hold an array's elements and nothing else, so it need not be encrypted.
     AllowInClear(u64),

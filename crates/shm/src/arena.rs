@@ -75,11 +75,11 @@ use crate::{
     janitor::Leftovers,
     keyed::Keyed,
     mapping::{Mapping, READ_WRITE},
-    stripes, uncached,
+    stripes, sums, uncached,
 };
 
 /// A write can be followed in steps of this size, each still in the cache when it is shown.
-const STEP_BYTES: usize = 256 << 10;
+const STEP_BYTES: usize = sums::PIECE_BYTES;
 
 /// A window is moved into the arena in parts of this size, and only those under way are in both places.
 const BYTES_MOVED_AT_ONCE: usize = 2 << 20;

@@ -56,17 +56,16 @@ fn a_long_write_is_shown_in_steps_whose_sums_are_the_whole_values() {
     let (offset, len) = (2_000_003, bytes.len() as u64);
     ftruncate(&file, (offset + len + 1).next_multiple_of(page_bytes() as u64)).unwrap();
     let arena = Arc::new(Arena::open(file).unwrap());
-    let (mut running, mut steps) = (sums::Running::default(), 0);
+    let mut found = Vec::new();
     let on_written = |so_far: &[u8]| {
         assert!(bytes.starts_with(so_far));
-        running.catch_up(so_far);
-        steps += 1;
+        found.extend(so_far.chunks(sums::PIECE_BYTES).last().map(sums::plain));
     };
     let parts = [&bytes[..7], &bytes[7..300_000], &bytes[300_000..]];
     room(&arena, offset, len).unwrap().whole().0.write(&parts, on_written).unwrap();
     assert!(copy_of(&arena, offset - 1, len + 2).unwrap() == [&[0], &bytes[..], &[0]].concat());
-    let sums: Vec<u64> = bytes.chunks(sums::CHUNK_BYTES).map(sums::of_chunk).collect();
-    assert_eq!((running.sums(), steps), (sums, 10));
+    let sums: Vec<u64> = bytes.chunks(sums::PIECE_BYTES).map(sums::plain).collect();
+    assert_eq!((found.len(), found), (10, sums));
 }
 
 #[test]

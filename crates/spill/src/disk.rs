@@ -61,8 +61,9 @@ impl Disk {
             let chunk = blob.as_slice().chunks(CHUNK_BYTES).nth(index).expect("the blob is whole");
             buffer.resize(chunk.len());
             buffer.bytes().copy_from_slice(chunk);
-            // Its writer's sums also show whatever has harmed it in memory since.
-            sums.push(blob.sums().map_or_else(|| sums::of_chunk(buffer.bytes()), |s| s[index]));
+            // What was harmed in memory must not pass for sound on the disk.
+            let (sum, start) = (sums::plain(buffer.bytes()), index * CHUNK_BYTES);
+            sums.push(if blob.is_sound(start..start + chunk.len()) { sum } else { !sum });
             drop(blob);
             stretch.write(index, &mut buffer)?;
             self.wrote_at_ms.store(awake_time().as_millis() as u64, Relaxed);

@@ -42,7 +42,7 @@ pub(crate) struct Home {
 /// What a blob has besides its bytes.
 pub(crate) struct Traits {
     pub len: u64,
-    has_sums: bool,
+    sums: Option<sums::Kept>,
     is_allowed_in_clear: bool,
 }
 
@@ -50,7 +50,7 @@ impl Traits {
     pub fn of(blob: &Blob) -> Self {
         assert!(blob.is_whole(), "a blob that is still being written can't be spilled");
         let is_allowed_in_clear = blob.prefix(0).is_allowed_in_clear();
-        Self { len: blob.len(), has_sums: blob.sums().is_some(), is_allowed_in_clear }
+        Self { len: blob.len(), sums: blob.sums().cloned(), is_allowed_in_clear }
     }
 }
 
@@ -112,8 +112,8 @@ impl Spilled {
 
     /// Makes a blob that was read back whole like the one that was written.
     pub fn restore_traits(&self, blob: &Blob) {
-        if self.traits.has_sums {
-            blob.set_sums(self.sums.clone());
+        if let Some(sums) = &self.traits.sums {
+            blob.set_sums(sums.clone());
         }
         if self.traits.is_allowed_in_clear {
             blob.prefix(0).allow_in_clear();
@@ -126,7 +126,7 @@ impl Spilled {
         let began = awake_time();
         while !self.is_damaged() {
             match self.stretch.read(index, buffer) {
-                Ok(()) if sums::of_chunk(buffer.bytes()) == self.sums[index] => {
+                Ok(()) if sums::plain(buffer.bytes()) == self.sums[index] => {
                     self.suspects().remove(&index);
                     return Ok(());
                 }

@@ -15,6 +15,7 @@ use std::{
     os::fd::{AsFd, BorrowedFd},
 };
 
+use moorings_shm::sums::{self, KeyedSum, Sum};
 use rustix::{
     io::{Errno, read, readv, writev},
     net::RecvFlags,
@@ -29,8 +30,7 @@ use crate::{
     wire::{self, MESSAGE_BYTES},
 };
 
-/// A piece stays in the cache between its seal and its copy, and the two ends work on different ones.
-pub const MOST_PIECE_BYTES: usize = 256 << 10;
+pub const MOST_PIECE_BYTES: usize = sums::PIECE_BYTES;
 const FRAME_BYTES: usize = MESSAGE_BYTES + TAG_BYTES;
 
 thread_local! {
@@ -38,11 +38,13 @@ thread_local! {
     static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
-/// How a piece travels. Neither can be forged.
+/// How a piece travels. None can be forged.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, serde::Deserialize)]
 pub enum Cover {
     Encrypted,
     Clear,
+    /// In the clear too, but checked by this sum, which its frame hides. Its seal then covers no bytes.
+    Summed(KeyedSum),
 }
 
 /// A socket that belongs to no runtime until it has to be waited for. So any thread can take what has
@@ -175,8 +177,8 @@ impl Channel {
     /// reused while they wait there, and another value would then leave in the clear.
     pub async fn send_piece(&mut self, bytes: &[u8], cover: Cover) -> io::Result<()> {
         assert!(bytes.len() <= MOST_PIECE_BYTES, "a piece of {} bytes is too long", bytes.len());
-        if cover == Cover::Clear {
-            let tag = self.sending.sign(bytes);
+        if cover != Cover::Encrypted {
+            let tag = self.sending.sign(if cover == Cover::Clear { bytes } else { &[] });
             return self.write(bytes, &tag).await;
         }
         let mut room = SPARE.take();
@@ -234,6 +236,14 @@ impl Channel {
         match cover {
             Cover::Encrypted => self.receiving.decrypt(piece, &self.tag)?,
             Cover::Clear => self.receiving.verify(piece, &self.tag)?,
+            Cover::Summed(sum) if sums::matches(Sum::Keyed(sum), piece) => {
+                self.receiving.verify(&[], &self.tag)?
+            }
+            Cover::Summed(_) => {
+                return Err(wire::garbled(
+                    "bytes were altered on the way, or in the source's copy",
+                ));
+            }
         }
         Ok(true)
     }

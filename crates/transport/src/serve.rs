@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    ops::{Range, RangeInclusive},
+    ops::Range,
     sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
@@ -27,9 +27,6 @@ use crate::{
 };
 
 const STILL_WAITING_EVERY: Duration = Duration::from_millis(50);
-
-/// Values of these sizes keep their checksums.
-pub const SUMMED_BYTES: RangeInclusive<u64> = 256 << 10..=4 << 20;
 
 /// A worker that takes longer to write the start of one has been held up.
 const LONGEST_STEP: Duration = Duration::from_millis(10);
@@ -187,11 +184,11 @@ async fn send_part(
         };
         let waited = waiting_since.elapsed();
         let end = so_far.range().end.min(chunk.end).min(start + MOST_PIECE_BYTES);
-        let cover = cover_for(shared, &so_far);
-        let sum = if end == chunk.end { kept_sum(&so_far, &chunk) } else { None };
-        channel.queue(&Next::Piece(Piece { len: (end - start) as u32, cover, sum }));
         let origin = so_far.range().start;
-        channel.send_piece(&so_far.as_slice()[start - origin..end - origin], cover).await?;
+        let bytes = &so_far.as_slice()[start - origin..end - origin];
+        let piece = describe(shared, &so_far, start, bytes);
+        channel.queue(&Next::Piece(piece));
+        channel.send_piece(bytes, piece.cover).await?;
         shared.sent_bytes.fetch_add((end - start) as u64, Ordering::Relaxed);
         if let Some(stopwatch) = &mut stopwatch {
             stopwatch.excuse(waited);
@@ -216,12 +213,12 @@ fn cover_for(shared: &Shared, value: &Prefix) -> Cover {
     }
 }
 
-/// Only if the request's chunk is one of the value's own, as it is for a pull that resumes.
-fn kept_sum(so_far: &Prefix, chunk: &Range<usize>) -> Option<u64> {
-    let blob = so_far.whole()?;
-    let is_own = chunk.start.is_multiple_of(CHUNK_BYTES)
-        && chunk.end == (chunk.start + CHUNK_BYTES).min(blob.len() as usize);
-    blob.sums().filter(|_| is_own)?.get(chunk.start / CHUNK_BYTES).copied()
+fn describe(shared: &Shared, value: &Prefix, start: usize, bytes: &[u8]) -> Piece {
+    let (len, cover, kept) = (bytes.len() as u32, cover_for(shared, value), value.sums());
+    match kept.filter(|_| cover == Cover::Clear).and_then(|kept| kept.keyed(start, bytes)) {
+        Some(sum) => Piece { len, cover: Cover::Summed(sum), sum: None },
+        None => Piece { len, cover, sum: kept.and_then(|it| it.get(start..start + bytes.len())) },
+    }
 }
 
 /// Does not wait for long, since other pulls may be waiting for the connection. `None` if the writer has stalled.

@@ -5,7 +5,7 @@
 
 use std::{io, ops::Range, sync::Arc};
 
-use moorings_shm::{store::Prefix, sums};
+use moorings_shm::store::Prefix;
 use moorings_types::Slab;
 
 use crate::{
@@ -75,10 +75,7 @@ pub async fn send(
 
 /// The puller never sees a whole chunk, so the source must do what the puller of a value would.
 fn check_kept_sums(value: &Prefix, span: &Range<usize>) -> io::Result<()> {
-    let Some(blob) = value.whole() else { return Ok(()) };
-    let chunks = blob.as_slice().chunks(CHUNK_BYTES).zip(blob.sums().unwrap_or_default());
-    let mut touched = chunks.take(span.end.div_ceil(CHUNK_BYTES)).skip(span.start / CHUNK_BYTES);
-    if touched.all(|(chunk, &sum)| sums::of_chunk(chunk) == sum) {
+    if value.whole().is_none_or(|blob| blob.is_sound(span.clone())) {
         return Ok(());
     }
     tracing::warn!("a copy on this host no longer matches its checksum, so no part of it is sent");

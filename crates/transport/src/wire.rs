@@ -3,7 +3,7 @@
 use std::io;
 
 pub use moorings_shm::sums::CHUNK_BYTES;
-use moorings_types::{NodeId, ValueId};
+use moorings_types::{NodeId, Sum, ValueId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{PullId, channel::Cover, pace::trial::Counting};
@@ -105,8 +105,8 @@ pub enum Next {
 pub struct Piece {
     pub len: u32,
     pub cover: Cover,
-    /// Of the chunk that it ends, if the source has kept that since the bytes were written.
-    pub sum: Option<u64>,
+    /// If the source has kept one, and the cover is not that.
+    pub sum: Option<Sum>,
 }
 
 pub fn garbled(what: &'static str) -> io::Error {

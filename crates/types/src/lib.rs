@@ -9,6 +9,7 @@ mod encoding;
 mod ids;
 mod room;
 mod slab;
+mod sum;
 mod table;
 mod unsaved;
 
@@ -17,5 +18,6 @@ pub use encoding::append;
 pub use ids::*;
 pub use room::{Budget, Room};
 pub use slab::{Axis, Slab};
+pub use sum::{KeyedSum, Sum};
 pub use table::{Table, room_for};
 pub use unsaved::Unsaved;

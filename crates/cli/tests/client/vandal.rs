@@ -156,7 +156,8 @@ impl Vandal {
             11 if seldom(random) => Request::Written {
                 pin: random.choice(&self.pins).copied().unwrap_or_default(),
                 bytes: number(random)..number(random),
-                sums: vec![number(random); random.usize(..3)],
+                sum: Some(moorings_shm::sums::Sum::Plain(number(random)))
+                    .filter(|_| random.usize(..3) > 0),
             },
             _ => self.call(random, others),
         };
@@ -233,7 +234,7 @@ impl Vandal {
                     self.pins.push(pin.id);
                     if self.writing.contains(&call) && pin.len > 0 {
                         let (pin, len) = (pin.id, pin.len);
-                        self.ask(&[Request::Written { pin, bytes: 0..len, sums: Vec::new() }]);
+                        self.ask(&[Request::Written { pin, bytes: 0..len, sum: None }]);
                     }
                 }
                 Notice::Done(_, Ok(Outcome::Handle(handle))) => self.handles.push(handle),

@@ -143,7 +143,7 @@ impl<'a> Opened<'a> {
         self.read_at(0, &mut vec![0; usize::from(*offset)], &mut sum)?;
         let mut room = worker.allocate(*nbytes, UNTIL_CLOSED)?;
         let pin = room.pin().id();
-        let tell = |bytes| session.tell(&Request::Written { pin, bytes, sums: Vec::new() }, true);
+        let tell = |bytes| session.tell(&Request::Written { pin, bytes, sum: None }, true);
         tell(0..0);
         allow_in_clear_if_array(session, pin, meta);
         let saving = session.start(|| Ok(Call::Put { pin, site: site.into(), to: Vec::new() }))?;

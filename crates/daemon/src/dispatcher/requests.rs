@@ -101,8 +101,8 @@ impl Dispatcher {
                     self.on_request(worker, send)?;
                 }
             }
-            (Request::Written { pin, bytes, sums }, _) => {
-                self.workers.note_written(worker, pin, bytes, sums)?
+            (Request::Written { pin, bytes, sum }, _) => {
+                self.workers.note_written(worker, pin, bytes, sum)?
             }
             (Request::AllowInClear(pin), _) => self.workers.allow_in_clear(worker, pin)?,
             (Request::Drop(handle), Some(node)) => node.drop_handle(worker, handle)?,

@@ -370,7 +370,7 @@ impl CallHandler<'_> {
     }
 
     fn begin_put(&mut self, worker: WorkerId, NextPut { id, site, to }: NextPut, pin: Pin) {
-        let begun = (self.workers.note_written(worker, pin.id, 0..0, Vec::new()))
+        let begun = (self.workers.note_written(worker, pin.id, 0..0, None))
             .and_then(|()| self.on_call((worker, id), Call::Put { pin: pin.id, site, to }));
         if begun.is_err() {
             self.workers.notify(worker, &Notice::Done(id, Err(failures::dropped_meanwhile())));

@@ -23,7 +23,7 @@ use std::{
 
 use moorings_ipc::{Delivery, FailureKind, Notice, Pin, frame};
 use moorings_protocol::{CallId, ClusterId, Flaw, Misuse, Node, Settings, Silence, Time, WorkerId};
-use moorings_shm::{Blob, NodeSession, Wake};
+use moorings_shm::{Blob, NodeSession, Wake, sums::Sum};
 use moorings_transport::Stripes;
 use rustc_hash::FxHashMap;
 use tracing::warn;
@@ -395,9 +395,9 @@ impl Workers {
         worker: WorkerId,
         pin: u64,
         bytes: std::ops::Range<u64>,
-        sums: Vec<u64>,
+        sum: Option<Sum>,
     ) -> Result<(), Misuse> {
-        self.member(worker).and_then(|session| session.note_written(pin, bytes, sums)).ok_or(Misuse)
+        self.member(worker).and_then(|session| session.note_written(pin, bytes, sum)).ok_or(Misuse)
     }
 
     pub fn staged(&mut self, worker: WorkerId) -> Result<&mut FxHashMap<CallId, Staged>, Misuse> {

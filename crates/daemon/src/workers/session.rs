@@ -15,7 +15,10 @@ use std::{
 
 use moorings_ipc::{Delivery, Notice, Pin, frame};
 use moorings_protocol::{CallId, Handles, WorkerId};
-use moorings_shm::{Blob, Fence, NodeSession, PinIds, PinTable, Wake, socket};
+use moorings_shm::{
+    Blob, Fence, NodeSession, PinIds, PinTable, Wake, socket,
+    sums::{PIECE_BYTES, Sum},
+};
 use moorings_transport::Stripes;
 use rustc_hash::FxHashMap;
 
@@ -249,14 +252,17 @@ impl Session {
         });
     }
 
-    pub fn note_written(&mut self, pin: u64, bytes: Range<u64>, sums: Vec<u64>) -> Option<()> {
+    pub fn note_written(&mut self, pin: u64, bytes: Range<u64>, sum: Option<Sum>) -> Option<()> {
         let (Pinned { blob, .. }, _) = self.pins.get(&pin)?;
         // What anyone else has may be a value already, which this worker must not spoil.
         let is_private = Arc::strong_count(blob) == 1 && !blob.is_shared() && !blob.is_empty();
         if !is_private && !self.writing.contains_key(&place_of(blob)) {
             return None;
         }
-        blob.set_sums(sums);
+        if let Some((sum, kept)) = sum.and_then(|sum| Some((sum, blob.sums()?))) {
+            let end = bytes.end as usize;
+            kept.add(end.saturating_sub(1) / PIECE_BYTES * PIECE_BYTES..end, sum);
+        }
         self.writing.entry(place_of(blob)).or_insert_with(|| Writing::new(blob)).note(blob, bytes);
         if blob.is_whole() {
             self.writing.remove(&place_of(blob));

@@ -14,7 +14,7 @@ use std::{
 };
 
 use super::{Room, Store};
-use crate::sums::CHUNK_BYTES;
+use crate::sums::{GUARDED_BYTES, Kept, PIECE_BYTES};
 
 struct Lease {
     store: Store,
@@ -23,12 +23,17 @@ struct Lease {
     is_draft: bool,
     /// No slice of a [`Blob`] reaches beyond this. It is short of `len` only for room that was lent.
     readable: AtomicU64,
-    sums: OnceLock<Box<[u64]>>,
+    sums: OnceLock<Box<Kept>>,
     fence: OnceLock<Fence>,
     is_allowed_in_clear: AtomicBool,
 }
 
 impl Lease {
+    fn sums(&self) -> Option<&Kept> {
+        let len = self.len as usize;
+        (len >= PIECE_BYTES).then(|| &**self.sums.get_or_init(|| Kept::new(len).into()))
+    }
+
     fn pointer(&self) -> *mut [u8] {
         self.store.shared().file.pointer(self.offset, self.len)
     }
@@ -219,16 +224,20 @@ impl Blob {
         self.0.readable.load(Acquire)
     }
 
-    /// The checksum of each chunk, if its writer left them.
-    pub fn sums(&self) -> Option<&[u64]> {
-        self.0.sums.get().map(|sums| &**sums)
+    /// A value of less than a piece keeps none.
+    pub fn sums(&self) -> Option<&Kept> {
+        self.0.sums()
     }
 
-    /// Does nothing unless there is one for each chunk.
-    pub fn set_sums(&self, sums: Vec<u64>) {
-        if sums.len() as u64 == self.0.len.div_ceil(CHUNK_BYTES as u64) {
-            _ = self.0.sums.set(sums.into());
-        }
+    /// For a new copy of the blob that had these.
+    pub fn set_sums(&self, sums: Kept) {
+        _ = self.0.sums.set(sums.into());
+    }
+
+    /// False if this part of a [guarded](GUARDED_BYTES) value has been harmed.
+    pub fn is_sound(&self, part: Range<usize>) -> bool {
+        let sums = self.0.sums.get().filter(|_| GUARDED_BYTES.contains(&self.0.len));
+        sums.is_none_or(|sums| sums.vouch_for(self.as_slice(), part))
     }
 
     /// Its first `len` bytes, or as many as are readable.
@@ -297,6 +306,11 @@ impl Prefix {
 
     pub fn is_allowed_in_clear(&self) -> bool {
         self.lease.is_allowed_in_clear.load(Relaxed)
+    }
+
+    /// Of the whole stretch.
+    pub fn sums(&self) -> Option<&Kept> {
+        self.lease.sums()
     }
 
     /// How long it will be.

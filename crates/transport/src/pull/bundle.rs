@@ -173,6 +173,6 @@ async fn receive(
             return Err(io::ErrorKind::TimedOut.into());
         }
     }
-    pull.order.finish(stripes, incoming.sums);
+    pull.order.finish(stripes);
     Ok(incoming.connection)
 }

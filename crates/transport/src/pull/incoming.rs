@@ -1,12 +1,12 @@
-//! Reading one source's reply into a stripe. A short blob is finished a chunk at a time, as its
-//! checksums are, and a long one a piece at a time, so that it is passed on sooner.
+//! Reading one source's reply into a stripe. A short blob is finished a chunk at a time,
+//! and a long one a piece at a time, so that it is passed on sooner.
 
-use std::{
-    io,
-    mem::{replace, take},
+use std::{io, mem::replace};
+
+use moorings_shm::{
+    store::Filling,
+    sums::{self, GUARDED_BYTES, Sum},
 };
-
-use moorings_shm::{store::Filling, sums};
 use moorings_types::NodeId;
 use tokio::time::Instant;
 
@@ -14,7 +14,6 @@ use crate::{
     channel::Cover,
     pace::Stopwatch,
     peers::Connection,
-    serve::SUMMED_BYTES,
     wire::{self, CHUNK_BYTES, Next, Piece},
 };
 
@@ -22,8 +21,6 @@ pub struct Incoming {
     pub source: NodeId,
     pub heard_at: Instant,
     pub connection: Connection,
-    /// Of the chunks that this reply has brought, if the blob is one that keeps them.
-    pub sums: Vec<u64>,
     pub stopwatch: Option<Stopwatch>,
     /// The reply has ended short, and must be read no further.
     pub is_stalled: bool,
@@ -32,24 +29,20 @@ pub struct Incoming {
     piece: Option<Piece>,
     /// How much of the current chunk came before that piece.
     arrived: usize,
-    /// Of those bytes. Each piece is summed while the next is on its way.
-    running: sums::Running,
 }
 
 impl Incoming {
     pub fn new(source: NodeId, connection: Connection, stopwatch: Option<Stopwatch>) -> Self {
-        let (heard_at, sums, has_begun) = (Instant::now(), Vec::new(), false);
+        let (heard_at, has_begun) = (Instant::now(), false);
         Self {
             source,
             heard_at,
             connection,
-            sums,
             stopwatch,
             is_stalled: false,
             has_begun,
             piece: None,
             arrived: 0,
-            running: sums::Running::default(),
         }
     }
 
@@ -70,7 +63,7 @@ impl Incoming {
             self.has_begun |= self.piece.is_some();
         }
         let Some(Piece { len, cover, sum }) = self.piece else { return Ok(false) };
-        let missing = blob.unfinished().len();
+        let (missing, whole_len) = (blob.unfinished().len(), blob.finished().whole_len());
         let chunk = &mut blob.unfinished()[..missing.min(CHUNK_BYTES)];
         let end = self.arrived + len as usize;
         let piece = chunk.get_mut(self.arrived..end);
@@ -83,23 +76,24 @@ impl Incoming {
         if !is_whole {
             return Ok(false);
         }
-        (self.piece, self.arrived) = (None, end);
-        let (chunk_len, whole_len) = (chunk.len(), blob.finished().whole_len());
-        let is_summed = sum.is_some() || SUMMED_BYTES.contains(&whole_len);
-        if is_summed {
-            self.running.catch_up(&blob.unfinished()[..end]);
+        if sum.is_some_and(|sum| !sums::matches(sum, piece)) {
+            return Err(wire::garbled("the source's copy no longer matches its checksum"));
         }
-        if end < chunk_len && whole_len <= *SUMMED_BYTES.end() {
+        let sum = match cover {
+            Cover::Summed(sum) => Some(Sum::Keyed(sum)),
+            _ => sum.or_else(|| {
+                GUARDED_BYTES.contains(&whole_len).then(|| Sum::Plain(sums::plain(piece)))
+            }),
+        };
+        let (chunk_len, start) = (chunk.len(), blob.finished().range().end);
+        if let (Some(sum), Some(kept)) = (sum, blob.finished().sums()) {
+            kept.add(start + self.arrived..start + end, sum);
+        }
+        (self.piece, self.arrived) = (None, end);
+        if end < chunk_len && whole_len <= *GUARDED_BYTES.end() {
             return Ok(false);
         }
-        if is_summed {
-            let found = take(&mut self.running).sums().pop().unwrap_or_default();
-            if sum.is_some_and(|sum| sum != found) {
-                return Err(wire::garbled("the source's copy no longer matches its checksum"));
-            }
-            self.sums.push(found);
-        }
-        if cover == Cover::Clear {
+        if cover != Cover::Encrypted {
             blob.finished().allow_in_clear();
         }
         blob.advance(end);

@@ -37,7 +37,6 @@ use crate::{
     line, lock,
     pace::{Role, Stopwatch},
     peers::{Connection, Lane, MOST_PATIENCE, Membership, Pool},
-    serve,
     socket::STALL_LIMIT,
     wire::{Reply, Request, Route},
 };
@@ -183,12 +182,11 @@ impl Begun {
         let others: Vec<_> = races.map(|(runtime, race)| runtime.spawn(race)).collect();
         drop(prefaulter);
         runtime.spawn(async move {
-            let (first, sums) = first.await?;
-            let mut stripes = vec![first];
+            let mut stripes = vec![first.await?];
             for other in others {
-                stripes.push(other.await.ok()??.0);
+                stripes.push(other.await.ok()??);
             }
-            order.finish(stripes, sums);
+            order.finish(stripes);
             Some(())
         });
     }
@@ -216,11 +214,8 @@ impl Order {
         (pull, Begun { order: self, updates, progress })
     }
 
-    fn finish(&self, stripes: Vec<Filling>, sums: Vec<u64>) {
+    fn finish(&self, stripes: Vec<Filling>) {
         let blob = Filling::freeze(stripes);
-        if serve::SUMMED_BYTES.contains(&blob.len()) {
-            blob.set_sums(sums);
-        }
         (self.shared.on_event)(Event::Pulled { pull: self.id, blob });
     }
 
@@ -315,13 +310,13 @@ struct Race {
 }
 
 impl Race {
-    /// Gives the stripe and its checksums, unless the pull is cancelled.
+    /// Gives the stripe, unless the pull is cancelled.
     async fn run(
         mut self,
         mut into: Filling,
         prefaulter: Arc<Prefaulter>,
         mut updates: watch::Receiver<Vec<Peer>>,
-    ) -> Option<(Filling, Vec<u64>)> {
+    ) -> Option<Filling> {
         let (mut prefaulter, mut prefaulting) = (Some(prefaulter), None);
         loop {
             // A short pull's pages come in while its request is on its way. A long one waits for a
@@ -354,7 +349,7 @@ impl Race {
             }
         }
         self.pass_on(into.finished());
-        let Incoming { source, connection, sums, stopwatch, .. } =
+        let Incoming { source, connection, stopwatch, .. } =
             self.incoming.expect("it has just been read");
         stopwatch.into_iter().for_each(Stopwatch::finish);
         connection.recycle();
@@ -366,7 +361,7 @@ impl Race {
         if let Some(prefaulting) = prefaulting {
             prefaulting.stop().await;
         }
-        Some((into, sums))
+        Some(into)
     }
 
     fn pass_on(&self, checked: &Prefix) {

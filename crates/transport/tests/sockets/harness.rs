@@ -4,7 +4,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_shm::{Blob, Room, Store};
+use moorings_shm::{
+    Blob, Room, Store,
+    sums::{self, PIECE_BYTES, Sum},
+};
 use moorings_transport::{Config, Event, Peer, Pull, Transport};
 use moorings_types::{ClusterId, GroupId, NodeId, ValueId};
 
@@ -123,4 +126,22 @@ pub fn three_hosts(len: usize) -> ([Host; 3], ValueId, Vec<u8>) {
     let hosts = [1, 2, 3].map(Host::new);
     hosts[1..].iter().for_each(|host| host.publish(id, &bytes));
     (hosts, id, bytes)
+}
+
+/// Gives a blob the sums that a worker would have made of these bytes.
+pub type Summing = fn(&Blob, &[u8]);
+
+/// Each kind of sum, in the clear and encrypted.
+pub const SUMMINGS: [Summing; 4] =
+    [sum::<true, true>, sum::<true, false>, sum::<false, true>, sum::<false, false>];
+
+fn sum<const IS_KEYED: bool, const IS_CLEAR: bool>(blob: &Blob, bytes: &[u8]) {
+    for (piece, start) in bytes.chunks(PIECE_BYTES).zip((0..).step_by(PIECE_BYTES)) {
+        let sum =
+            if IS_KEYED { Sum::Keyed(sums::keyed(piece)) } else { Sum::Plain(sums::plain(piece)) };
+        blob.sums().unwrap().add(start..start + piece.len(), sum);
+    }
+    if IS_CLEAR {
+        blob.prefix(0).allow_in_clear();
+    }
 }

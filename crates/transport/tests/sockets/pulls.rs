@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_shm::{Room, sums};
+use moorings_shm::Room;
 use moorings_transport::{Event, Peer};
 use moorings_types::NodeId;
 use tokio::sync::watch;
@@ -385,13 +385,17 @@ fn a_pull_follows_a_writer_and_never_gets_what_is_not_yet_written() {
 
 #[test]
 fn bytes_that_no_longer_match_their_kept_checksums_are_not_believed() {
+    SUMMINGS.into_iter().for_each(pull_beside_a_spoiled_copy);
+}
+
+fn pull_beside_a_spoiled_copy(sum: Summing) {
     let ([puller, spoiled, sound], (id, bytes)) = ([1, 2, 3].map(Host::new), value(1, 2 * MIB + 5));
     for host in [&spoiled, &sound] {
         let mut blob = host.store.allocate(bytes.len() as u64, Room::Saved).unwrap();
         blob.as_mut_slice().copy_from_slice(&bytes);
         blob.as_mut_slice()[MIB + 1] ^= u8::from(host.id == spoiled.id);
         let blob = blob.freeze();
-        blob.set_sums(bytes.chunks(sums::CHUNK_BYTES).map(sums::of_chunk).collect());
+        sum(&blob, &bytes);
         host.transport.publish(id, blob);
     }
     puller.fetch(id, &bytes, &[spoiled.peer(), sound.peer()]);
@@ -408,4 +412,20 @@ fn a_long_pull_that_is_answered_at_once_keeps_no_hold_on_its_blob() {
     let ([puller, source], (id, bytes)) = ([1, 2].map(Host::new), value(1, 4 * MIB + 1));
     source.publish(id, &bytes);
     (0..200).for_each(|_| _ = puller.fetch(id, &bytes, &[source.peer()]));
+}
+
+#[test]
+fn a_pulled_copy_has_its_sources_own_sums() {
+    for len in [MIB + 5, 9 * MIB + 5] {
+        let ([puller, source], (id, bytes)) = ([1, 2].map(Host::new), value(1, len));
+        let first = source.blob(&bytes);
+        first.prefix(0).allow_in_clear();
+        source.transport.publish(id, first.clone());
+        let _pull = puller.pull(id, 0, len, &[source.peer()]);
+        let Event::Pulled { blob: second, .. } = puller.event() else { panic!() };
+        for piece in (0..len).step_by(MIB / 4).map(|start| start..len.min(start + MIB / 4)) {
+            let [made, kept] = [&first, &second].map(|it| it.sums().unwrap().get(piece.clone()));
+            assert!(made.is_some() && made == kept, "{piece:?}");
+        }
+    }
 }

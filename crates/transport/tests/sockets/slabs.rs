@@ -1,11 +1,11 @@
 use std::time::Duration;
 
-use moorings_shm::{Room, sums};
+use moorings_shm::Room;
 use moorings_transport::{Event, Peer, Pull};
 use moorings_types::{Axis, Slab, ValueId};
 
 use crate::{
-    harness::{Host, MIB, eventually, value},
+    harness::{Host, MIB, SUMMINGS, Summing, eventually, value},
     proxy::{FRAME_BYTES, Lane, Proxy, handshake_bytes},
 };
 
@@ -87,12 +87,16 @@ fn another_source_sends_only_the_rest_when_one_dies_half_way() {
 
 #[test]
 fn no_part_is_taken_from_a_copy_that_no_longer_matches_its_checksums() {
+    SUMMINGS.into_iter().for_each(pull_parts_of_a_spoiled_copy);
+}
+
+fn pull_parts_of_a_spoiled_copy(sum: Summing) {
     let ([puller, spoiled, sound], (id, bytes)) = ([1, 2, 3].map(Host::new), value(1, 2 * MIB + 5));
     for host in [&spoiled, &sound] {
         let mut own = bytes.clone();
         own[MIB + 3] ^= u8::from(host.id == spoiled.id);
         let blob = host.blob(&own);
-        blob.set_sums(bytes.chunks(sums::CHUNK_BYTES).map(sums::of_chunk).collect());
+        sum(&blob, &bytes);
         host.transport.publish(id, blob);
     }
     let range = (Slab::range(MIB as u64..MIB as u64 + 9), bytes[MIB..MIB + 9].to_vec());

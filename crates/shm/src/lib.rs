@@ -72,11 +72,6 @@ pub fn ask_for_short_turns() {
     }
 }
 
-pub fn trial(bit: u32) -> bool {
-    static B: std::sync::OnceLock<u32> = std::sync::OnceLock::new();
-    B.get_or_init(|| std::env::var("OFF").map_or(0, |s| s.parse().unwrap())) & bit != 0
-}
-
 /// Time since this host booted. Unlike `Instant`, it runs on while the host is suspended, and
 /// processes in one time namespace can compare readings.
 pub fn boottime() -> Duration {

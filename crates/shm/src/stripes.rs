@@ -14,7 +14,6 @@ const MOST: usize = 4;
 /// Of every stripe but the last, which may be shorter.
 pub fn len_for(whole_len: usize) -> usize {
     let count = if whole_len > LONGEST_UNCUT_BYTES { MOST } else { 1 };
-    let count = if count > 1 && crate::trial(8) { 8 } else { count };
     whole_len.div_ceil(count).max(1).next_multiple_of(UNIT_BYTES)
 }
 

@@ -189,33 +189,6 @@ impl Channel {
         outcome
     }
 
-    pub async fn lend_piece(
-        &mut self,
-        file: BorrowedFd<'_>,
-        mut offset: u64,
-        mut len: usize,
-    ) -> io::Result<()> {
-        while !self.queued.is_empty() {
-            let sent = self
-                .socket
-                .when_ready(Interest::WRITABLE, |to| {
-                    rustix::net::send(to, &self.queued, rustix::net::SendFlags::MORE)
-                })
-                .await?;
-            self.queued.drain(..sent);
-        }
-        while len > 0 {
-            len -= self
-                .socket
-                .when_ready(Interest::WRITABLE, |to| {
-                    rustix::fs::sendfile(to, file, Some(&mut offset), len)
-                })
-                .await?;
-        }
-        let tag = self.sending.sign(&[]);
-        self.write(&[], &tag).await
-    }
-
     async fn write(&mut self, bytes: &[u8], tag: &[u8]) -> io::Result<()> {
         let mut parts = &mut [&self.queued, bytes, tag].map(IoSlice::new)[..];
         while !parts.is_empty() {

@@ -188,12 +188,7 @@ async fn send_part(
         let bytes = &so_far.as_slice()[start - origin..end - origin];
         let piece = describe(shared, &so_far, start, bytes);
         channel.queue(&Next::Piece(piece));
-        if moorings_shm::trial(1) && matches!(piece.cover, Cover::Summed(_)) {
-            let (file, offset) = so_far.in_file();
-            channel.lend_piece(file, offset + start as u64, bytes.len()).await?;
-        } else {
-            channel.send_piece(bytes, piece.cover).await?;
-        }
+        channel.send_piece(bytes, piece.cover).await?;
         shared.sent_bytes.fetch_add((end - start) as u64, Ordering::Relaxed);
         if let Some(stopwatch) = &mut stopwatch {
             stopwatch.excuse(waited);

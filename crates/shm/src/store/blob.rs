@@ -313,10 +313,6 @@ impl Prefix {
         self.lease.sums()
     }
 
-    pub fn in_file(&self) -> (std::os::fd::BorrowedFd<'_>, u64) {
-        (self.lease.store.shared().file.fd(), self.lease.offset)
-    }
-
     /// How long it will be.
     pub fn whole_len(&self) -> u64 {
         self.lease.len

@@ -32,6 +32,8 @@ use crate::{
 };
 
 const MOST_EVENTS: usize = 256;
+/// Nothing tells the loop that a long value has been served.
+const POLLERS_SLEEP: Duration = Duration::from_millis(2);
 
 pub struct Daemon {
     dispatcher: Dispatcher,
@@ -149,7 +151,9 @@ impl Daemon {
     fn await_work(&mut self, events: &mut Events) -> io::Result<()> {
         let wake = self.dispatcher.wakes_for();
         // The doorbell stays unarmed, so no worker rings it.
-        while self.polls || self.dispatcher.keeps_vigil(awake_time()) {
+        while (self.polls && !self.transport.is_moving_long_values())
+            || self.dispatcher.keeps_vigil(awake_time())
+        {
             self.poll.poll(events, Some(Duration::ZERO))?;
             if !events.is_empty() || self.dispatcher.next_turn(wake) <= awake_time() {
                 return Ok(());
@@ -161,7 +165,8 @@ impl Daemon {
         if rest.is_zero() {
             self.doorbell.disarm();
         }
-        let outcome = self.poll.poll(events, Some(rest.min(READ_AWAKE_TIME_EVERY)));
+        let longest = if self.polls { POLLERS_SLEEP } else { READ_AWAKE_TIME_EVERY };
+        let outcome = self.poll.poll(events, Some(rest.min(longest)));
         self.doorbell.disarm();
         outcome
     }

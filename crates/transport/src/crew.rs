@@ -13,6 +13,7 @@ use std::{
         mpsc,
     },
     thread::{self, JoinHandle},
+    time::Duration,
 };
 
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -75,16 +76,24 @@ impl Crew {
         &self.first
     }
 
-    /// The first thread spins from now on, and is every transfer's usual one.
-    pub fn stay_awake(&self) {
+    /// The first thread spins from now on, except while that other crew has work. It is every transfer's usual one.
+    pub fn stay_awake(&self, other: &Self) {
         self.is_first_awake.store(true, Relaxed);
-        self.first.spawn(async {
+        let others = other.members.clone();
+        self.first.spawn(async move {
             loop {
+                while have_work(&others) {
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
                 thread::yield_now();
                 // The runtime looks at its sockets meanwhile.
                 tokio::task::yield_now().await;
             }
         });
+    }
+
+    pub fn has_work(&self) -> bool {
+        have_work(&self.members)
     }
 
     /// Gives a transfer the `usual` thread, unless that is busy and another is less so.
@@ -125,6 +134,10 @@ impl Drop for Crew {
     fn drop(&mut self) {
         self.stopped.cancel();
     }
+}
+
+fn have_work(members: &[Arc<Member>]) -> bool {
+    members.iter().any(|member| member.bytes.load(Relaxed) > 0)
 }
 
 fn start_thread(name: &str, stopped: CancellationToken) -> io::Result<(Handle, JoinHandle<()>)> {

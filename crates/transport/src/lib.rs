@@ -284,7 +284,12 @@ impl Transport {
 
     /// Has the first thread for short transfers spin from now on.
     pub fn stay_awake(&self) {
-        self.shared.crew(Lane::Short).stay_awake();
+        self.shared.crew(Lane::Short).stay_awake(self.shared.crew(Lane::Long));
+    }
+
+    /// Then nothing should spin, since the stripes can use every core.
+    pub fn is_moving_long_values(&self) -> bool {
+        self.shared.crew(Lane::Long).has_work()
     }
 
     pub fn local_addr(&self) -> SocketAddr {

@@ -9,7 +9,7 @@ use crate::mapping::HUGE_PAGE_BYTES;
 /// Every stripe but the last is a whole number of these.
 pub const UNIT_BYTES: usize = HUGE_PAGE_BYTES;
 pub const LONGEST_UNCUT_BYTES: usize = 4 << 20;
-const MOST: usize = 4;
+const MOST: usize = 8;
 
 /// Of every stripe but the last, which may be shorter.
 pub fn len_for(whole_len: usize) -> usize {

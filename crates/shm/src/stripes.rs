@@ -9,11 +9,16 @@ use crate::mapping::HUGE_PAGE_BYTES;
 /// Every stripe but the last is a whole number of these.
 pub const UNIT_BYTES: usize = HUGE_PAGE_BYTES;
 pub const LONGEST_UNCUT_BYTES: usize = 4 << 20;
-const MOST: usize = 8;
+/// Stripes share a link, so with more of them each piece comes later. That slows a broadcast of a shorter value.
+const LONGEST_IN_FOUR_BYTES: usize = 64 << 20;
 
 /// Of every stripe but the last, which may be shorter.
 pub fn len_for(whole_len: usize) -> usize {
-    let count = if whole_len > LONGEST_UNCUT_BYTES { MOST } else { 1 };
+    let count = match whole_len {
+        ..=LONGEST_UNCUT_BYTES => 1,
+        len if len <= LONGEST_IN_FOUR_BYTES => 4,
+        _ => 8,
+    };
     whole_len.div_ceil(count).max(1).next_multiple_of(UNIT_BYTES)
 }
 

@@ -22,3 +22,5 @@ A drain with too few hosts is undone by its command, but the command ends when i
 `test_they_are_right_or_unseen_and_leave_nothing` failed in 2 of 12 runs on busy cores, before it had tested anything. It needs bytes that were sent ahead to lie unread in
 a paused node. But [sending ahead](sending-ahead.md) is a guess with a budget, and a put also goes round a host that has just stalled. We did not find out which of the two it was.
 The test now sets its scene again until the bytes are there, checks the values of the tries in between, and fails if ten tries send none.
+
+`test_a_host_whose_answer_does_not_come_is_late_while_it_lives_and_then_silent` likewise took for granted that eight puts use both backups. It now puts until they have.

@@ -127,11 +127,18 @@ def test_a_slow_host_with_a_long_listing_is_not_taken_for_silent(tmp_path):
 @isolated
 def test_a_host_whose_answer_does_not_come_is_late_while_it_lives_and_then_silent(tmp_path):
     asked, owner, _ = hosts = start_hosts(tmp_path, 3)
-    handles = [owner.hand(owner.worker.put(noise(MB)), asked) for _ in range(8)]
+    handles, kept = [], set()
+
+    def each_backs_up_some():
+        """After a stall, puts go round one of them for a while."""
+        handles.append(owner.hand(owner.worker.put(noise(MB)), asked))
+        if asked.backup_of(handles[-1]) == asked.address:
+            kept.add(handles[-1].id)
+        return len(handles) >= 8 and 0 < len(kept) < len(handles)
+
+    eventually(each_backs_up_some)
     ids = {h["address"].split(":")[0]: id for id, h in asked.worker.stats()["hosts"].items()}
     others = [ids[host.address] for host in hosts[1:]]
-    kept = {handle.id for handle in handles if asked.backup_of(handle) == asked.address}
-    assert 0 < len(kept) < len(handles)
     for host in hosts[1:]:
         asked.hand(None, host)
     # Its links stay, but it has no port left to ask a question from.

@@ -27,7 +27,7 @@ const BETWEEN_PROBES: Duration = Duration::from_millis(250);
 /// Beyond a mesh, a shortage of processors soon lets no handshake succeed. So there, probes that find no new path
 /// share a budget. It has this many, and gains one in each such time. See journal/many-hosts.md.
 const VAIN_PROBES: u32 = 8;
-const BETWEEN_VAIN_PROBES: Duration = Duration::from_secs(1);
+const BETWEEN_VAIN_PROBES: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Congestion {

@@ -475,7 +475,9 @@ impl Transport {
 
     /// Says whether the cluster is small enough for every node to try every other.
     pub fn set_mesh(&self, is_mesh: bool) {
-        self.shared.membership().inspect(|it| lock(&it.congestion).is_beyond_mesh = !is_mesh);
+        let Some(membership) = self.shared.membership() else { return };
+        lock(&membership.congestion).is_beyond_mesh = !is_mesh;
+        lock(&membership.paces).is_beyond_mesh = !is_mesh;
     }
 
     /// A pull follows only hosts that have been introduced, and only they take part in detours.

@@ -42,7 +42,7 @@ const HEAD_START: Duration = Duration::from_millis(250);
 const BETWEEN_PROBES: Duration = Duration::from_millis(50);
 const BETWEEN_SEARCHES: Duration = Duration::from_millis(500);
 const THIRDS_IN_A_SEARCH: usize = 24;
-/// Just after one that found nothing. Each probe waits in a paused peer's queue of connections.
+/// Just after one that found nothing, or beyond a mesh. Each probe waits in a paused peer's queue of connections.
 const THIRDS_IN_A_FURTHER_SEARCH: usize = 2;
 /// A seek is repeated, with others, for as long as it fails.
 const THIRDS_IN_A_SEEK: usize = 3;
@@ -80,6 +80,10 @@ impl Path {
 
     pub fn set_lapsed(&self, has_lapsed: bool) {
         self.has_lapsed.store(has_lapsed, Relaxed);
+    }
+
+    pub fn has_lapsed(&self) -> bool {
+        self.has_lapsed.load(Relaxed)
     }
 
     pub fn note_dial(&self, failure: Option<&Failure>) {
@@ -208,7 +212,7 @@ impl Pathfinder {
                 full_searches_left = 1;
             }
             let found = loop {
-                let is_full = full_searches_left > 0;
+                let is_full = full_searches_left > 0 && self.membership.is_mesh();
                 let thirds = if is_full { THIRDS_IN_A_SEARCH } else { THIRDS_IN_A_FURTHER_SEARCH };
                 full_searches_left = full_searches_left.saturating_sub(1);
                 tokio::select! {
@@ -316,7 +320,7 @@ impl Pathfinder {
 
     /// If not, the search ends. It would be out of date by its turn, and the next doubt begins another.
     fn may_probe(&self) -> bool {
-        !self.path.has_lapsed.load(Relaxed)
+        !self.path.has_lapsed()
             && lock(&self.membership.congestion).admits_probe(Instant::now().into_std())
     }
 

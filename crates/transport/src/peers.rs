@@ -129,6 +129,11 @@ impl Membership {
         introduced.map(|(node, _)| *node).collect()
     }
 
+    /// Whether the cluster is small enough for every node to try every other.
+    pub fn is_mesh(&self) -> bool {
+        !lock(&self.congestion).is_beyond_mesh
+    }
+
     pub fn received_bytes(&self) -> u64 {
         lock(&self.pools).values().map(|pool| pool.received_bytes()).sum()
     }
@@ -217,6 +222,11 @@ impl Pool {
     /// Says whether it had none.
     pub fn set_address(&self, address: String) -> bool {
         lock(&self.state).address.replace(address).is_none()
+    }
+
+    /// Whether a short request would need no handshake.
+    pub fn is_warm(&self) -> bool {
+        !lock(&self.state).idle[Lane::Short as usize].is_empty()
     }
 
     pub fn close_idle(&self) {

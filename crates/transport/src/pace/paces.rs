@@ -45,6 +45,8 @@ const BETWEEN_TRIALS: Duration = Duration::from_millis(500);
 const ONE_TRIAL_IN: Duration = secs(5);
 /// ...and may save up this many...
 const MOST_TRIALS_SAVED: u32 = 8;
+/// ...or this many in a large cluster, where one failure makes transfers late on every node at once...
+const SAVED_BEYOND_MESH: u32 = 2;
 /// ...of which half are kept for a transfer that has been late for this long.
 const LONG_LATE: Duration = Duration::from_millis(250);
 /// A transfer that has been this late has one whatever is saved, or it could run into its timeout...
@@ -122,6 +124,7 @@ pub struct Pace {
 
 #[derive(Default)]
 pub struct Paces {
+    pub is_beyond_mesh: bool,
     records: BTreeMap<NodeId, Record>,
     usual_s_per_byte: BTreeMap<Kind, f64>,
     /// What the latest trial showed, and when.
@@ -226,7 +229,8 @@ impl Paces {
 
     /// Whether the caller is to hold one, and then call [`Self::end_trial`].
     pub fn begin_trial(&mut self, peer: NodeId, late_for: Duration, now: Instant) -> bool {
-        let most = if late_for < LONG_LATE { MOST_TRIALS_SAVED / 2 } else { MOST_TRIALS_SAVED };
+        let most = if self.is_beyond_mesh { SAVED_BEYOND_MESH } else { MOST_TRIALS_SAVED };
+        let most = if late_for < LONG_LATE { most / 2 } else { most };
         let record = self.records.entry(peer).or_default();
         let saved_at = self.trials_saved_at.unwrap_or(now).max(now) + ONE_TRIAL_IN;
         let has_rested = |time| record.trial_ended_at.is_none_or(|at| now >= at + time);

@@ -54,6 +54,8 @@ const LONGEST_EXAMINATION: Duration = Duration::from_secs(3);
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 /// Every member may be watching one slow host, so each waits this long for each of them.
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(200);
+/// Beyond a mesh only those that work with it do.
+const MOST_WATCHERS: usize = 64;
 
 /// Whose bytes count as having arrived.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -104,7 +106,11 @@ impl Trial {
     }
 
     /// That saves each of them a late transfer. They only shun the peer, so a wrong warning costs nothing.
+    /// Beyond a mesh few of them work with it, and each warning would take a handshake.
     async fn warn_others(&self) {
+        if !self.membership.is_mesh() {
+            return;
+        }
         let warn = |node| self.ask(node, Route::Warning(self.suspect), Duration::ZERO);
         join_all(self.others().into_iter().map(warn)).await;
     }
@@ -197,6 +203,13 @@ impl Trial {
     /// The peers that are doing best take turns. One that was just `tried` may be as sick as the suspect.
     fn reference(&self, tried: Option<NodeId>) -> Option<NodeId> {
         let mut others = self.others();
+        let is_at_hand = |node: &NodeId| {
+            let pool = self.membership.pool(*node);
+            Some(*node) != tried && pool.is_warm() && !pool.path.has_lapsed()
+        };
+        if !self.membership.is_mesh() && others.iter().any(is_at_hand) {
+            others.retain(is_at_hand);
+        }
         let turn = self.membership.references_taken.fetch_add(1, Relaxed);
         let first = (turn + self.membership.me.0 as usize) % others.len().max(1);
         others.rotate_left(first);
@@ -233,7 +246,7 @@ impl Trial {
 }
 
 pub(super) fn pause(membership: &Membership) -> Duration {
-    PAUSE_PER_MEMBER * membership.introductions().len() as u32
+    PAUSE_PER_MEMBER * membership.introductions().len().min(MOST_WATCHERS) as u32
 }
 
 /// A warning lasts until the next is due.

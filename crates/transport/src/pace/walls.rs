@@ -74,7 +74,7 @@ pub fn survey(shared: &Arc<Shared>, membership: &Arc<Membership>) {
     }
     let mut peers = membership.introductions();
     peers.retain(|peer| *peer != membership.me);
-    if lock(&membership.congestion).is_beyond_mesh {
+    if !membership.is_mesh() {
         peers.sort_unstable_by_key(|peer| (peer.0 ^ membership.me.0).wrapping_mul(0x9e37_79b9));
         peers.truncate(SURVEYED_BEYOND_MESH);
     }

@@ -7,7 +7,7 @@
 //! - Nobody is given only part of the way into a generation.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -21,6 +21,12 @@ use crate::{
 };
 
 const BATCH_EVERY: Duration = Duration::from_millis(20);
+/// More followers than this are fed in a *round*, a few at a time. Else a call that waits for one entry would wait
+/// for all to be sent the last, and a busy log would take the feeder's whole time. See journal/overload.md.
+const FED_AT_ONCE: usize = 64;
+const FED_IN_A_SLICE: usize = 2;
+/// A round takes this long for each follower, up to a limit that leaves beats well within a second of each other.
+const ROUND: (Duration, Duration) = (Duration::from_micros(500), Duration::from_millis(250));
 /// A little longer than between two beats, so that those are all that an idle cluster sends.
 const KEEP_ALIVE_AFTER: Duration = Duration::from_millis(600);
 /// For this long after a question that a call waits on, its asker is fed each entry at once.
@@ -38,6 +44,8 @@ pub struct Feed {
     eager_until: BTreeMap<u64, Time>,
     /// When everyone was last fed, up to which entry, and with what news of the leader.
     batch: (Time, u64, Option<Lead>),
+    /// Those that have yet to have that batch, each with when it is to.
+    round: VecDeque<(Time, u64)>,
     snapshots: BTreeMap<u64, Snapshot>,
 }
 
@@ -90,26 +98,38 @@ impl Feed {
         let now = cx.now;
         let mut stores = std::mem::take(&mut self.due);
         self.eager_until.retain(|_, until| now < *until);
-        if self.next_timer(cx).is_some_and(|at| at <= now) {
+        if self.round.is_empty() && self.next_timer(cx).is_some_and(|at| at <= now) {
             self.batch = (now, applied, cx.offered_lead());
             self.followers
                 .retain(|store, it| stores.contains(store) || now < it.heard + FORGET_AFTER);
             self.snapshots.retain(|_, snapshot| now < snapshot.used + FORGET_AFTER);
-            stores.extend(self.followers.keys());
-        } else {
-            let is_behind = |store: &&u64| {
-                self.followers.get(store).is_some_and(|follower| follower.sent < Some(applied))
-            };
-            stores.extend(self.eager_until.keys().filter(is_behind));
+            self.begin_round(now);
         }
+        let due = self.round.partition_point(|(at, _)| *at <= now);
+        stores.extend(self.round.drain(..due).map(|(_, store)| store));
+        let is_behind = |store: &&u64| {
+            self.followers.get(store).is_some_and(|follower| follower.sent < Some(applied))
+        };
+        stores.extend(self.eager_until.keys().filter(is_behind));
         stores.into_iter().for_each(|store| self.serve(cx, store));
     }
 
     pub fn next_timer(&self, cx: &Context) -> Option<Time> {
+        if let Some((at, _)) = self.round.front() {
+            return Some(*at);
+        }
         let (at, index, lead) = self.batch;
         let has_news = cx.applied() != Some(index) || cx.offered_lead() != lead;
         let is_in_use = !self.followers.is_empty() || !self.snapshots.is_empty();
         is_in_use.then(|| at + if has_news { BATCH_EVERY } else { KEEP_ALIVE_AFTER })
+    }
+
+    fn begin_round(&mut self, now: Time) {
+        let (count, (each, longest)) = (self.followers.len(), ROUND);
+        let each =
+            if count > FED_AT_ONCE { each.min(longest / count as u32) } else { Duration::ZERO };
+        let turn = |place: usize| now + each * (place - place % FED_IN_A_SLICE) as u32;
+        self.round.extend((0..).map(turn).zip(self.followers.keys().copied()));
     }
 
     fn serve(&mut self, cx: &mut Context, store: u64) {

@@ -25,6 +25,10 @@ const SEARCH_EVERY: Duration = Duration::from_millis(250);
 const LONGEST_ELECTION: Duration = Duration::from_secs(3);
 /// Each of these tries costs a new connection.
 const TRY_A_MEMBER_EVERY: Duration = Duration::from_secs(1);
+/// A leader that is only busy seems lost to all its followers at once. So with each this many members, each of
+/// them searches at a slower pace, and the voters are asked about as often as in a small cluster.
+const MEMBERS_FOR_EACH_SLOWING: usize = 64;
+const MOST_SLOWING: usize = 8;
 const IMPROVE_EVERY: Duration = Duration::from_secs(2);
 /// The least time between two requests for entries that may be on their way already.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
@@ -51,6 +55,8 @@ struct Source {
 /// Lasts for as long as there is no way to a leader.
 struct Search {
     began: Time,
+    /// All its times are this many times as long.
+    slowing: u32,
     voters_at: Time,
     member_at: Time,
     member: usize,
@@ -75,9 +81,10 @@ impl Follower {
 
     /// Whether there is no leader, and that node has had time to answer and does not.
     pub fn misses(&self, now: Time, store: u64) -> bool {
-        let is_silent = |heard: &Time| now >= *heard + SILENT_AFTER;
-        let search = self.search.as_ref().filter(|search| now >= search.began + SEARCH_EVERY);
-        search.is_some_and(|search| search.answered.get(&store).is_none_or(is_silent))
+        self.search.as_ref().is_some_and(|Search { began, slowing, answered, .. }| {
+            let is_silent = |heard: &Time| now >= *heard + SILENT_AFTER * *slowing;
+            now >= *began + SEARCH_EVERY * *slowing && answered.get(&store).is_none_or(is_silent)
+        })
     }
 
     pub fn on_here(&mut self, cx: &mut Context, from: u64, route: Route, kin: Kin, here: &Here) {
@@ -169,10 +176,13 @@ impl Follower {
     fn search(&mut self, cx: &mut Context) {
         let now = cx.now;
         let is_source_silent = self.live_source(now).is_none();
+        let members = cx.table().map_or(0, |table| table.view.members.len());
+        let slowing = (members / MEMBERS_FOR_EACH_SLOWING).clamp(1, MOST_SLOWING) as u32;
         let search = self.search.get_or_insert_with(|| Search {
             began: now,
+            slowing,
             voters_at: now,
-            member_at: now + SEARCH_EVERY,
+            member_at: now + SEARCH_EVERY * slowing,
             member: cx.random() as u32 as usize,
             answered: BTreeMap::new(),
         });
@@ -180,14 +190,15 @@ impl Follower {
             return;
         }
         let is_early = now < search.began + LONGEST_ELECTION;
-        search.voters_at = now + if is_early { SEARCH_EVERY } else { SEARCH_EVERY * 2 };
+        search.voters_at = now + SEARCH_EVERY * search.slowing * if is_early { 1 } else { 2 };
         let mut addresses = cx.config.join.clone();
         addresses.extend(other_voters(cx).map(|voter| voter.address.clone()));
         if let Some(table) = cx.table().filter(|_| now >= search.member_at) {
             let members = table.view.members.values().map(|member| &member.profile);
             let everyone = members.chain(table.roster.arbiters.values());
             let others: Vec<&Profile> = everyone.filter(|it| it.store != cx.me()).collect();
-            (search.member, search.member_at) = (search.member + 1, now + TRY_A_MEMBER_EVERY);
+            search.member += 1;
+            search.member_at = now + TRY_A_MEMBER_EVERY * search.slowing;
             addresses
                 .extend(search.member.checked_rem(others.len()).map(|n| others[n].address.clone()));
         }

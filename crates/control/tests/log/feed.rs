@@ -182,3 +182,13 @@ fn a_node_that_cannot_apply_an_entry_stops_following_and_says_so() {
     assert_eq!(world.status(2).halt, Some(Halt::BadEntry(index + 1)));
     assert_eq!((world.table(2).index, world.leader(2)), (index, None));
 }
+
+#[test]
+fn many_followers_are_fed_a_few_at_a_time_and_hold_up_no_claim() {
+    let mut world = with_followers(200);
+    let (began, before) = (world.now, world.packets_sent);
+    (0..300).for_each(|turn| assert!(world.claim(1, &format!("name {turn}")) <= millis(3)));
+    assert!(world.packets_sent - before < 2 * 300 + 4 * (world.now - began).as_millis() as usize);
+    world.run(millis(210));
+    assert!((1..200).all(|machine| world.table(machine).names.holder("name 299").is_some()));
+}

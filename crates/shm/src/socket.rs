@@ -102,3 +102,10 @@ pub fn peer(socket: impl AsFd) -> io::Result<Peer> {
         _ => Err(io::Error::last_os_error()),
     }
 }
+
+/// Whether the kernel at the other end of a TCP connection has acknowledged all that was written to it.
+pub fn has_delivered_all(stream: &std::net::TcpStream) -> bool {
+    let (descriptor, mut bytes): (_, libc::c_int) = (std::os::fd::AsRawFd::as_raw_fd(stream), 0);
+    // SAFETY: the descriptor is open, and this request writes one integer.
+    unsafe { libc::ioctl(descriptor, libc::TIOCOUTQ, &raw mut bytes) == 0 && bytes == 0 }
+}

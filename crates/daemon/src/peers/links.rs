@@ -15,6 +15,7 @@ use moorings_protocol::{
     Host, NodeId, RUN, Time,
     wire::{self, Frame},
 };
+use moorings_shm::socket;
 use moorings_transport::{LinkStream, Transport};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -35,6 +36,8 @@ const MOST_DOUBLINGS: u32 = 6;
 /// And after this long, another path is looked for. An acknowledgement may wait for the window, and a
 /// detour should be there before the protocol gives up on the peer and starts to copy its values.
 const DOUBT_AFTER: Duration = Duration::from_millis(750);
+/// Beyond a mesh, at a link that only waits.
+const BETWEEN_LOOKS: Duration = Duration::from_millis(250);
 const FIRST_REDIAL: Duration = Duration::from_millis(10);
 const SLOWEST_REDIAL: Duration = Duration::from_millis(500);
 
@@ -58,7 +61,8 @@ pub struct Links {
     scratch: Vec<u8>,
     /// The earliest time at which [`Self::mend`] can have anything to do.
     mend_at: Option<Time>,
-    redials: Redials,
+    redials_of_away: Redials,
+    redials_of_busy: Redials,
 }
 
 struct Connection {
@@ -122,7 +126,8 @@ impl Links {
             next_id: 0,
             scratch: Vec::new(),
             mend_at: None,
-            redials: Redials::default(),
+            redials_of_away: Redials::OF_AWAY,
+            redials_of_busy: Redials::OF_BUSY,
         }
     }
 
@@ -193,7 +198,7 @@ impl Links {
 
     pub fn on_dial_failed(&mut self, peer: NodeId, host: &mut Host) {
         if let Some(route) = self.routes.get_mut(&peer) {
-            route.dialing = false;
+            (route.dialing, self.mend_at) = (false, Some(Time::ZERO));
             host.suspect(peer);
         }
     }
@@ -286,7 +291,8 @@ impl Links {
 
     /// Dials again for each link that has no connection, or one that has stalled.
     pub fn mend(&mut self, host: &Host, now: Time) {
-        let (mut broken, mut away) = (Vec::new(), Vec::new());
+        let (mut broken, mut away, mut busy) = (Vec::new(), Vec::new(), Vec::new());
+        let is_mesh = host.node().is_none_or(|node| host.is_mesh(node.view()));
         self.mend_at = None;
         for (&peer, route) in &mut self.routes {
             if !host.awaits_acknowledgement(peer) {
@@ -294,25 +300,38 @@ impl Links {
                 continue;
             }
             let quiet_since = *route.quiet_since.get_or_insert(now);
+            let quiet_for = now.saturating_sub(quiet_since);
             let mut due = if route.current.is_some() { quiet_since + DOUBT_AFTER } else { now };
             let is_away = due <= now && host.is_away(peer);
+            // The log will say when it is back.
+            let backoff = if is_away && !is_mesh { quiet_for / 4 } else { Duration::ZERO };
             if is_away {
-                due = self.redials.next_at().max(route.dial_after);
+                due = self.redials_of_away.next_at().max(route.dial_after + backoff);
+            }
+            if !is_mesh && (route.current.is_some() || route.dialing) {
+                due = due.max(now + BETWEEN_LOOKS);
             }
             self.mend_at = Some(self.mend_at.map_or(due, |at| at.min(due)));
-            let quiet_for = now.saturating_sub(quiet_since);
-            if quiet_for > DOUBT_AFTER {
+            // Its kernel has all the bytes, so the peer is probably busy or paused, and no new connection or path
+            // would help. But something in between may have taken them, so those are only put off.
+            let connection = route.current.and_then(|id| self.connections.get(&id));
+            let is_busy = !is_mesh
+                && quiet_for > DOUBT_AFTER
+                && connection.is_some_and(|it| socket::has_delivered_all(it.stream.socket()));
+            if quiet_for > if is_busy { route.stall_limit() } else { DOUBT_AFTER } {
                 self.transport.doubt_path(peer);
             }
-            if quiet_for > route.stall_limit() || route.current.is_none() {
-                if !is_away {
-                    broken.push(peer);
-                } else if route.may_dial(now) {
-                    away.push((route.dial_after, peer));
+            let is_stalled = quiet_for > route.stall_limit() || route.current.is_none();
+            if is_stalled && route.may_dial(now.saturating_sub(backoff)) {
+                match (is_busy, is_away) {
+                    (true, _) => busy.push((quiet_since.max(route.dial_after), peer)),
+                    (false, true) => away.push((route.dial_after, peer)),
+                    (false, false) => broken.push(peer),
                 }
             }
         }
-        broken.extend(self.redials.admit(away, now));
+        broken.extend(self.redials_of_away.admit(away, now));
+        broken.extend(self.redials_of_busy.admit(busy, now));
         for peer in broken {
             self.dial(peer, host, now);
         }

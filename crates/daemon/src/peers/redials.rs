@@ -1,22 +1,25 @@
-//! One budget for dialling again all the peers that the log has stopped hearing.
+//! Budgets for the dials that will probably not help: of peers that the log has stopped hearing, and of busy ones.
 //!
-//! They are probably dead, and every survivor has something to tell each of them. At a link's own pace, the
-//! loss of a rack would cost the square of the cluster's size in dials. See journal/many-hosts.md.
+//! At each link's own pace, the loss of a rack would cost the square of the cluster's size in dials, and the
+//! handshakes of an overloaded cluster would keep it so. See journal/many-hosts.md and journal/overload.md.
 
 use std::time::Duration;
 
 use moorings_protocol::{NodeId, Time};
 
-const BETWEEN_DIALS: Duration = Duration::from_millis(125);
-/// So four such peers are still dialled as often as any other.
-const AT_ONCE: u32 = 4;
-
-#[derive(Default)]
 pub struct Redials {
+    between_dials: Duration,
+    at_once: u32,
     whole_at: Time,
 }
 
 impl Redials {
+    /// Four such peers are still dialled as often as any other.
+    pub const OF_AWAY: Self =
+        Self { between_dials: Duration::from_millis(125), at_once: 4, whole_at: Time::ZERO };
+    pub const OF_BUSY: Self =
+        Self { between_dials: Duration::from_secs(4), at_once: 1, whole_at: Time::ZERO };
+
     /// When there is next room for a whole batch.
     pub fn next_at(&self) -> Time {
         self.whole_at
@@ -27,8 +30,8 @@ impl Redials {
         due.sort_unstable();
         let mut admitted = Vec::new();
         for (_, peer) in due {
-            if self.whole_at < now + BETWEEN_DIALS * AT_ONCE {
-                self.whole_at = self.whole_at.max(now) + BETWEEN_DIALS;
+            if self.whole_at <= now + self.between_dials * (self.at_once - 1) {
+                self.whole_at = self.whole_at.max(now) + self.between_dials;
                 admitted.push(peer);
             }
         }
@@ -42,7 +45,7 @@ mod tests {
 
     /// How often each is dialled in 50 s, if its link wants that twice a second.
     fn dials(peers: usize) -> Vec<u32> {
-        let (mut redials, mut state) = (Redials::default(), vec![(Time::ZERO, 0); peers]);
+        let (mut redials, mut state) = (Redials::OF_AWAY, vec![(Time::ZERO, 0); peers]);
         for now in (0..2500).map(|turn| Duration::from_millis(20) * turn) {
             let all = state.iter().zip(0..).map(|((at, _), peer)| (*at, NodeId(peer)));
             for NodeId(peer) in redials.admit(all.filter(|(at, _)| *at <= now).collect(), now) {

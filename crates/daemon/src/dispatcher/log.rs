@@ -43,8 +43,7 @@ impl Dispatcher {
 
     /// Call it after a beat, and now and then while any has lapsed, since the beats may have stopped.
     pub(super) fn note_lapsed(&mut self) {
-        let members = self.view.iter().flat_map(|view| view.members.keys().copied());
-        let lapsed = BTreeSet::from_iter(members.filter(|peer| self.host.is_away(*peer)));
+        let lapsed = BTreeSet::from_iter(self.host.away());
         for peer in lapsed.symmetric_difference(&self.lapsed) {
             self.transport.set_lapsed(*peer, lapsed.contains(peer));
         }

@@ -299,7 +299,7 @@ impl Dispatcher {
             self.expel(worker, "has been silent for too long");
         }
         self.ask_who_ran_on();
-        if !self.lapsed.is_empty() {
+        if self.lapsed.first().is_some_and(|peer| !self.host.is_away(*peer)) {
             self.note_lapsed();
         }
         // Saved values come first, since one death would lose those that are being repaired.

@@ -113,6 +113,10 @@ impl State {
         let blame = match self.outcome.take() {
             Some(DialBack::Worked) => return,
             Some(DialBack::Failed) => BLAME_FOR_FAILURE,
+            Some(DialBack::Unclear) | None if host.senses_overload() => {
+                self.next_at = now + AFTER_SUCCESS;
+                0
+            }
             Some(DialBack::Unclear) | None => 1,
         };
         if self.acknowledged.is_some_and(|before| host.acknowledged_by(self.partner) > before) {

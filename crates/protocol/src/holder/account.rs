@@ -87,6 +87,11 @@ impl Account {
         }
     }
 
+    /// If not, an update would be empty.
+    pub fn has_news(&self) -> bool {
+        self.changed.len() + self.unreported.len() + self.covered.len() > 0 || self.batches_owed > 0
+    }
+
     pub fn has_arrears(&self) -> bool {
         self.changed.has_arrears() || !self.unreported.is_empty()
     }

@@ -220,7 +220,16 @@ impl Holdings {
         self.send_update(cx, to, Extent::Paced);
     }
 
-    /// The same, however many batches it has yet to acknowledge.
+    /// The same for each of these that has any. In a large cluster few do.
+    pub fn flush_where(&mut self, cx: &mut Context, is_due: impl Fn(NodeId) -> bool) {
+        let due = self.accounts.iter().filter(|(peer, _)| is_due(**peer));
+        let due = due.filter(|(peer, account)| account.has_news() || self.hurried.contains(peer));
+        for peer in Vec::from_iter(due.map(|(peer, _)| *peer)) {
+            self.flush(cx, peer);
+        }
+    }
+
+    /// Like [`Self::flush`], however many batches it has yet to acknowledge.
     pub fn flush_everything(&mut self, cx: &mut Context, to: NodeId) {
         self.send_update(cx, to, Extent::Everything);
     }

@@ -255,13 +255,13 @@ impl Host {
         self.events.shrink_to(QUEUE_KEPT);
         let Some(node) = &mut self.node else { return };
         node.shrink_queues();
-        let members = node.view().members.keys();
-        let peers: Vec<NodeId> = members.filter(|p| p.0 % TURNS == self.turn).copied().collect();
-        peers.iter().for_each(|peer| node.flush(*peer));
+        let (turn, is_last) = (self.turn, self.turns_left == 0);
+        let has_turn = |peer: NodeId| peer.0 % TURNS == turn;
+        node.flush_where(has_turn);
         self.collect_node_events();
         // The last turn before a rest leaves no peer waiting.
-        let due = if self.turns_left == 0 { self.links.keys().copied().collect() } else { peers };
-        for peer in due {
+        let due = self.links.keys().copied().filter(|peer| is_last || has_turn(*peer));
+        for peer in Vec::from_iter(due) {
             self.release_copies(peer);
             if self.links.get(&peer).is_some_and(Link::owes_acknowledgement) {
                 self.acknowledge(peer);

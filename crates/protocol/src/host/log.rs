@@ -7,7 +7,8 @@ use crate::{
     Change, Event, Flaw, Node, NodeId, Time, View,
     membership::{
         Finding,
-        reach::{LOOK_EVERY, Reach, suspects},
+        reach::{LOOK_EVERY, Reach},
+        suspects::suspects,
     },
     replication::wishes::Wishes,
     table::{Entry, FromLog, Objection, Op, OpId, ReadId, Table, ToLog},
@@ -182,7 +183,8 @@ impl Host {
 
     fn ask_about_membership(&mut self) {
         let Some(table) = &self.table else { return };
-        let requests = self.membership.take_requests(self.now, table, &self.reach);
+        let requests =
+            self.membership.take_requests(self.now, table, &self.reach, self.node.as_ref());
         self.to_log.extend(requests.into_iter().map(ToLog::Request));
     }
 

@@ -159,7 +159,7 @@ impl Host {
     /// until it says, which it does once no repair that could advance is left.
     pub fn await_backups(&mut self) -> Option<Result<(), Unrepaired>> {
         let (node, table) = (self.node.as_mut()?, self.table.as_ref()?);
-        match RollCall::suffices(table, &self.settings) {
+        match self.roll_call.suffices(table, &self.settings) {
             true => self.roll_call.poll(self.now, &table.liveness),
             false => node.await_backups(self.reach.health()),
         }

@@ -27,6 +27,17 @@ impl Host {
         table.is_some_and(|table| table.liveness.has_lapsed(peer, &table.view))
     }
 
+    /// All the members that are.
+    pub fn away(&self) -> impl Iterator<Item = NodeId> {
+        let table = self.table.iter().filter(|_| self.has_fresh_beats());
+        table.flat_map(|table| table.liveness.lapsed(&table.view))
+    }
+
+    /// Whether, beyond a mesh, live peers have lately been so slow that this node doubted them.
+    pub fn senses_overload(&self) -> bool {
+        self.reach.is_misled()
+    }
+
     /// Which peers answer, as of the last look.
     pub fn health(&self) -> &Health {
         self.reach.health()
@@ -34,12 +45,7 @@ impl Host {
 
     /// The newcomers of this node's groups that it doubts.
     pub fn doubted_newcomers(&self) -> BTreeSet<NodeId> {
-        let doubts = self.reach.doubts();
-        let Some(node) = self.node.as_ref().filter(|_| !doubts.is_empty()) else {
-            return BTreeSet::new();
-        };
-        let owned = node.view().groups.values().filter(|group| group.owner == Some(node.id()));
-        owned.filter_map(|group| group.newcomer).filter(|peer| doubts.contains(peer)).collect()
+        &self.probes.newcomers & self.reach.doubts()
     }
 
     /// Gives a member something to acknowledge, and says how many messages it has so far, which grows
@@ -81,21 +87,25 @@ impl Host {
         let (Some(node), Some(table)) = (&mut self.node, &self.table) else { return };
         let old_health = self.reach.health().clone();
         let old_opinions = (self.reach.doubts().clone(), self.reach.reaches().clone());
-        let progress = |peer| {
-            let link = self.links.get(&peer);
-            Progress {
-                acknowledged: link.map_or(0, Link::acknowledged),
-                is_awaited: link.is_some_and(Link::awaits_acknowledgement),
-            }
+        let progress = |link: &Link| Progress {
+            acknowledged: link.acknowledged(),
+            is_awaited: link.awaits_acknowledgement(),
         };
+        let links = self.links.iter().filter(|(peer, _)| table.view.members.contains_key(peer));
+        let links = links.map(|(peer, link)| (*peer, progress(link))).collect();
+        let neighbours = self.probes.neighbours(self.reach.doubts());
         let facts = (node.id(), &*table.view, &table.liveness);
-        self.reach.look(self.now, facts, &self.settings, progress);
+        self.reach.look(self.now, facts, &self.settings, &links, &neighbours);
 
         let health = self.reach.health();
         if *health != old_health {
             self.wishes.review_at(Time::ZERO);
         }
-        if (self.reach.doubts(), self.reach.reaches()) != (&old_opinions.0, &old_opinions.1) {
+        // Beyond a mesh, that would multiply the leader's work just when it has most.
+        let may_hurry =
+            self.settings.is_mesh(&table.view) || !table.liveness.opinions.accused.is_empty();
+        let opinions = (self.reach.doubts(), self.reach.reaches());
+        if may_hurry && opinions != (&old_opinions.0, &old_opinions.1) {
             self.membership.hurry();
         }
         for (peer, link) in self.links.iter_mut().filter(|(peer, _)| health.unheard.contains(peer))

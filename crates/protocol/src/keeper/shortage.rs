@@ -6,6 +6,15 @@ use super::{Keeper, Role};
 use crate::{NodeId, Shortage, context::Context};
 
 impl Keeper {
+    /// Whether this node owns a value that it or another keeper is known to lack.
+    pub fn has_damage(&self, cx: &Context) -> bool {
+        self.replicas.iter().any(|(id, replica)| {
+            let Role::Owner(owner) = &replica.role else { return false };
+            let is_keeper = |node| cx.view().groups[id].keepers.contains(&node);
+            owner.inquiries.len() > 0 || owner.lacking().any(is_keeper)
+        })
+    }
+
     /// A group's owner speaks for it, unless that is `silent`. It takes no look at any value.
     pub fn shortage(&self, cx: &Context, silent: &BTreeSet<NodeId>) -> Shortage {
         let (view, mut shortage) = (cx.view(), Shortage::default());

@@ -10,10 +10,11 @@ pub mod probes;
 pub mod reach;
 pub mod rejoin;
 pub mod silence;
+pub mod suspects;
 pub mod timing;
 
 use crate::{
-    Flaw, NodeId, Profile, Settings, Time, View,
+    Flaw, Node, NodeId, Profile, Settings, Time, View,
     membership::{lease::Lease, reach::Reach, rejoin::Rejoin},
     table::{Join, Renewal, Request, Table},
 };
@@ -185,7 +186,13 @@ impl Membership {
     }
 
     /// Those that are due. A member's is its renewal.
-    pub fn take_requests(&mut self, now: Time, table: &Table, reach: &Reach) -> Vec<Request> {
+    pub fn take_requests(
+        &mut self,
+        now: Time,
+        table: &Table,
+        reach: &Reach,
+        own: Option<&Node>,
+    ) -> Vec<Request> {
         if self.next_request_at().is_none_or(|at| now < at) {
             return Vec::new();
         }
@@ -194,7 +201,7 @@ impl Membership {
         let mut requests = Vec::new();
         if let Some(node) = known_as {
             requests.push(match self.me.is_some() || table.view.has_expelled(node) {
-                true => Request::Renewal(self.renewal(node, reach)),
+                true => Request::Renewal(self.renewal(node, reach, own)),
                 false => Request::Resign(node),
             });
         }
@@ -208,12 +215,13 @@ impl Membership {
     }
 
     /// An absent keeper's only shows that it is not dead.
-    fn renewal(&self, node: NodeId, reach: &Reach) -> Renewal {
+    fn renewal(&self, node: NodeId, reach: &Reach, own: Option<&Node>) -> Renewal {
         Renewal {
             node,
             sent: self.lease.stamp(),
             report: self.me.map(|_| self.lease.report()),
             lacks_lease: self.me.is_some() && self.lease.is_over(),
+            has_damage: own.is_some_and(Node::has_damage),
             doubts: reach.doubts().clone(),
             reaches: reach.reaches().clone(),
         }

@@ -2,7 +2,7 @@
 //!
 //! A node *doubts* a peer that has left a message unacknowledged for half of `repair_after`, and says so in
 //! its renewals. Members try every node that a beat shows to be doubted, missed or accused, so each soon
-//! has an opinion of its own. Beyond a mesh only a sample does, which grows for as long as it agrees.
+//! has an opinion of its own. Beyond a mesh only [some](super::suspects) do.
 //!
 //! By themselves these verdicts only start or stop copying, so a wrong one costs time and never an answer.
 //!
@@ -15,9 +15,9 @@ use std::{
     time::Duration,
 };
 
+use super::suspects::Choice;
 use crate::{
     Flaw, NodeId, Settings, Time, View,
-    replication::placement::scramble,
     table::{Liveness, Opinions},
 };
 
@@ -27,8 +27,9 @@ pub(crate) const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// The most that the time between two looks counts for, so that nobody is blamed for our own pause.
 const LONGEST_STEP: Duration = Duration::from_millis(400);
 
-/// About this many members try a suspect, and as many more for each that doubts it.
-const SAMPLE: usize = 8;
+/// The most slack that a peer gets, as a multiple of the patience: while it renews its lease, and once it has lapsed.
+const MOST_SLACK: u32 = 16;
+const MOST_SLACK_IF_LAPSED: u32 = 2;
 
 /// What one node believes of the other members.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -65,10 +66,18 @@ pub(crate) struct Reach {
     reaches: BTreeSet<NodeId>,
     /// The sum of all members' acknowledgements, and how long that has stood still.
     answers: (u64, Duration),
+    choice: Choice,
+    /// Beyond a mesh: twice the longest wait that a live peer has lately ended, after it had been doubted. That is
+    /// how overload looks, and a repair would add to it. So the others have this much longer to answer.
+    slack: Duration,
     health: Health,
 }
 
 impl Reach {
+    pub fn is_misled(&self) -> bool {
+        !self.slack.is_zero()
+    }
+
     pub fn health(&self) -> &Health {
         &self.health
     }
@@ -102,35 +111,52 @@ impl Reach {
         now: Time,
         (me, view, liveness): (NodeId, &View, &Liveness),
         settings: &Settings,
-        progress: impl Fn(NodeId) -> Progress,
+        links: &BTreeMap<NodeId, Progress>,
+        neighbours: &BTreeSet<NodeId>,
     ) {
         let step = now.saturating_sub(self.looked_at).min(LONGEST_STEP);
         self.looked_at = now;
-        let peers = view.members.keys().filter(|peer| **peer != me);
-        let answers = peers.clone().map(|peer| progress(*peer).acknowledged).sum();
+        let answers = links.values().map(|link| link.acknowledged).sum();
         let still = if answers == self.answers.0 { self.answers.1 + step } else { Duration::ZERO };
         self.answers = (answers, still);
-        let awaited = peers.map(|peer| (*peer, progress(*peer))).filter(|(_, it)| it.is_awaited);
-        let wait = |(peer, Progress { acknowledged, .. })| match self.waits.get(&peer) {
+        let awaited = links.iter().filter(|(_, link)| link.is_awaited);
+        let wait = |(&peer, &Progress { acknowledged, .. })| match self.waits.get(&peer) {
             Some(&(last, waited)) if last == acknowledged => (peer, (last, waited + step)),
             _ => (peer, (acknowledged, Duration::ZERO)),
         };
-        self.waits = awaited.map(wait).collect();
+        let waits = awaited.map(wait).collect();
         let patience = patience(settings);
+        let acknowledged = |peer| links.get(&peer).map_or(0, |link| link.acknowledged);
+        let has_lapsed = |node: &NodeId| liveness.has_lapsed(*node, view);
+        self.slack = self.slack.saturating_sub(step / 4);
+        for (peer, (last, waited)) in std::mem::replace(&mut self.waits, waits) {
+            let was_misjudged = waited >= patience && acknowledged(peer) > last;
+            if was_misjudged && !has_lapsed(&peer) && !settings.is_mesh(view) {
+                self.slack = self.slack.max(waited * 2).min(patience * MOST_SLACK);
+            }
+        }
         self.doubts =
             self.waits.keys().copied().filter(|peer| self.waits[peer].1 >= patience).collect();
 
-        let suspects = suspects(view, liveness)
-            .filter(|node| *node != me && tries(me, *node, view, liveness, settings));
-        let tried = suspects.map(|node| (node, progress(node).acknowledged)).collect();
+        let is_stranger = |node| !neighbours.contains(&node) && !self.doubts.contains(&node);
+        let (facts, is_misled) = ((me, view, liveness), self.is_misled());
+        let chosen = self.choice.make(now, facts, settings, is_stranger, is_misled);
+        let tried = chosen.into_iter().map(|node| (node, acknowledged(node))).collect();
         for (node, last) in std::mem::replace(&mut self.tried, tried) {
-            self.answered_at.extend((progress(node).acknowledged > last).then_some((node, now)));
+            self.answered_at.extend((acknowledged(node) > last).then_some((node, now)));
         }
         self.answered_at.retain(|node, at| now < *at + patience && !self.doubts.contains(node));
         self.reaches = self.answered_at.keys().copied().collect();
 
-        let has_lapsed = |node: &NodeId| liveness.has_lapsed(*node, view);
-        let is_unheard = |peer: &&NodeId| self.waits[peer].1 >= patience * 2 || has_lapsed(peer);
+        let limit = |peer| match has_lapsed(&peer) {
+            true => (patience, self.slack.min(patience * MOST_SLACK_IF_LAPSED)),
+            false => (patience * 2, self.slack),
+        };
+        // Slack that comes later calls no repair off.
+        let is_unheard = |peer: &&NodeId| {
+            let ((least, slack), waited) = (limit(**peer), self.waits[peer].1);
+            waited >= least + slack || waited >= least && self.health.unheard.contains(peer)
+        };
         let mut unheard: BTreeSet<NodeId> =
             self.doubts.iter().filter(is_unheard).copied().collect();
         // Of those that it does not try, it takes the sample's word. That starts no take-over.
@@ -158,24 +184,6 @@ impl Reach {
     }
 }
 
-/// A false doubt brings a busy node few callers. A true one soon brings all, as stranding needs. The sample of
-/// one that the beats miss need not grow, since they already speak against it.
-fn tries(me: NodeId, node: NodeId, view: &View, liveness: &Liveness, settings: &Settings) -> bool {
-    let is_renewing =
-        liveness.standing(node).is_some_and(|it| it.missed_for < settings.renew_every());
-    let doubters = liveness.opinions.doubted.get(&node).filter(|_| is_renewing);
-    let place = (u64::from(scramble((me, node), node)) * view.members.len() as u64) >> 32;
-    settings.is_mesh(view)
-        || liveness.opinions.accused.contains(&node)
-        || place as usize / SAMPLE <= doubters.copied().unwrap_or(1)
-}
-
-/// The members that others should try.
-pub(crate) fn suspects(view: &View, liveness: &Liveness) -> impl Iterator<Item = NodeId> {
-    let named = liveness.opinions.doubted.keys().chain(&liveness.opinions.accused).copied();
-    named.filter(|node| view.members.contains_key(node)).chain(liveness.lapsed(view))
-}
-
 /// How long a peer has before it is doubted. An acknowledgement may wait for the window.
 pub(crate) fn patience(settings: &Settings) -> Duration {
     (settings.repair_after / 2).max(settings.window * 2)
@@ -191,9 +199,10 @@ mod tests {
         let (mut reach, mut liveness, cx) = (Reach::default(), Liveness::default(), context(B));
         liveness.install(cx.view());
         liveness.apply(&beat, cx.view());
-        let progress = |peer| Progress { acknowledged: 0, is_awaited: stalled.contains(&peer) };
+        let progress = Progress { acknowledged: 0, is_awaited: true };
+        let links = stalled.iter().map(|peer| (*peer, progress)).collect();
         for now in looks {
-            reach.look(now, (B, cx.view(), &liveness), cx.settings(), progress);
+            reach.look(now, (B, cx.view(), &liveness), cx.settings(), &links, &BTreeSet::new());
         }
         reach
     }

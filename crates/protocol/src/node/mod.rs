@@ -160,6 +160,11 @@ impl Node {
         self.route_signals();
     }
 
+    pub(crate) fn flush_where(&mut self, is_due: impl Fn(NodeId) -> bool) {
+        self.holdings.flush_where(&mut self.cx, is_due);
+        self.route_signals();
+    }
+
     /// A peer that is worth flushing before its window ends.
     pub fn next_hurried_peer(&mut self) -> Option<NodeId> {
         self.holdings.next_hurried_peer()
@@ -240,6 +245,10 @@ impl Node {
     /// A repair that the driver is pulling has had more bytes.
     pub fn note_repair_progress(&mut self) {
         self.repair_progress += 1;
+    }
+
+    pub(crate) fn has_damage(&self) -> bool {
+        self.keeper.has_damage(&self.cx)
     }
 
     pub(crate) fn await_backups(&mut self, health: &Health) -> Option<Result<(), Unrepaired>> {

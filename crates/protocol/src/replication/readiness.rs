@@ -59,19 +59,24 @@ pub enum Unrepaired {
 }
 
 /// Spares a large cluster that is starting the questions from all to all. If no member has ever left, and each
-/// has renewed its lease since this node joined, then this node replaces nobody and there is nothing to repair.
+/// has renewed its lease since this node joined without telling of damage, then this node replaces nobody and
+/// there is nothing to repair.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct RollCall {
     /// Each member's latest renewal, and how many have followed the first that was seen.
     renewals: BTreeMap<NodeId, (Option<Stamp>, u32)>,
     beat: u64,
     began_at: Option<Time>,
+    /// For good, since nobody tells of it while a group changes hands.
+    has_heard_of_damage: bool,
 }
 
 impl RollCall {
     /// If not, every member must be asked.
-    pub fn suffices(Table { view, liveness, .. }: &Table, settings: &Settings) -> bool {
+    pub fn suffices(&mut self, Table { view, liveness, .. }: &Table, settings: &Settings) -> bool {
+        self.has_heard_of_damage |= liveness.opinions.tell_of_damage;
         !settings.is_mesh(view)
+            && !self.has_heard_of_damage
             && view.members.len() + 1 == view.next_node as usize
             && liveness.standings().all(|(_, standing)| standing.missed_for < LONGEST_ABSENCE)
     }

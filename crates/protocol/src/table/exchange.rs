@@ -72,6 +72,8 @@ pub struct Renewal {
     pub report: Option<Report>,
     /// Its workers wait for the next beat.
     pub lacks_lease: bool,
+    /// It owns a value that some keeper lacks.
+    pub has_damage: bool,
     /// The members that have stopped answering it.
     pub doubts: BTreeSet<NodeId>,
     /// The nodes that the beats have had it try, and that have just answered.

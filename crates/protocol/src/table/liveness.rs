@@ -47,6 +47,8 @@ pub struct Opinions {
     pub stranded: BTreeSet<NodeId>,
     /// Those that an operator says are dead.
     pub accused: BTreeSet<NodeId>,
+    /// Some keeper lacks a value, which no view shows.
+    pub tell_of_damage: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -87,7 +89,9 @@ impl Liveness {
 
     /// The members whose renewals the last few beats have missed.
     pub fn lapsed(&self, view: &View) -> impl Iterator<Item = NodeId> {
-        view.members.keys().copied().filter(|node| self.has_lapsed(*node, view))
+        let lapse = Timing::of(view.expel_after).lapse();
+        let missed = self.standings().filter(move |(_, standing)| standing.missed_for >= lapse);
+        missed.map(|(node, _)| node).filter(|node| view.members.contains_key(node))
     }
 
     pub fn has_lapsed(&self, node: NodeId, view: &View) -> bool {

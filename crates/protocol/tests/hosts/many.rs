@@ -88,3 +88,71 @@ fn a_joiner_waits_for_the_repair_after_a_death_that_nobody_has_noticed() {
     await_ready(&mut hosts, new);
     assert_eq!((0..=MANY).filter(|it| *it != 20 && hosts.has_copy(*it, handle.value)).count(), 2);
 }
+
+#[test]
+fn a_joiner_waits_for_a_damaged_copy_to_be_mended() {
+    for damaged in 0..2 {
+        let mut hosts = many();
+        let handle = hosts.put(20);
+        hosts.leave_in_ticket(20, &[handle]);
+        let keeper = index(hosts.group(handle).keepers[damaged]);
+        hosts.are_pulls_held = true;
+        let node = hosts.all[keeper].host.node_mut().unwrap();
+        node.spilled(handle.value);
+        node.unreadable(handle.value);
+        let new = hosts.start(profile(MANY));
+        hosts.run_watching(seconds(6), |it| assert_eq!(it.all[new].host.await_backups(), None));
+        hosts.are_pulls_held = false;
+        await_ready(&mut hosts, new);
+    }
+}
+
+/// Every link moves only for a moment in each `period`, while the log hears everyone.
+fn overload(hosts: &mut Hosts, period: Duration, times: usize) {
+    for _ in 0..times {
+        hosts.stalled.extend((0..MANY).flat_map(|from| (0..MANY).map(move |to| (from, to))));
+        hosts.run(period);
+        hosts.stalled.clear();
+        hosts.run(STEP * 12);
+    }
+}
+
+#[test]
+fn hosts_that_are_all_slow_do_not_all_try_each_other() {
+    let mut hosts = many();
+    overload(&mut hosts, seconds(3), 8);
+    assert!(mean_peers(&hosts) < MANY / 2, "{}", mean_peers(&hosts));
+    assert_eq!(hosts.expulsions(), [0; MANY]);
+}
+
+#[test]
+fn hosts_that_have_found_their_peers_to_be_only_slow_start_no_more_repairs() {
+    let mut hosts = many();
+    (0..MANY).for_each(|index| _ = hosts.put(index));
+    overload(&mut hosts, seconds(3), 1);
+    hosts.run(seconds(2));
+    let view = hosts.view().number;
+    overload(&mut hosts, seconds(4), 6);
+    assert_eq!(hosts.view().number, view);
+}
+
+#[test]
+fn a_death_just_after_an_overload_is_repaired_before_a_second_host_may_die() {
+    let mut hosts = many();
+    let handle = hosts.put(20);
+    hosts.leave_in_ticket(20, &[handle]);
+    overload(&mut hosts, seconds(3), 1);
+    overload(&mut hosts, seconds(6), 2);
+    let dead = index(hosts.group(handle).owner.unwrap());
+    hosts.paused.insert(dead);
+    hosts.run(seconds(8));
+    assert_eq!((0..MANY).filter(|it| *it != dead && hosts.has_copy(*it, handle.value)).count(), 2);
+}
+
+#[test]
+fn hosts_that_the_leader_misses_are_not_expelled_while_it_misses_most_and_they_answer() {
+    let mut hosts = many();
+    hosts.cut_from_log.extend(10..MANY);
+    hosts.run(seconds(36));
+    assert_eq!(hosts.members().len(), MANY);
+}

@@ -47,6 +47,7 @@ impl Poll {
             }
             let known = renewal.reaches.iter().filter(|n| table.view.profile_of(**n).is_some());
             opinions.reached.extend(known);
+            opinions.tell_of_damage |= renewal.has_damage;
         }
         if !settings.has(Flaw::KeepStranded) {
             opinions.stranded = self.stranded(table, opinions.doubted.keys().copied(), heard);

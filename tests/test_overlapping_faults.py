@@ -44,7 +44,7 @@ class Hosts(Cluster):
                 proxy.loop.call_soon_threadsafe(proxy.change, cut, begins)
 
         threading.Thread(target=obey, daemon=True).start()
-        proxy.run(self.ip(host), self.aims)
+        proxy.run(self.ips(), self.aims)
 
     def cut(self, host, other=None):
         """From that other host, with no way round, or else from all of them and the arbiter."""

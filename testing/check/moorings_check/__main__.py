@@ -15,8 +15,8 @@ from pathlib import Path
 
 from moorings._node_command import path_argument
 
-from . import loss, machine, plan
-from .cluster import Cluster
+from . import loss, machine, plan, proxy
+from .cluster import FEW_HOSTS, MOST_HOSTS, Cluster
 from .history import History
 from .host import Host, drain_host
 from .judge import Judge
@@ -49,6 +49,8 @@ def parser() -> argparse.ArgumentParser:
     add("--forwards", type=float, default=0, help="handoffs a second of those handles (0)")
     add("--memory", type=size, default="512M", help="each node's (512M)")
     add("--copies", type=int, default=2, help="of each value: the nodes' own --copies (2)")
+    add("--racks", type=int, nargs="?", const=3, default=0, metavar="N",
+        help="host i is in rack i mod N, for a rack's faults (none; N is 3)")  # fmt: skip
     add("--aimed", type=float, default=0, help="the share of puts that name their consumers (0)")
     add(
         "--fused", type=float, default=0, help="the share of exchanges that send a put's future (0)"
@@ -88,7 +90,6 @@ def parser() -> argparse.ArgumentParser:
     add("--series", type=int, default=1, help="of episodes at once, each on its own hosts (1)")
     add("--record", type=path_argument, help="a new folder to keep the record and the logs in")
     add("--voters", type=int, help="how many hosts vote, with no arbiter (one arbiter votes)")
-    add("--racks", action="store_true", help="put the hosts in three racks, for a rack's faults")
     # Gains the times of elections and expulsions. Off, since it adds 20 entries a second to the log
     # for each host. Turn it on after a change to the log. See journal/checking-the-log.md.
     add("--probes", action="store_true", help="time calls about names, and expulsions")
@@ -121,6 +122,8 @@ def make_plan(options: argparse.Namespace, names: list[str], series: int = 1) ->
         sys.exit("The check needs 5 hosts, so that two are a minority, and a worker for each.")
     if not 1 <= series <= options.hosts // 2:
         sys.exit(f"Each series needs two hosts, so --series goes from 1 to {options.hosts // 2}.")
+    if options.racks and not 3 <= options.racks <= options.hosts:
+        sys.exit(f"A rack must be a minority, so --racks goes from 3 to {options.hosts}.")
     shape = options.hosts, options.workers, options.puts, options.handoffs
     crowd = options.handles, options.forwards
     new = Plan(options.seed, *shape, *crowd, begin=0, stop=options.seconds, copies=options.copies)
@@ -128,7 +131,7 @@ def make_plan(options: argparse.Namespace, names: list[str], series: int = 1) ->
     new.aimed, new.fills = options.aimed, options.fill
     new.name_calls_per_s, new.broadcasts_per_s = options.published, options.broadcasts
     new.fused = options.fused
-    new.heirlooms = options.heirlooms
+    new.heirlooms, new.racks = options.heirlooms, options.racks
     plan.draw_faults(new, names, series)
     return new
 
@@ -145,6 +148,8 @@ def run_here(options: argparse.Namespace) -> int:
     """start a cluster on this machine, inject faults, and judge it (the default)"""
     if options.voters is not None and options.voters < 5:
         sys.exit("Some faults take two hosts at once, so the check needs --voters 5 or more.")
+    if options.hosts > MOST_HOSTS:
+        sys.exit(f"The check has addresses for {MOST_HOSTS} hosts on one machine.")
     lacking = "arbiter" if options.voters else "voters"
     possible = [name for name in plan.NAMES if plan.needs(name) != lacking]
     possible = [n for n in possible if options.spill_directory or plan.needs(n) != "disks"]
@@ -165,10 +170,12 @@ def run_here(options: argparse.Namespace) -> int:
     shape = f"{options.voters} voters" if options.voters else "one arbiter"
     note(f"Seed {options.seed}, {options.seconds:.0f} s of load, on {shape}. Record: {folder}")
     proxies = any(plan.needs(name) in ("proxies", "arbiter", "voters", "racks") for name in names)
-    settings = options.binary, options.memory, proxies, options.flaw, options.no_direct
     new = make_plan(options, names, options.series)
     new.spill_directory = options.spill_directory
-    new.has_racks, new.probes = options.racks, options.probes
+    new.probes = options.probes
+    if options.hosts > FEW_HOSTS:
+        proxies = any(fault.kind in proxy.KINDS for fault in new.faults)
+    settings = options.binary, options.memory, proxies, options.flaw, options.no_direct
     Cluster(new, folder, Clock.of(folder), *settings).run()
     status = report([folder], [], options.json)
     if status == 0 and not options.record:
@@ -189,6 +196,8 @@ def load_one_host(options: argparse.Namespace) -> int:
     new = make_plan(options, fault_names(options.faults, list(plan.WORKER_FAULTS)))
     new.postpone(clock.started + 5)
     new.faults = [fault for fault in new.faults if fault.start > clock.now()]
+    if new.racks:
+        Log(options.record, clock, options.host)("racks", new.rack_of_each())
     Host(
         new, options.host, options.node, options.memory, options.binary, options.record, clock
     ).run()

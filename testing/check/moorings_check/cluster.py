@@ -21,11 +21,16 @@ from pathlib import Path
 from . import disk, machine
 from .aims import Aims
 from .host import Host, drain_host
-from .plan import RACKS, SLOW_DISK_S, Plan
-from .proxy import ARBITER, ARBITER_LAST_PART, LISTEN_PORT, PROXY_PORT, Proxy
+from .plan import SLOW_DISK_S, Plan
+from .proxy import ARBITER, LISTEN_PORT, PROXY_PORT, Proxy
 from .record import Clock, Fault, Log
 
+MOST_HOSTS = 1000
+HOSTS_IN_A_SUBNET = 250
+ARBITER_LAST_PART = 254
+FEW_HOSTS = 64  # more start together, and have proxies only for faults of the network
 START_WITHIN_S = 60
+SEEDS_AMONG_MANY = 5
 LEADER_WITHIN_S = 5
 AIM_SLACK_S = 0.05
 RECOVER_BEFORE_S = 40  # the lost voters' return, so that they are expelled first
@@ -65,7 +70,7 @@ class Cluster:
         self.loads: dict[int, int] = {}
         self.ended: set[int] = set()  # the pids of nodes that were meant to end
         self.paused: set[int] = set()
-        self.subnet = f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}"
+        self.subnet = 1 + os.getpid() // 256 % 250, os.getpid() % 256
         with tempfile.TemporaryDirectory(prefix="moorings-check-") as scratch:
             self.scratch = Path(scratch)
             with contextlib.ExitStack() as self.cleanup:
@@ -73,7 +78,13 @@ class Cluster:
                 yield
 
     def ip(self, host: int) -> str:
-        return f"{self.subnet}.{ARBITER_LAST_PART if host == ARBITER else host + 1}"
+        block, place = (
+            (0, ARBITER_LAST_PART - 1) if host == ARBITER else divmod(host, HOSTS_IN_A_SUBNET)
+        )
+        return f"127.{self.subnet[0] + block}.{self.subnet[1]}.{place + 1}"
+
+    def ips(self) -> dict[int, str]:
+        return {host: self.ip(host) for host in (ARBITER, *range(self.plan.hosts))}
 
     def address(self, host: int) -> str:
         return str(self.scratch / f"{host}.sock")
@@ -101,11 +112,13 @@ class Cluster:
         """Also moves the plan, which was timed from 0, to when the cluster is ready."""
         (self.scratch / "secret").touch(0o600)
         (self.scratch / "secret").write_text(os.urandom(32).hex())
-        self.plan.postpone(self.clock.now() + 8 + self.plan.hosts / 4 + self.plan.workers / 200)
+        are_few = self.plan.hosts <= FEW_HOSTS
+        start_s = self.plan.hosts / (4 if are_few else 20)
+        self.plan.postpone(self.clock.now() + 8 + start_s + self.plan.workers / 200)
         suspensions = (fault for fault in self.plan.faults if fault.kind == "suspend")
         self.clock.suspensions.extend((fault.start + fault.end) / 2 for fault in suspensions)
-        if self.plan.has_racks:
-            self.log("racks", [host % RACKS for host in range(self.plan.hosts)])
+        if self.plan.racks:
+            self.log("racks", self.plan.rack_of_each())
         self.aims = Aims(self.plan.faults)
         places = [*([] if self.plan.voters else [ARBITER]), *range(self.plan.hosts)]
         for host in places if self.proxies else []:
@@ -113,10 +126,13 @@ class Cluster:
         for host in places if self.proxies else []:
             await_port(self.ip(host), PROXY_PORT)
         late = [fault.hosts[0] for fault in self.plan.faults if fault.kind == "absent"]
-        # One by one, so that the seed also fixes which hosts begin by sharing values.
-        for host in (host for host in places if host not in late):
-            self.launch_node(host, founds=host == places[0])
-            self.await_node(host)
+        # A few start one by one, so that the seed also fixes which hosts begin by sharing values.
+        founder, *rest = (host for host in places if host not in late)
+        for batch in [[founder], *([[host] for host in rest] if are_few else [rest])]:
+            for host in batch:
+                self.launch_node(host, founds=host == founder)
+            for host in batch:
+                self.await_node(host)
 
     def run_load(self, host: int) -> None:
         arguments = (self.address(host), self.memory_bytes, self.command, self.folder)
@@ -124,13 +140,14 @@ class Cluster:
 
     def run_proxy(self, host: int) -> None:
         log = Log(self.folder, self.clock, None if host == ARBITER else host)
-        Proxy(self.plan, host, self.clock, log).run(self.ip(host), self.aims)
+        Proxy(self.plan, host, self.clock, log).run(self.ips(), self.aims)
 
     def reached_at(self, host: int) -> str:
         return f"{self.ip(host)}:{PROXY_PORT if self.proxies else LISTEN_PORT}"
 
     def launch_node(self, host: int, founds: bool = False, in_turn: bool = False) -> None:
-        seeds = range(self.plan.hosts) if self.plan.voters else [ARBITER]
+        few = self.plan.hosts if self.plan.hosts <= FEW_HOSTS else SEEDS_AMONG_MANY
+        seeds = range(few) if self.plan.voters else [ARBITER]
         settings = {
             "listen": f"{self.ip(host)}:{LISTEN_PORT}",
             "advertise": self.reached_at(host),
@@ -145,7 +162,7 @@ class Cluster:
             settings["join"] = ",".join(map(self.reached_at, seeds))
         if host != ARBITER:
             settings |= {"memory": self.memory_bytes, "spill-directory": self.plan.spill_directory}
-            settings["rack"] = self.plan.has_racks and f"rack{host % RACKS}"
+            settings["rack"] = self.plan.racks and f"rack{host % self.plan.racks}"
         command = [self.command, "node", *(f"--{k}={v}" for k, v in settings.items() if v)]
         command += ["--no-direct"] * self.no_direct
         command += ["--found"] * founds + ["--arbiter"] * (host == ARBITER)

@@ -15,7 +15,6 @@ WARM_UP_S = 8
 FILL_S = 3  # so short that a full host excuses no error and no wait
 FILL_EVERY_S = 10
 SLOW_DISK_S = 3  # for each read, write or freeing
-RACKS = 3
 STAGGER_S = 10  # the most by which one series of episodes starts after another
 
 
@@ -40,7 +39,7 @@ class Plan:
     broadcasts_per_s: float = 0
     heirlooms: int = 0  # open tickets, and as many names, for each worker
     probes: bool = False
-    has_racks: bool = False
+    racks: int = 0
     faults: list[Fault] = field(default_factory=list)
 
     @property
@@ -58,7 +57,10 @@ class Plan:
         return range(host, self.workers, self.hosts)
 
     def hit_with(self, fault: Fault, host: int) -> list[int]:
-        return list(range(host % RACKS, self.hosts, RACKS)) if fault.with_rack else [host]
+        return list(range(host % self.racks, self.hosts, self.racks)) if fault.with_rack else [host]
+
+    def rack_of_each(self) -> list[int]:
+        return [host % self.racks for host in range(self.hosts)]
 
     def fills_of(self, host: int) -> list[float]:
         """When it is to have no room. The hosts take turns."""

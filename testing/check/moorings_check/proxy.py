@@ -19,8 +19,7 @@ SLOW_QUEUE_BYTES = 256 << 10
 LOST_SHARE = 0.05
 CORRUPT_EVERY_S = 0.1
 QUEUE_LIMIT_BYTES = 16 << 20
-ARBITER = -1  # in place of a host's number, which is one less than its address's last part
-ARBITER_LAST_PART = 254
+ARBITER = -1  # in place of a host's number
 AIM_POLL_S = 0.005
 KINDS = ("cut", "cut-direct", "cut-arbiter", "delay", "corrupt", "slow", "lossy")
 
@@ -128,8 +127,7 @@ class Accepted(End):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         caller = transport.get_extra_info("peername")[0]
-        last_part = int(caller.rsplit(".", 1)[1])
-        self.source = ARBITER if last_part == ARBITER_LAST_PART else last_part - 1
+        self.source = self.proxy.hosts_at.get(caller, 0)  # or else it is the check's own knock
         super().connection_made(transport)
         self.task = self.proxy.loop.create_task(self.connect(caller))
 
@@ -203,5 +201,6 @@ class Proxy:
                 self.loop.call_later(wait_s, self.begin, fault, partial(aims.host_of, fault))
         await asyncio.Event().wait()
 
-    def run(self, ip: str, aims: Aims) -> None:
-        self.loop.run_until_complete(self.serve(ip, aims))
+    def run(self, ips: dict[int, str], aims: Aims) -> None:
+        self.hosts_at = {ip: host for host, ip in ips.items()}
+        self.loop.run_until_complete(self.serve(ips[self.host], aims))

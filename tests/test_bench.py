@@ -71,6 +71,13 @@ def test_burst_times_five_values_of_each_rank_and_step_beside_both_floors(how):
     assert [row["count"] for row in result["idle_floor_ms"].values()] == [12 * 5, 12 * 5]
 
 
+def test_burst_goes_on_through_the_loss_of_a_host_and_times_only_the_others():
+    result = result_of(launch("burst --workers 8 --size 64KB --fault kill --set expel_after=10"))
+    assert (result["hosts_lost"], result["hosts_expelled"], result["errors"]) == (1, 1, {})
+    # Of the 40 values of a step, the lost host puts 10 and is sent 10.
+    assert result["exchange_ms"]["timed steps"]["count"] == 2 * 20
+
+
 def test_every_rank_of_a_burst_gets_five_values_from_other_hosts():
     step = plan.burst(np.random.default_rng(1), 1.0, payload.MB, (0, 1), workers=512, hosts=4)
     consumers = [exchange.paths[0][0] for exchange in step]

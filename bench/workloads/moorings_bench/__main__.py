@@ -41,7 +41,8 @@ def main() -> int:
     if options.rank != 0:
         return 0
     _report(options, {"machines": stage.machines, "hosts": stage.hosts, **found}, as_text)
-    return 0 if found["gate"]["passed"] and (options.fault or not found["errors"]) else 1
+    are_excused = options.fault and options.workload != "burst"  # That leaves those out itself.
+    return 0 if found["gate"]["passed"] and (are_excused or not found["errors"]) else 1
 
 
 def _report(options: Namespace, found: dict, as_text: Callable[[dict], str]) -> None:

@@ -2,6 +2,9 @@
 
 import contextlib
 import math
+import os
+import signal
+import threading
 from argparse import Namespace
 from collections import Counter, defaultdict
 from collections.abc import Callable
@@ -25,24 +28,26 @@ from .timing import sleep_until, summarise
 FLOORS = {"two transfers": 2, "one transfer": 1}
 GROWTH_SHARE = 0.02  # The stores grew in a step if they gained this share of the bytes that it put.
 LOOK_AHEAD_S = 0.05  # They are measured so long before each step.
+SILENT_S = 5.0  # A lost host is frozen at first, so that no reset tells the others of its end.
 
 
 class Rank:
     def __init__(self, index: int, worker: moorings.Worker, ids: list, burst: "Burst") -> None:
         self.index, self.worker, self.ids = index, worker, ids
-        self.options, self.payload = burst.options, burst.payload
+        self.options, self.payload, self.exchanges = burst.options, burst.payload, burst.exchanges
         self.finishes: list[tuple[int, int, float]] = []
         self.errors: Counter = Counter()
-        self.received = 0
+        self.received, self.is_lost = 0, burst.is_lost
 
-    def play(self, mine: list[tuple[int, plan.Exchange]], origin: float) -> None:
-        """It gets as many values as it puts. A step starts on time, whatever has yet to come."""
+    def play(self, mine: list[tuple[int, plan.Exchange]], expected: int, origin: float) -> None:
+        """It expects so many values from hosts that last. A step starts on time in any case."""
         for sent, (number, exchange) in enumerate(mine):
             self.receive(sent, origin, exchange.start)
             sleep_until(origin + exchange.start)
-            with self.counting_errors():
+            excused = [moorings.PeerGone] * self.is_lost(exchange.paths[0][0])
+            with self.counting_errors(), contextlib.suppress(*excused):
                 self.produce(number, exchange)
-        self.receive(len(mine), origin, self.options.duration + PATIENCE_S)
+        self.receive(expected, origin, self.options.duration + PATIENCE_S)
 
     def produce(self, number: int, exchange: plan.Exchange) -> None:
         _, _, size, offset, _, ((consumer,),) = exchange
@@ -60,7 +65,7 @@ class Rank:
                 handle, number, size, offset = self.worker.recv(timeout=left_s).body
             except moorings.Timeout:
                 return
-            self.received += 1
+            self.received += not self.is_lost(self.exchanges[number].producer)
             with self.counting_errors(), handle:
                 self.payload.check(handle.fetch(timeout=PATIENCE_S), offset, size)
                 self.finishes.append((number, self.index, monotonic() - origin))
@@ -78,6 +83,21 @@ class Burst:
         self.options, self.stage, self.team = options, stage, stage.team
         self.payload = Payload(options.seed, max(options.size, MB))
         self.rng = np.random.default_rng(options.seed)
+        last_rack = range(stage.hosts - 1, 0, -(options.racks or stage.hosts))
+        stage.victims = set(last_rack) if options.fault else set()
+
+    def is_lost(self, rank: int) -> bool:
+        return rank % self.stage.hosts in self.stage.victims
+
+    def strike(self, crew: Crew) -> None:
+        nodes = [node for host, node in self.stage.local_hosts.items() if self.is_lost(host)]
+        ranks = list(filter(self.is_lost, crew.pids))
+        for pid in [*(node.pid for node in nodes), *(crew.pids[rank] for rank in ranks)]:
+            os.kill(pid, signal.SIGSTOP)
+        sleep_until(monotonic() + SILENT_S)
+        for node in nodes:
+            os.kill(node.pid, signal.SIGKILL)
+        crew.kill(ranks)
 
     def draw(self, seconds: float) -> list[plan.Exchange]:
         options, hosts = self.options, self.stage.hosts
@@ -110,7 +130,8 @@ class Burst:
     def time_store(self) -> dict:
         options, stage, team = self.options, self.stage, self.team
         say(stage, f"running for {options.duration:g} s, after {options.warm_up:g} s to warm up")
-        exchanges = self.draw(options.duration)
+        exchanges = self.exchanges = self.draw(options.duration)
+        expected = Counter(it.paths[0][0] for it in exchanges if not self.is_lost(it.producer))
         by_producer = plan.by_producer(exchanges)
         starts = sorted({exchange.start for exchange in exchanges})
 
@@ -119,28 +140,38 @@ class Burst:
             parent.send(worker.id)
             rank = Rank(index, worker, parent.recv(), self)
             parent.send(None)
-            rank.play(by_producer[index], parent.recv())
+            rank.play(by_producer[index], expected[index], parent.recv())
             parent.recv()
             parent.send((rank.finishes, rank.errors))
             parent.recv()
 
         address = next(iter(stage.local_hosts.values())).address
-        with self.fork(job) as crew, moorings.connect(address) as observer:
+        with self.fork(job) as crew, contextlib.ExitStack() as stack:
+            # Its node asks every other, so there is only one.
+            observer = None if team.rank else stack.enter_context(moorings.connect(address))
             self.introduce(crew)
-            values_before = observer.stats()["values"]
+            before = observer.stats() if observer else {"values": 0, "hosts": {}}
             origin, clock = team.agree_on_start(options.warm_up + 0.5)
             crew.tell(origin)
+            fault = threading.Timer(origin + options.fault_at - monotonic(), self.strike, [crew])
+            if options.fault:
+                fault.start()
             looks = [self.look(crew, origin + at) for at in (*starts, starts[-1] + options.period)]
+            if options.fault:
+                fault.join()
+                sleep_until(origin + options.fault_at + options.set.get("expel_after", 30) + 7)
             crew.tell(None)
             heard = crew.hear().values()
             team.share(None)
             say(stage, "everything is dropped; waiting for the memory")
-            gates = team.share(await_memory(stage, observer, values_before, monotonic()))
+            gates = team.share(await_memory(stage, observer, before["values"], monotonic()))
+            expelled = set(before["hosts"]) - set(observer.stats()["hosts"] if observer else ())
         drift = team.drift_since(clock, origin)
         finishes = [end for ends, _ in heard for end in ends]
         by_step = defaultdict(list)
         for wait in gather_waits(stage, exchanges, finishes, drift, since=-math.inf):
-            by_step[wait.exchange.start].append(wait.seconds)
+            if not any(map(self.is_lost, (wait.exchange.producer, *wait.path))):
+                by_step[wait.exchange.start].append(wait.seconds)
         gains = np.diff(np.sum(team.share(looks), axis=0), axis=0)
         least_growth = GROWTH_SHARE * sum(exchange.size for exchange in exchanges) / len(starts)
         grew = {at for at, gain in zip(starts, gains, strict=True) if gain[0] >= least_growth}
@@ -159,17 +190,19 @@ class Burst:
             "growth_of_each_step_mb": (gains[:, 0] / MB).tolist(),
             "cpu_s_of_a_step": {"nodes": node_s, "workers": worker_s},
             "errors": sum(map(Counter, errors), Counter()),
+            "hosts_lost": len(stage.victims),
+            "hosts_expelled": len(expelled),
             "gate": merge_gates(gates),
         }
 
     def look(self, crew: Crew, before: float) -> list[float]:
         """The stores' bytes, and the CPU that the nodes and the workers have used."""
-        nodes = self.stage.local_hosts.values()
+        nodes = self.stage.healthy_nodes().values()
         sleep_until(before - LOOK_AHEAD_S)
         return [
             sum(node.shared_bytes() for node in nodes),
             sum(cpu_seconds(node.pid) for node in nodes),
-            sum(map(cpu_seconds, crew.pids.values())),
+            sum(cpu_seconds(pid) for rank, pid in [*crew.pids.items()] if not self.is_lost(rank)),
         ]
 
 
@@ -192,6 +225,8 @@ def table(result: dict) -> str:
         "errors": errors_line(result["errors"]),
         "memory gate": gate_line(result["gate"]),
     }
+    if result["hosts_lost"]:
+        facts["hosts"] = "{hosts_lost} lost, {hosts_expelled} expelled".format(**result)
     p99s = {kind: row["p99"] for kind, row in result["exchange_ms"].items()}
     p99 = p99s.pop("timed steps")
     summary = [

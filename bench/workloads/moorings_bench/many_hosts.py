@@ -25,6 +25,8 @@ TIMED_NAMES = 200
 VALUE_BYTES = 128 << 10
 EXCHANGE_EVERY_S = 1.0
 TIMEOUT_S = 60.0
+SQUEEZE = 8  # In an overload, the nodes have one in so many of the cores.
+RECOVERY_S = 25  # They then have this long to come back to rest.
 
 
 def idle(options: Namespace) -> dict[str, float]:
@@ -44,7 +46,7 @@ def idle(options: Namespace) -> dict[str, float]:
         }
 
 
-def failure(options: Namespace) -> dict[str, float]:
+def failure(options: Namespace, is_overloaded: bool = False) -> dict[str, float]:
     """A tenth of the hosts pause and then die, while each other one sends values to the next."""
     doomed = random.Random(options.seed).sample(range(options.nodes), max(options.nodes // 10, 1))
     with _crewed(options, options.nodes - len(doomed), _pass_values) as (cluster, crew):
@@ -55,19 +57,27 @@ def failure(options: Namespace) -> dict[str, float]:
         aftermath_s = float(options.set.get("expel_after", 30)) + 5
         crew.tell([node.address for node in others])
         workers = list(crew.hear().values())
+        view = internals.status_of(others[0])["view"]
         seconds = options.warm_up + options.duration + PAUSE_S + aftermath_s
+        seconds += RECOVERY_S * is_overloaded
         crew.tell((workers, time.monotonic(), int(seconds / EXCHANGE_EVERY_S), options.seed))
 
         def fail() -> None:
+            cores = sorted(os.sched_getaffinity(0))
+            squeezed = [*others, cluster.arbiter or others[0]] * is_overloaded
+            _confine(squeezed, cores[::SQUEEZE])
             for node in victims:
                 os.kill(node.pid, signal.SIGSTOP)
             time.sleep(PAUSE_S)
             for node in victims:
                 node.kill()
             time.sleep(aftermath_s)
+            _confine(squeezed, cores)
 
         time.sleep(options.warm_up)
         calm, troubled = _cores(others, lambda: time.sleep(options.duration)), _cores(others, fail)
+        after = [_cores(others, lambda: time.sleep(1)) for _ in range(RECOVERY_S * is_overloaded)]
+        busy_s = max((n + 1 for n, cores in enumerate(after) if cores > 2 * calm), default=0)
         waits = [wait for some in crew.hear().values() for wait in some]
         if not (status := internals.status_of(others[0])):
             raise Failed("the cluster gave no status after the failure")
@@ -77,8 +87,14 @@ def failure(options: Namespace) -> dict[str, float]:
             "worst_wait_s": max(waits),
             "cores_before": calm,
             "cores_from_then_on": troubled,
+            "views": status["view"] - view,
             "errors": waits.count(math.inf),
-        }
+        } | ({"back_at_rest_s": busy_s if busy_s < RECOVERY_S else math.inf} if after else {})
+
+
+def overload(options: Namespace) -> dict[str, float]:
+    """The same on far too few cores, until the dead have been expelled. The load never lets up."""
+    return failure(options, is_overloaded=True)
 
 
 def names(options: Namespace) -> dict[str, float]:
@@ -199,6 +215,12 @@ def _crewed(
     """The crew is forked before the cluster starts, and ended before it stops."""
     with Crew(range(processes), job) as crew, _cluster(options) as cluster, crew:
         yield cluster, crew
+
+
+def _confine(nodes: list[LocalNode], cores: list[int]) -> None:
+    for thread in (it for node in nodes for it in os.listdir(f"/proc/{node.pid}/task")):
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread), cores)
 
 
 def _cpu_seconds(nodes: list[LocalNode]) -> float:

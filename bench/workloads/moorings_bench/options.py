@@ -113,6 +113,8 @@ def _parser() -> argparse.ArgumentParser:
     add("--fault", choices=["kill", "pause", "lose"],
         help="lose: you will cut off the last rank's machine yourself")  # fmt: skip
     add("--fault-at", type=float, help="seconds into the timed part (a third of it)")
+    add("--racks", type=int, metavar="N",
+        help="burst: host i is in rack i mod N, and the last host's whole rack goes")  # fmt: skip
     add("--pause-for", type=float, default=10.0, help="seconds, too few to be expelled")
 
     add = parser.add_argument_group(
@@ -138,10 +140,14 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
         parser.error("--aimed is for the exchanges of Python workers; leave it out")
     if options.fused and options.workload != "burst":
         parser.error("--fused is for burst; leave it out")
-    if options.workload in ("burst", "puts") and (options.native or options.fault):
-        parser.error(
-            f"{options.workload} has no native workers and no faults; use counts for those"
-        )
+    if options.workload == "puts" and (options.native or options.fault):
+        parser.error("puts has no native workers and no faults; use counts for those")
+    if options.workload == "burst" and (options.native or options.fault in ("pause", "lose")):
+        parser.error("burst has no native workers, and no fault but kill; use counts for those")
+    if options.racks is not None and not (
+        options.workload == "burst" and options.node and options.racks >= 3
+    ):
+        parser.error("--racks is for burst on existing nodes, which are in three racks or more")
     if options.workload == "puts" and (options.aimed or options.of > 1):
         parser.error("puts runs on one machine, and has no consumers to aim at")
     if options.workload == "scale" and (

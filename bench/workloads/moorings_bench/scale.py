@@ -10,13 +10,20 @@ Figures = dict[str, float]
 ROWS: dict[str, Callable[[Namespace], Figures]] = {
     "idle": many_hosts.idle,
     "failure": many_hosts.failure,
+    "overload": many_hosts.overload,
     "names": many_hosts.names,
     "all-to-all": many_hosts.all_to_all,
     "release": lambda _: hoards.release(30_000, 1000),
     "repair": lambda _: hoards.repair(1_000_000),
 }
 # The sizes that a row has without `--nodes`. Two show how it grows.
-_NODES = {"idle": (60, 512), "failure": (512,), "names": (512,), "all-to-all": (12, 120)}
+_NODES = {
+    "idle": (60, 512),
+    "failure": (512,),
+    "overload": (512,),
+    "names": (512,),
+    "all-to-all": (12, 120),
+}
 
 
 def run(options: Namespace) -> dict[str, Figures]:

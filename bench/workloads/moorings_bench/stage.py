@@ -90,6 +90,7 @@ class Stage:
         self.local_hosts = dict(enumerate(nodes, start=sum(counts[: team.rank])))
         self.machines = team.gather(machine)
         self.victim = self.hosts - 1 if options.fault else None
+        self.victims = {self.hosts - 1} if options.fault else set()
         if self.hosts < 3 + bool(options.fault):
             raise Failed("the benchmark needs three hosts, and one more for a fault")
 
@@ -100,7 +101,7 @@ class Stage:
         return [worker for worker in range(workers) if worker % self.hosts in self.local_hosts]
 
     def healthy_nodes(self) -> dict[int, Node]:
-        return {host: node for host, node in self.local_hosts.items() if host != self.victim}
+        return {host: node for host, node in self.local_hosts.items() if host not in self.victims}
 
 
 @contextlib.contextmanager

@@ -150,7 +150,7 @@ class Burst:
             # Its node asks every other, so there is only one.
             observer = None if team.rank else stack.enter_context(moorings.connect(address))
             self.introduce(crew)
-            before = observer.stats() if observer else {"values": 0, "hosts": {}}
+            before: dict = observer.stats() if observer else {"values": 0, "hosts": {}}
             origin, clock = team.agree_on_start(options.warm_up + 0.5)
             crew.tell(origin)
             fault = threading.Timer(origin + options.fault_at - monotonic(), self.strike, [crew])

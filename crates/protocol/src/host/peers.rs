@@ -33,7 +33,7 @@ impl Host {
         table.flat_map(|table| table.liveness.lapsed(&table.view))
     }
 
-    /// Whether, beyond a mesh, live peers have lately been so slow that this node doubted them.
+    /// Whether, beyond a mesh, this node doubts most of its neighbours, or has lately doubted a live one.
     pub fn senses_overload(&self) -> bool {
         self.reach.is_misled()
     }

@@ -5,6 +5,7 @@
 //! - A host resigns only once it has ended its workers, and joins again only once that is in the view.
 //! - It names as its predecessors only stores that its first read of the log showed at its own seat.
 
+mod lags;
 pub mod lease;
 pub mod probes;
 pub mod reach;

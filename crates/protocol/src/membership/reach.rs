@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use super::suspects::Choice;
+use super::{lags::Lags, suspects::Choice};
 use crate::{
     Flaw, NodeId, Settings, Time, View,
     table::{Liveness, Opinions},
@@ -27,8 +27,9 @@ pub(crate) const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// The most that the time between two looks counts for, so that nobody is blamed for our own pause.
 const LONGEST_STEP: Duration = Duration::from_millis(400);
 
-/// The most slack that a peer gets, as a multiple of the patience: while it renews its lease, and once it has lapsed.
-const MOST_SLACK: u32 = 16;
+/// In an overload a repair would add to it. So a peer gets this many times the usual lag as *slack*...
+const SLACK_FACTOR: u32 = 4;
+/// ...but if it has lapsed, at most this many times the patience.
 const MOST_SLACK_IF_LAPSED: u32 = 2;
 
 /// What one node believes of the other members.
@@ -67,15 +68,14 @@ pub(crate) struct Reach {
     /// The sum of all members' acknowledgements, and how long that has stood still.
     answers: (u64, Duration),
     choice: Choice,
-    /// Beyond a mesh: twice the longest wait that a live peer has lately ended, after it had been doubted. That is
-    /// how overload looks, and a repair would add to it. So the others have this much longer to answer.
-    slack: Duration,
+    lags: Lags,
+    is_misled: bool,
     health: Health,
 }
 
 impl Reach {
     pub fn is_misled(&self) -> bool {
-        !self.slack.is_zero()
+        self.is_misled
     }
 
     pub fn health(&self) -> &Health {
@@ -128,16 +128,18 @@ impl Reach {
         let patience = patience(settings);
         let acknowledged = |peer| links.get(&peer).map_or(0, |link| link.acknowledged);
         let has_lapsed = |node: &NodeId| liveness.has_lapsed(*node, view);
-        self.slack = self.slack.saturating_sub(step / 4);
-        for (peer, (last, waited)) in std::mem::replace(&mut self.waits, waits) {
-            let was_misjudged = waited >= patience && acknowledged(peer) > last;
-            if was_misjudged && !has_lapsed(&peer) && !settings.is_mesh(view) {
-                self.slack = self.slack.max(waited * 2).min(patience * MOST_SLACK);
-            }
-        }
+        let old_waits = std::mem::replace(&mut self.waits, waits);
+        let waited = |peer| old_waits.get(peer).map_or(Duration::ZERO, |(_, waited)| *waited);
+        let timed = links.iter().filter(|_| !settings.is_mesh(view));
+        self.lags.look(now, timed.map(|(peer, link)| (*peer, link.acknowledged, waited(peer))));
+        let lag = Some(self.lags.usual()).filter(|lag| *lag >= patience / 2);
+        let slack = lag.unwrap_or_default() * SLACK_FACTOR;
         self.doubts =
             self.waits.keys().copied().filter(|peer| self.waits[peer].1 >= patience).collect();
 
+        let doubts_most = neighbours.intersection(&self.doubts).count() * 2 > neighbours.len();
+        self.is_misled =
+            !settings.is_mesh(view) && (doubts_most || self.lags.longest() >= patience);
         let is_stranger = |node| !neighbours.contains(&node) && !self.doubts.contains(&node);
         let (facts, is_misled) = ((me, view, liveness), self.is_misled());
         let chosen = self.choice.make(now, facts, settings, is_stranger, is_misled);
@@ -149,8 +151,8 @@ impl Reach {
         self.reaches = self.answered_at.keys().copied().collect();
 
         let limit = |peer| match has_lapsed(&peer) {
-            true => (patience, self.slack.min(patience * MOST_SLACK_IF_LAPSED)),
-            false => (patience * 2, self.slack),
+            true => (patience, slack.min(patience * MOST_SLACK_IF_LAPSED)),
+            false => (patience * 2, slack),
         };
         // Slack that comes later calls no repair off.
         let is_unheard = |peer: &&NodeId| {

@@ -32,7 +32,7 @@ pub(super) struct Choice {
 }
 
 impl Choice {
-    /// A node that `is_misled` has lately doubted a peer that then answered, so its opinion is worth little.
+    /// A node that `is_misled` doubts most of its neighbours, or has lately doubted one that then answered.
     pub fn make(
         &mut self,
         now: Time,

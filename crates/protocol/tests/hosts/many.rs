@@ -107,20 +107,20 @@ fn a_joiner_waits_for_a_damaged_copy_to_be_mended() {
     }
 }
 
-/// Every link moves only for a moment in each `period`, while the log hears everyone.
+/// Every link moves only for a moment in each `period`, so an answer takes two. The log hears everyone.
 fn overload(hosts: &mut Hosts, period: Duration, times: usize) {
     for _ in 0..times {
         hosts.stalled.extend((0..MANY).flat_map(|from| (0..MANY).map(move |to| (from, to))));
         hosts.run(period);
         hosts.stalled.clear();
-        hosts.run(STEP * 12);
+        hosts.run(STEP);
     }
 }
 
 #[test]
 fn hosts_that_are_all_slow_do_not_all_try_each_other() {
     let mut hosts = many();
-    overload(&mut hosts, seconds(3), 8);
+    overload(&mut hosts, seconds(2), 12);
     assert!(mean_peers(&hosts) < MANY / 2, "{}", mean_peers(&hosts));
     assert_eq!(hosts.expulsions(), [0; MANY]);
 }
@@ -129,10 +129,10 @@ fn hosts_that_are_all_slow_do_not_all_try_each_other() {
 fn hosts_that_have_found_their_peers_to_be_only_slow_start_no_more_repairs() {
     let mut hosts = many();
     (0..MANY).for_each(|index| _ = hosts.put(index));
-    overload(&mut hosts, seconds(3), 1);
-    hosts.run(seconds(2));
+    // At first it can't be told from silence.
+    overload(&mut hosts, seconds(2), 8);
     let view = hosts.view().number;
-    overload(&mut hosts, seconds(4), 6);
+    overload(&mut hosts, seconds(2), 12);
     assert_eq!(hosts.view().number, view);
 }
 
@@ -141,8 +141,7 @@ fn a_death_just_after_an_overload_is_repaired_before_a_second_host_may_die() {
     let mut hosts = many();
     let handle = hosts.put(20);
     hosts.leave_in_ticket(20, &[handle]);
-    overload(&mut hosts, seconds(3), 1);
-    overload(&mut hosts, seconds(6), 2);
+    overload(&mut hosts, seconds(3), 6);
     let dead = index(hosts.group(handle).owner.unwrap());
     hosts.paused.insert(dead);
     hosts.run(seconds(8));

@@ -2,7 +2,7 @@
 
 Situations that users of other stores have reported were tried on Moorings. With a real Slurm, `moorings run` exited with 125 in ordinary
 jobs that ask for GPUs, and gave a heterogeneous job nodes on only its first part. With Open MPI 5, ranks on other hosts never learned of their node.
-The tests had used a script in place of `srun`, which agreed with whatever we believed. They now start Debian's Slurm: 16 jobs in about 20 s, beside the other tests. They also pass on 24.11.5, and 20.11.4 is refused.
+The tests had used a script in place of `srun`, which agreed with whatever we believed. They now start Debian's Slurm: 16 jobs in about 20 s, beside the other tests. They also pass on 24.11.5.
 
 ## The nodes' step
 
@@ -12,6 +12,12 @@ had been seen to fail, but each release adds more. So the nodes' `srun` keeps a 
 The first guess was that `SLURM_JOB_ID` and `SLURM_CONF` suffice. They do in a plain job. In a heterogeneous one, `srun` then tries to divide the
 first part among the groups, so it needs `SLURM_HET_SIZE` and each part's id too. `--het-group=0,1 --ntasks-per-node=1` was no good either: the
 job's own task counts won, and one host got two tasks. Each part now has its own options, in one `srun`.
+
+## Slurm before 22.05
+
+On 20.11.4 the documented job hung, so such a Slurm was refused, in the belief that the nodes' step took the job's memory. That was wrong. There, two steps share processors only if
+both have `--overlap`. Neither `--overcommit` nor `--oversubscribe` on the nodes' step helped, and `SLURM_OVERLAP=1` for the job's own steps did. So `moorings run` sets that, and says so.
+Only a Slurm with no `--overlap` is refused. On 20.11.4, 15 of the 17 jobs of the tests pass. The other two expect 22.05: its spread of five tasks, and no such variable. 21.08 has not been tried.
 
 ## The job's memory
 

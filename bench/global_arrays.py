@@ -26,10 +26,13 @@ def one_by_one(array, index, out):
 
 
 def compare(loop, reader, array, field):
+    async def read(array, index, out):
+        await reader.read(array, index, out=out)
+
     ways = {
         "one by one": one_by_one,
         "read": lambda array, index, out: array.read(index, out=out),
-        "asyncio": lambda array, index, out: loop.run(reader.read(array, index, out=out)),
+        "asyncio": lambda *arguments: loop.run(read(*arguments)),
     }
     for name, index in READS.items():
         out, times = np.empty_like(field[index]), {way: [] for way in ways}

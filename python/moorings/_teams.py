@@ -9,10 +9,10 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 from . import _global_array, _native, _parts, _values
 from ._global_array import GlobalArray, lengths
 from ._worker import _site
-from .errors import BadIndex, Error, Refused, Timeout, Unavailable
+from .errors import BadIndex, Refused, Timeout, Unavailable
 
 if TYPE_CHECKING:
-    from collections.abc import Coroutine, Iterable, Iterator, Sequence
+    from collections.abc import Callable, Coroutine, Iterable, Sequence
 
     from numpy.typing import ArrayLike, NDArray
 
@@ -25,31 +25,27 @@ if TYPE_CHECKING:
 
 
 class _Share:
-    """A rank's arguments. One that can't make them still takes part, so that no other waits."""
+    """A rank's arguments, for a `with` block that makes the call.
 
-    def __init__(self) -> None:
-        self.arguments: Any = None
+    A rank that can't make them still takes part, so that no other waits, and then raises why.
+    """
+
+    def __init__(self, make: Callable[..., Any], *given: Any) -> None:
         self.error: Exception | None = None
-
-    @contextlib.contextmanager
-    def making(self) -> Iterator[None]:
         try:
-            yield
+            self.arguments = make(*given)
         except (Timeout, Unavailable):
             raise
-        except (Error, TypeError, ValueError, MemoryError) as error:
+        except Exception as error:
             self.arguments, self.error = str(error), error
 
-    @contextlib.contextmanager
-    def giving(self) -> Iterator[Any]:
-        try:
-            yield self.arguments
-        except Refused:
-            if self.error is None:
-                raise
-            raise self.error from None
-        finally:
-            self.arguments = self.error = None
+    def __enter__(self) -> Any:
+        return self.arguments
+
+    def __exit__(self, _kind: object, raised: object, _traceback: object) -> None:
+        error, self.error = self.error, None
+        if error and isinstance(raised, Refused):
+            raise error from None
 
 
 class _Members:
@@ -92,15 +88,14 @@ class Team(_Members):
 
         It is collective. A rank that has no tile gives `None`.
         """
-        root, share, deadline = self._root(root), _Share(), _parts.Deadline(timeout)
-        with contextlib.ExitStack() as held:
-            with share.making():
-                handle = None
-                if packed := _packed(tile, _site()):
-                    handle = held.enter_context(self.worker._put(packed, timeout))
-                share.arguments = _tile(handle, offset, shape, fill_value)
-            with share.giving() as given:
-                return _array(self._native.gather_tiles(given, root, deadline(), False))
+        root, site, deadline = self._root(root), _site(), _parts.Deadline(timeout)
+
+        def put() -> Handle | None:
+            packed = _packed(tile, site)
+            return packed and held.enter_context(self.worker._put(packed, timeout))
+
+        with contextlib.ExitStack() as held, _Share(_tile, put, offset, shape, fill_value) as given:
+            return _array(self._native.gather_tiles(given, root, deadline(), False))
 
     def plan(
         self,
@@ -117,7 +112,7 @@ class Team(_Members):
         It is collective. `wanted` is a tuple of slices. A rank that has nothing, or wants nothing,
         gives `None` for that. The field ends where its last tiles do, unless `shape` is given.
         """
-        with _boxes(offset, tile_shape, wanted, shape, fill_value).giving() as given:
+        with _Share(_boxes, offset, tile_shape, wanted, shape, fill_value) as given:
             return Plan(self._native.plan(given, timeout, False), given, fill_value)
 
 
@@ -142,17 +137,19 @@ class AsyncTeam(_Members):
         root, site, run = self._root(root), _site(), self.worker._run
 
         async def put_global() -> GlobalArray | None:
-            share, deadline = _Share(), _parts.Deadline(timeout)
+            import asyncio
+
+            deadline, put = _parts.Deadline(timeout), asyncio.Future[Any]()
             with contextlib.ExitStack() as held:
-                with share.making():
-                    handle = None
-                    if packed := _packed(tile, site):
-                        handle = held.enter_context(await run(self.worker._put(packed, timeout)))
-                    share.arguments = _tile(handle, offset, shape, fill_value)
-                with share.giving() as given:
-                    return _array(
-                        await run(self._native.gather_tiles(given, root, deadline(), True))
-                    )
+                try:
+                    packed = _packed(tile, site)
+                    saving = packed and run(self.worker._put(packed, timeout))
+                    put.set_result(saving and held.enter_context(await saving))
+                except Exception as error:
+                    put.set_exception(error)
+                with _Share(_tile, put.result, offset, shape, fill_value) as given:
+                    gathering = self._native.gather_tiles(given, root, deadline(), True)
+                    return _array(await run(gathering))
 
         return put_global()
 
@@ -167,7 +164,7 @@ class AsyncTeam(_Members):
         timeout: float | None = None,
     ) -> AsyncPlan:
         """Works out how to move a field from the box that each rank has to the one it wants."""
-        with _boxes(offset, tile_shape, wanted, shape, fill_value).giving() as given:
+        with _Share(_boxes, offset, tile_shape, wanted, shape, fill_value) as given:
             native = await self.worker._run(self._native.plan(given, timeout, True))
             return AsyncPlan(native, given, fill_value, self.worker)
 
@@ -180,23 +177,21 @@ class _Routes:
         steps = (-1 if (step or 1) < 0 else 1 for _, _, step in boxes[1] or ())
         self._ascending: Any = (*(slice(None, None, step) for step in steps), ...)
 
-    def _prepare(self, tile: Any, out: Any, site: str) -> tuple[_Share, Any]:
+    def _arrays(self, tile: Any, out: Any, site: str) -> tuple[Any, ...]:
+        """What the native run takes, the last of which is what to return."""
         import numpy
 
-        share = _Share()
-        with share.making():
-            tile = None if tile is None else _plain(tile, "the tile")
-            # A rank that gives nothing may take any dtype.
-            is_outs = isinstance(out, numpy.ndarray) and (tile is None or not tile.size)
-            dtype = getattr(out if is_outs else tile, "dtype", numpy.dtype(float))
-            if self.shape is not None and out is not None:
-                _parts.check_out(out, self.shape, dtype)
-            elif self.shape is not None and tile is not None:
-                out = numpy.empty_like(tile, shape=self.shape)
-            into = None if out is None else _plain(out, "`out`")[self._ascending]
-            name = str(dtype) if dtype.kind == "V" else dtype.str
-            share.arguments = tile, into, name, _global_array.element(self._fill_value, dtype), site
-        return share, out
+        tile = None if tile is None else _plain(tile, "the tile")
+        # A rank that gives nothing may take any dtype.
+        model = out if isinstance(out, numpy.ndarray) and (tile is None or not tile.size) else tile
+        dtype = numpy.dtype(float) if model is None else model.dtype
+        if self.shape is not None and out is not None:
+            _parts.check_out(out, self.shape, dtype)
+        elif self.shape is not None and tile is not None:
+            out = numpy.empty_like(tile, shape=self.shape)
+        into = None if out is None else _plain(out, "`out`")[self._ascending]
+        fill = None if out is None else _global_array.element(self._fill_value, dtype)
+        return tile, into, str(dtype) if dtype.kind == "V" else dtype.str, fill, site, out
 
 
 class Plan(_Routes):
@@ -214,10 +209,9 @@ class Plan(_Routes):
         It is collective, and can be called at every step, with any dtype. `out` is an array or a
         view to fill, and `tile` may be a view of it. A rank with no tile gives `None`, and `out`.
         """
-        share, out = self._prepare(tile, out, _site())
-        with share.giving() as given:
+        with _Share(self._arrays, tile, out, _site()) as given:
             self._native.run(given, timeout, False)
-        return out
+        return given[-1]
 
 
 class AsyncPlan(_Routes):
@@ -240,10 +234,9 @@ class AsyncPlan(_Routes):
         site = _site()
 
         async def run() -> Any:
-            share, filled = self._prepare(tile, out, site)
-            with share.giving() as given:
+            with _Share(self._arrays, tile, out, site) as given:
                 await self._worker._run(self._native.run(given, timeout, True))
-            return filled
+            return given[-1]
 
         return run()
 
@@ -260,8 +253,8 @@ def _packed(tile: Any, site: str) -> Any:
     return None if tile is None else (*_values.pack(_plain(tile, "the tile")), site, [])
 
 
-def _tile(handle: Handle | None, offset: Any, shape: Any, fill_value: Any) -> tuple[Any, ...]:
-    if handle is None:
+def _tile(put: Callable[[], Any], offset: Any, shape: Any, fill_value: Any) -> tuple[Any, ...]:
+    if (handle := put()) is None:
         return None, (), (), ("", 0), None
     dtype = _global_array.common_dtype([handle])
     element = _global_array.code_in(handle._meta), dtype.itemsize
@@ -276,17 +269,15 @@ def _array(gathered: tuple[_native.Tiling, list[Handle]] | None) -> GlobalArray 
     return _global_array.assemble(*gathered)
 
 
-def _boxes(offset: Any, tile_shape: Any, wanted: Any, shape: Any, fill_value: Any) -> _Share:
-    share = _Share()
-    with share.making():
-        has = cuts = None
-        if tile_shape is not None:
-            has = lengths(offset, "the offset"), lengths(tile_shape, "the tile's shape")
-        if wanted is not None:
-            cuts = [*map(_cut, wanted if isinstance(wanted, tuple | list) else [wanted])]
-        shape = None if shape is None else lengths(shape, "the shape")
-        share.arguments = has, cuts, shape, fill_value is not None
-    return share
+def _boxes(
+    offset: Any, own_shape: Any, wanted: Any, shape: Any, fill_value: Any
+) -> tuple[Any, ...]:
+    has = cuts = None
+    if own_shape is not None:
+        has = lengths(offset, "the offset"), lengths(own_shape, "the tile's shape")
+    if wanted is not None:
+        cuts = [*map(_cut, wanted if isinstance(wanted, tuple | list) else [wanted])]
+    return has, cuts, None if shape is None else lengths(shape, "the shape"), fill_value is not None
 
 
 def _cut(part: Any) -> list[int | None]:

@@ -130,9 +130,15 @@ pub struct Plan {
     plan: Exclusive<arrays::Plan>,
 }
 
-/// The tile, the array to fill, their dtype, the fill value, and the caller's line.
-type Arrays<'py> =
-    (Option<Bound<'py, PyAny>>, Option<Bound<'py, PyAny>>, String, Option<Vec<u8>>, String);
+/// The tile, the array to fill, their dtype, the fill value, the caller's line, and what Python will return.
+type Arrays<'py> = (
+    Option<Bound<'py, PyAny>>,
+    Option<Bound<'py, PyAny>>,
+    String,
+    Option<Vec<u8>>,
+    String,
+    Bound<'py, PyAny>,
+);
 
 #[pymethods]
 impl Plan {
@@ -143,12 +149,15 @@ impl Plan {
         is_async: bool,
     ) -> PyResult<Py<PyAny>> {
         let mut kept = Vec::new();
-        let found = unless_failed::<Arrays>(given).and_then(|(tile, into, dtype, fill, site)| {
-            let why = |error: PyErr| refused(error.to_string());
-            let tile = tile.map(|tile| elements_of(&tile, &mut kept)).transpose().map_err(why)?;
-            let into = into.map(|into| elements_of(&into, &mut kept)).transpose().map_err(why)?;
-            Ok((tile, into, dtype, fill, site))
-        });
+        let found =
+            unless_failed::<Arrays>(given).and_then(|(tile, into, dtype, fill, site, _)| {
+                let why = |error: PyErr| refused(error.to_string());
+                let tile =
+                    tile.map(|tile| elements_of(&tile, &mut kept)).transpose().map_err(why)?;
+                let into =
+                    into.map(|into| elements_of(&into, &mut kept)).transpose().map_err(why)?;
+                Ok((tile, into, dtype, fill, site))
+            });
         self.plan.call(given.py(), (timeout, is_async), kept, |plan, _, wait| match found {
             Ok((tile, into, ref dtype, fill, ref site)) => {
                 plan.run(Ok(&Field { dtype, tile, into, fill: fill.as_deref(), site }), wait)

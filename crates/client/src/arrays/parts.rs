@@ -117,6 +117,14 @@ impl Worker {
             if span.end > nbytes {
                 return Err(refused(format!("bytes {span:?} are not within a value of {nbytes}")));
             }
+            if part.into.nbytes() <= MOST_PIECE_BYTES
+                && let Some(listed) = self.session().request(|_| handle.listed())?
+                && let Some(answered) = self.session().fetch_from_shelf(listed.value)
+            {
+                let whole = receive(self, answered.finish(WHAT, wait)?)?.truncate(span.end)?;
+                part.fill(&whole[span.start as usize..])?;
+                continue;
+            }
             part.clone().cut_up(&mut |piece| unasked.push_back((handle, piece)));
         }
         let (mut open, mut open_bytes) = (VecDeque::<Open>::new(), 0);

@@ -117,7 +117,7 @@ impl Worker {
         let held = protocol::Handle { value: protocol::ValueId::pledge(put), size, is_body: false };
         let pledge = Handle::adopt(self, held, &new_label(inner.tail, value.meta))
             .containing(inner.handles.iter().map(Handle::duplicate).collect::<Result<_>>()?)?;
-        let (room, saving) = if size < LEAST_BYTES_TO_START_EARLY || std::env::var("X").is_ok_and(|x| x.contains("late")) {
+        let (room, saving) = if size < LEAST_BYTES_TO_START_EARLY {
             let (room, call) = self.copy_first(stored, wait)?;
             (room, session.start_as(put, || Ok(call))?)
         } else {

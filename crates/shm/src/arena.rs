@@ -289,14 +289,7 @@ impl<'a> Piece<'a> {
     pub fn write(self, parts: &[&[u8]], mut on_written: impl FnMut(&[u8])) -> io::Result<()> {
         self.with_room_for(parts, |room| {
             let mut written = 0;
-            let pw = std::env::var("X").is_ok_and(|x| x.contains("pw"));
-            for (index, mut part) in parts.iter().copied().enumerate() {
-                if pw && let Some(later) = parts.get(index + 12) {
-                    for at in (0..later.len().min(512) + 63).step_by(64) {
-                        unsafe { std::arch::x86_64::_mm_prefetch(later.as_ptr().wrapping_add(at).cast(), 2);
-                        std::arch::x86_64::_mm_prefetch(room.as_ptr().wrapping_add(written + 2048 + at).cast(), 2) }
-                    }
-                }
+            for mut part in parts.iter().copied() {
                 while !part.is_empty() {
                     let step;
                     (step, part) = part.split_at(part.len().min(STEP_BYTES - written % STEP_BYTES));

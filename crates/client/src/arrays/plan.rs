@@ -202,7 +202,6 @@ impl Plan {
             if run.failure.is_none() && !sections.is_empty() {
                 let shape = vec![sections.iter().map(|it| it.nbytes() as u64).sum()];
                 let meta = Description::Array { dtype: "|u1", shape, order }.to_meta();
-                if std::env::var("X").is_ok_and(|x| x.contains("serial")) && let Some(p) = run.puts.pop() { p.finish(wait)?; }
                 let to = &[To::Id(host[0].0.1)];
                 let started = Source::joined(&sections, order, |parts| {
                     worker.start_put(Value { parts, inner: &[], meta: &meta, site, to }, wait)

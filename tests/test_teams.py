@@ -229,3 +229,16 @@ def test_a_run_is_right_or_fails_when_a_ranks_host_dies(start, connect):
     *survivors, fifth, sixth = on_each(teams, scene)
     assert all(isinstance(error, moorings.PeerGone) for error in survivors), survivors
     assert type(fifth) is type(sixth) is moorings.Expelled
+
+
+def test_a_run_that_was_cancelled_is_carried_on(a, b):
+    async def main():
+        teams = [moorings.aio.Team(moorings.aio.Worker(it), [a.id, b.id]) for it in (a, b)]
+        plans = await asyncio.gather(*(it.plan(it.rank * 9000, 9000, slice(None)) for it in teams))
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(plans[0].run(np.arange(9000)), 0.5)
+        for field in np.arange(36_000).reshape(2, -1):
+            runs = (plan.run(tile) for plan, tile in zip(plans, np.split(field, 2), strict=True))
+            assert np.array_equal(await asyncio.gather(*runs), [field, field])
+
+    asyncio.run(main())

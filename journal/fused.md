@@ -87,13 +87,19 @@ A second reading found three more. Each has a test in `tests/test_fused.py` that
 
 - **A sender that outran its receiver stood still, and then failed.** With mixed sizes, later puts took the backup's room as it came free. Their messages stood behind the refused put, so nobody could free them.
   300 values of 20 KB to 4 MB, into 10 MB of room, had not arrived after 70 s. They now take 13 s, because a worker's new puts wait while one that it has sent lacks room.
-  Puts that began before the refusal was heard can still take that room. Admitting each owner's backups in order would close that, but one value that never fits would then hold up a whole host.
+  Puts that began before the refusal was heard could still take that room, until the rule below. Admitting each owner's backups in order would have closed that, but one value that never fits would then hold up a whole host.
 - **Closing stopped a sent put** whose node had yet to hear of the second host. Its second try went through the worker's pin.
 - **A flush gave up before the put that it waited for,** and blamed a silent host.
 
 Seed 593 of `--fused` fails, with or without these changes: a minority expels a host that was kept from answering for 26 s. That host had been cut off from the log for 30.2 s, so the oracle is probably wrong. It is not mended.
 
-A third reading found one more, which is open and untested. A put that waits behind a refused sent put keeps its own 20 s, and can then raise `StoreFull` for a host that has room.
+A third reading found one more. A put that waited behind a refused sent put kept its own 20 s, and then raised `StoreFull` for a host that was a fifth full.
+That, and the puts that began before the refusal was heard, now come under one rule: **a worker's later puts have not begun while one that it has sent lacks room.**
+Those that had begun end their attempts, which frees their room. The link brings the refusal before their own confirmations from that backup, so it is never too late for that.
+Those that wait for room here start their 20 s afterwards. Each half has a test that failed before.
+
+Two of those that stand aside go on for each put that ends. With all at once, a slow receiver would cost the square of their number in attempts.
+They keep the 20 s that they began with, and fail only if a backup then refuses them. New time for each would let a hundred puts to a stuck receiver take half an hour to fail.
 
 Both oracles let a sent put end once its sender and its receiver have gone, which nobody can observe. The simulator's also let any `BackupFull` pass after the sender had gone, and no longer does.
 

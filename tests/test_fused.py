@@ -21,6 +21,13 @@ def no_backups(cluster):
     return paused(*(node.pid for node in cluster.nodes[1:]))
 
 
+def await_refusals(sender, other):
+    """Of the other's host. Its answer follows them on the link."""
+    sender.send(other, "is it full?")
+    other.send(other.recv().sender, "it is")
+    sender.recv()
+
+
 @pytest.fixture
 def neighbour(cluster, connect):
     return connect(cluster.nodes[0])
@@ -167,10 +174,7 @@ def test_later_puts_leave_a_sent_put_the_room_that_it_waits_for(start, connect):
     sender, receiver, other = connect(near), connect(far), connect(far)
     ballast = [receiver.create(megabytes << 20, "u1") for megabytes in (24, 2)]
     sender.send(receiver, sender.put_async(bytes(7 << 20), to=receiver))
-    # The answer follows the backup's refusal on its link.
-    sender.send(other, "is it full?")
-    other.send(other.recv().sender, "it is")
-    sender.recv()
+    await_refusals(sender, other)
 
     def send_more():
         for _ in range(5):
@@ -184,6 +188,38 @@ def test_later_puts_leave_a_sent_put_the_room_that_it_waits_for(start, connect):
             with receiver.recv().body as handle:
                 assert len(handle.fetch()) == megabytes << 20
         sending.result()
+
+
+def test_puts_that_began_before_a_refusal_was_heard_give_their_room_back(start, connect):
+    near, far = start(2, memory="32MiB").nodes
+    sender, receiver, other = connect(near), connect(far), connect(far)
+    ballast = [receiver.create(megabytes << 20, "u1") for megabytes in (24, 2)]
+    with paused(far.pid):
+        for megabytes in 7, 1, 1, 1, 1, 1:
+            sender.send(receiver.id, sender.put_async(bytes(megabytes << 20)))
+    await_refusals(sender, other)
+    del ballast[1]
+    for megabytes in 7, 1, 1, 1, 1, 1:
+        with receiver.recv().body as handle:
+            assert len(handle.fetch()) == megabytes << 20
+    await_empty(receiver)
+
+
+@pytest.mark.slow
+def test_a_put_is_not_failed_for_the_time_that_it_waited_behind_a_sent_put(start, connect):
+    """The sent put is given up only after its 20 s, and the other has waited almost as long."""
+    near, far = start(2, memory="32MiB").nodes
+    sender, receiver, other = connect(near), connect(far), connect(far)
+    _ballast = receiver.create(26 << 20, "u1")
+    sender.send(receiver, refused := sender.put_async(bytes(7 << 20)))
+    await_refusals(sender, other)
+    behind = sender.put_async(b"tide")
+    wait([refused], timeout=19)
+    # So that the times of both run out in one turn of the node's.
+    with paused(near.pid):
+        wait([refused], timeout=1.5)
+    assert isinstance(refused.exception(), moorings.StoreFull)
+    assert behind.result().fetch() == b"tide"
 
 
 @pytest.mark.parametrize("count", [1, 99_999])

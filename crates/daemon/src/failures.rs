@@ -155,6 +155,12 @@ pub fn dropped_meanwhile() -> Failure {
     Failure::new(Kind::HandleDropped, message)
 }
 
+pub fn behind_a_sent_put() -> Failure {
+    let message = "this put waits for an earlier one that was sent, whose backup has no room; \
+         let its receiver catch up, or give the nodes more memory";
+    Failure::new(Kind::StoreFull, message)
+}
+
 pub fn last_copy_spilled() -> Failure {
     let message = "this value is lost but for a copy on this host's disk; fetch it and try again";
     Failure::new(Kind::Unavailable, message)

@@ -318,6 +318,7 @@ impl Dispatcher {
         self.steering.look(|call| self.calls.is_open(call));
         self.steering.look_for_walls(&self.host);
         for (deadline, call) in self.calls.deadlines(self.now) {
+            self.call_handler().restart_if_held_back(call);
             self.step(Step::Advance(call));
             if deadline <= self.now {
                 self.step(Step::Abandon(call));

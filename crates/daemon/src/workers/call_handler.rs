@@ -228,6 +228,16 @@ impl CallHandler<'_> {
         }
     }
 
+    /// For the chores, which give every call the same time, and so keep the order of the line.
+    pub fn restart_if_held_back(&mut self, key: CallKey) {
+        if let Some(Waiting::Room { kind, .. }) = self.calls.waiting(key)
+            && is_held_back(self.host, key.0, *kind)
+            && let Some(Waiting::Room { len, then, purpose, kind, .. }) = self.calls.close(key)
+        {
+            self.wait(key, Waiting::Room { len, since: self.now, then, purpose, kind });
+        }
+    }
+
     pub fn abandon(&mut self, key @ (worker, id): CallKey) {
         let failure = match self.calls.waiting(key) {
             None => return,
@@ -239,6 +249,9 @@ impl CallHandler<'_> {
                     node.abandon(worker, id);
                 }
                 return;
+            }
+            Some(Waiting::Room { kind, .. }) if is_held_back(self.host, worker, *kind) => {
+                failures::behind_a_sent_put()
             }
             Some(&mut Waiting::Room { len, .. }) => self.store_full(len),
             Some(waiting) => failures::explain(Reason::Abandoned, waiting),
@@ -419,8 +432,7 @@ impl CallHandler<'_> {
         if len > self.copies.usage().capacity {
             return self.answer(key, Err(self.store_full(len)));
         }
-        if kind != PutKind::Body && self.host.node().is_some_and(|it| it.holds_back_puts_of(key.0))
-        {
+        if is_held_back(self.host, key.0, kind) {
             return;
         }
         self.copies.admission.forget_puts_unless(|call| self.calls.is_open(call));
@@ -525,4 +537,8 @@ impl CallHandler<'_> {
     fn view_number(&self) -> u64 {
         self.view.map_or(0, |view| view.number)
     }
+}
+
+fn is_held_back(host: &Host, worker: WorkerId, kind: PutKind) -> bool {
+    kind != PutKind::Body && host.node().is_some_and(|node| node.holds_back_puts_of(worker))
 }

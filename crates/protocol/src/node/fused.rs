@@ -2,8 +2,9 @@
 
 use super::Node;
 use crate::{
-    CallId, Content, Event, Flaw, Handle, Handles, Holder, Message, Misuse, Outcome, Parcel,
-    Reason, Unsaved, ValueId, WorkerId, context::CallKey, holder::HoldKind, mail::pledges::Route,
+    CallId, Content, Event, Flaw, Handle, Handles, Holder, Message, Misuse, NodeId, Outcome,
+    Parcel, Reason, Unsaved, ValueId, WorkerId, context::CallKey, holder::HoldKind,
+    mail::pledges::Route,
 };
 
 impl Node {
@@ -25,9 +26,30 @@ impl Node {
 
     /// Whether the driver must keep this worker's new puts waiting, because one that it has sent lacks
     /// room on a backup. They would take that room as it came free, and keep it behind that message.
+    /// Their own time to find room has yet to begin.
     pub fn holds_back_puts_of(&self, worker: WorkerId) -> bool {
-        self.pledges.receivers_of(worker.index).next().is_some()
-            && self.puts.lacking_room(worker.index).any(|key| self.pledges.is_awaited(key))
+        self.puts.has_some_aside(worker.index) || self.has_refused_pledge(worker.index)
+    }
+
+    fn has_refused_pledge(&self, worker: u32) -> bool {
+        self.pledges.receivers_of(worker).next().is_some()
+            && self.puts.lacking_room(worker).any(|key| self.pledges.is_awaited(key))
+    }
+
+    /// The puts that began while the refusal was on its way are held back like the rest.
+    pub(super) fn on_refusal(&mut self, backup: NodeId, value: ValueId) {
+        if let Some(key) = self.puts.put_of(value).filter(|key| self.pledges.is_awaited(*key)) {
+            self.puts.stand_aside_for(&mut self.cx, key);
+        }
+        self.puts.on_no_room(&mut self.cx, backup, value);
+    }
+
+    /// One of its calls has ended.
+    #[inline]
+    pub(super) fn resume_puts_of(&mut self, worker: u32) {
+        if self.puts.has_some_aside(worker) && !self.has_refused_pledge(worker) {
+            self.puts.resume_some(&mut self.cx, worker);
+        }
     }
 
     /// Whether this is a flush that waits for a put, which has a time limit of its own.

@@ -393,7 +393,7 @@ impl Node {
                 self.readiness.on_answer(cx, from, round, shortage)
             }
             Message::Pulling => self.puts.on_pulling(cx, from),
-            Message::NoRoom(value) => self.puts.on_no_room(cx, from, value),
+            Message::NoRoom(value) => self.on_refusal(from, value),
             Message::FoundRoom(value) => self.puts.on_found_room(from, value),
             Message::Answer { token, are_there, lost } => {
                 self.copies.note_lost_on_disk(&lost);
@@ -454,6 +454,9 @@ impl Node {
     }
 
     fn route_signal(&mut self, signal: Signal) {
+        if let Signal::Done((worker, _), _) = signal {
+            self.resume_puts_of(worker);
+        }
         let cx = &mut self.cx;
         match signal {
             Signal::Message(message) => self.route_message(self.id(), self.view().number, message),

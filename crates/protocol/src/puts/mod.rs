@@ -5,7 +5,8 @@
 //! any value that nobody holds.
 //!
 //! Invariants: no id is used twice. Each attempt is in a group that is open and that this node owns,
-//! and ends with one [`Signal::EndPut`], unless the group is taken from this node first.
+//! and ends with one [`Signal::EndPut`], unless the group is taken from this node first. A worker with
+//! a put that [stands aside](Puts::stand_aside_for) also has one that does not.
 
 mod aims;
 mod backups;
@@ -40,6 +41,8 @@ pub(crate) struct Puts {
     hedges: BTreeSet<(Time, CallKey)>,
     /// The puts for which some backup has had no room.
     refused: BTreeSet<CallKey>,
+    /// These have no attempts, and make none.
+    aside: BTreeSet<CallKey>,
     open_groups: Vec<GroupId>,
     backups: Backups,
     aims: Aims,
@@ -204,6 +207,39 @@ impl Puts {
         }
     }
 
+    /// The worker's later puts give back all the room that they have on other hosts.
+    pub fn stand_aside_for(&mut self, cx: &mut Context, first: CallKey) {
+        let keys = self.attempts.values().filter(|key| key.0 == first.0 && **key > first);
+        for key in BTreeSet::from_iter(keys.copied()) {
+            self.set_hedge(key, None);
+            self.aside.insert(key);
+            let Put { size, consumers, attempts, .. } = std::mem::take(self.put(key));
+            *self.put(key) = Put { size, consumers, ..Put::default() };
+            for value in attempts {
+                self.attempts.remove(&value);
+                cx.signal(Signal::EndPut(value, None));
+            }
+        }
+    }
+
+    /// Two go on for each put that ends. If all did, each refusal would cost a try of every one.
+    pub fn resume_some(&mut self, cx: &mut Context, worker: u32) {
+        for key in Vec::from_iter(self.aside.range(calls_of(worker)).copied().take(2)) {
+            self.aside.remove(&key);
+            self.put(key).consumers.retain(|node| cx.is_member(*node));
+            self.attempt(cx, key);
+        }
+    }
+
+    #[inline]
+    pub fn has_some_aside(&self, worker: u32) -> bool {
+        !self.aside.is_empty() && self.aside.range(calls_of(worker)).next().is_some()
+    }
+
+    pub fn put_of(&self, attempt: ValueId) -> Option<CallKey> {
+        self.attempts.get(&attempt).copied()
+    }
+
     pub fn on_found_room(&mut self, backup: NodeId, value: ValueId) {
         if let Some(&key) = self.attempts.get(&value) {
             self.put(key).refusals.remove(&(value, backup));
@@ -269,7 +305,7 @@ impl Puts {
         self.aims.install(cx);
         let is_own = |value: &ValueId| view.group_of(*value).is_some_and(|group| group.is_open);
         self.attempts.retain(|value, _| is_own(value));
-        for key in self.keys_where(|_, _| true) {
+        for key in self.keys_where(|key, _| !self.aside.contains(&key)) {
             let put = self.put(key);
             let latest = put.attempts.last().filter(|value| is_own(value));
             let is_under_way = latest.is_some_and(|v| can_save(cx, &view.groups[&v.group()]));
@@ -323,6 +359,7 @@ impl Puts {
             + self.attempts.len()
             + self.hedges.len()
             + self.refused.len()
+            + self.aside.len()
             + self.aims.len()
             + self.backups.len()
     }
@@ -414,6 +451,7 @@ impl Puts {
         self.set_hedge(key, None);
         let put = self.puts.remove(&key).expect("a put ends only once");
         self.refused.remove(&key);
+        self.aside.remove(&key);
         let holder = Holder::Worker(key.0);
         let handle = saved.map(|value| Handle { value, size: put.size, is_body: false });
         if let Ok(handle) = handle {

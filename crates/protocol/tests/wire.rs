@@ -5,7 +5,7 @@ use std::time::Duration;
 use moorings_protocol::{
     CallId, Content, DoorKey, DoorNews, GroupId, Handle, Holder, ListUpdate, Message, NodeId,
     Parcel, Sequel, Term, TicketId, TicketOp, TicketPage, ValueId, ValuePage, WorkerId,
-    wire::{self, Frame, MAX_BODY_LEN, Malformed},
+    wire::{self, Frame, MAX_BODY_LEN, Malformed, Short},
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
 
@@ -151,6 +151,8 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Probe,
         Message::Ahead(value(n), n.to_le_bytes()[..].into()),
         Message::Owes { sender: n as u32, receiver: 7, owes: true },
+        Message::Short(Short::Wanted { value: value(n), token: n }),
+        Message::Short(Short::Given { value: value(n), token: n, bytes: b"tide"[..].into() }),
     ];
     messages.get(kind % (messages.len() + 1)).cloned()
 }

@@ -23,6 +23,7 @@ mod forward;
 mod handshake;
 mod line;
 mod link;
+mod on_link;
 mod pace;
 mod path;
 mod peers;
@@ -79,6 +80,7 @@ use crate::{
     peers::Membership,
     pull::Place,
 };
+pub use on_link::Proof;
 
 pub struct Config {
     /// Port 0 picks a port. Outgoing connections come from this IP address too.

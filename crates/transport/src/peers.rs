@@ -16,7 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Peer, Shared,
+    Peer, Proof, Shared,
     ahead::Ahead,
     channel::Channel,
     congestion::Congestion,
@@ -94,8 +94,8 @@ impl Membership {
         lock(&self.pools).entry(node).or_insert_with(new).clone()
     }
 
-    /// Of a pull's sources, the lowest is asked first.
-    pub fn rank(&self, node: NodeId) -> impl Ord + use<> {
+    /// As a source, the least first: whether it is slow, whether it is suspected, and how long it is shunned.
+    pub fn rank(&self, node: NodeId) -> (bool, bool, Duration) {
         let (is_slow, shunned_for) = lock(&self.paces).rank(node, Instant::now());
         (is_slow, self.pool(node).is_suspected(), shunned_for)
     }
@@ -186,6 +186,7 @@ struct PoolState {
     /// A moving average of the time from a request to its reply.
     reply_time: Duration,
     let_down_at: Option<Instant>,
+    received: Proof,
 }
 
 /// A connection with a pull under way. Dropping it closes it.
@@ -199,7 +200,7 @@ pub struct Connection {
 
 impl Connection {
     pub fn count_received(&self, bytes: u64) {
-        self.pool.received_bytes.fetch_add(bytes, Relaxed);
+        self.pool.count_received(bytes);
     }
 
     /// For a request that went together with the last one.
@@ -333,6 +334,22 @@ impl Pool {
                 surplus
             };
         }
+    }
+
+    fn count_received(&self, bytes: u64) {
+        self.received_bytes.fetch_add(bytes, Relaxed);
+        lock(&self.state).received.note(bytes);
+    }
+
+    pub fn has_lately_sent(&self, len: u64) -> bool {
+        lock(&self.state).received.covers(len)
+    }
+
+    /// For a value that came by none of its connections.
+    pub fn note_delivery(&self, len: u64, took: Duration) {
+        self.count_received(len);
+        self.note_reply_time(took);
+        lock(&self.state).let_down_at = None;
     }
 
     fn note_reply_time(&self, time: Duration) {

@@ -47,6 +47,7 @@ impl Dispatcher {
                 peers::dial_as_asked(&self.host, &self.transport, from, &bytes)
             }
             HostEvent::Ahead(value, bytes) => self.copies.note_ahead(value, bytes),
+            HostEvent::Short(from, short) => self.copies.on_short(from, short, &mut self.host),
             HostEvent::Effect(_)
             | HostEvent::Result(..)
             | HostEvent::Read(_)
@@ -75,7 +76,7 @@ impl Dispatcher {
                 if let Ok(Outcome::Handle(handle @ Handle { is_body: false, .. })) = result {
                     let group = self.view.as_ref().and_then(|view| view.group_of(handle.value));
                     for backup in group.into_iter().flat_map(|group| group.followers()) {
-                        self.short_values.note_kept(backup, handle.size, self.now);
+                        self.short_values.note_kept(backup, handle.size);
                     }
                 }
                 self.call_handler().on_done((worker, call), result);
@@ -89,7 +90,7 @@ impl Dispatcher {
                 let size = blob.as_ref().map_or(0, |blob| blob.len());
                 self.vigil.note_transfer(size, self.now);
                 for follower in followers() {
-                    if self.short_values.goes_on_link(size, follower, &self.host, self.now)
+                    if self.short_values.goes_on_link(size, follower, &self.host)
                         && let Some(blob) = blob.as_ref().filter(|blob| blob.is_whole())
                     {
                         self.host.send_ahead(follower, value, blob.as_slice());

@@ -177,7 +177,7 @@ impl Dispatcher {
     fn next_timer(&self) -> Time {
         let is_waiting = self.copies.admission.has_line()
             || self.start.awaits_backups()
-            || self.copies.has_backups()
+            || self.copies.needs_chores()
             || self.calls.need_chores()
             || self.workers.have_a_full_mailbox();
         let chores = if is_waiting { self.next_chores } else { self.workers.next_look() };

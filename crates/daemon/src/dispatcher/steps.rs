@@ -87,6 +87,7 @@ impl Dispatcher {
             Step::SeekRoom { value, unsaved_bytes } => self.copies.seek(value, unsaved_bytes, host),
             Step::ReviewPulls => {
                 self.copies.review_repairs(now, host);
+                self.copies.review_link_pulls(now, host);
                 self.copies.report_backups(host);
                 self.copies.mend_files(host);
             }

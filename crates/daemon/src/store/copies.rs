@@ -15,14 +15,16 @@ use moorings_ipc::MAX_CARRIED_BYTES;
 use moorings_protocol::{
     Body, Host, LONG_PUT_BYTES, Node, NodeId, Purpose, Slab, Table, Time, ValueId,
     admission::{Admission, Disk, Eviction, Holdings},
+    wire::Short,
 };
 use moorings_shm::{Blob, BlobMut, Store, Usage, awake_time};
 use moorings_transport::{Bundle, Bundles, Peer, Pull, PullId, Stripes, Transport};
 use rustc_hash::FxHashMap;
 
 use crate::{
-    peers,
+    peers::{self, short_values::fits_on_link},
     store::{
+        link_pulls::LinkPulls,
         reading::Reading,
         refetches::Mends,
         space::Space,
@@ -54,8 +56,9 @@ pub struct Copies {
     here: Here,
     spills: Option<Spills>,
     origins: Table<ValueId, Origin>,
-    /// One for each value that has been admitted.
+    /// Each value that has been admitted is in one of these two.
     pulls: FxHashMap<ValueId, Pull>,
+    link_pulls: LinkPulls,
     pulled_by: FxHashMap<PullId, ValueId>,
     /// The last bytes that came ahead of their pull.
     ahead: Option<(ValueId, Body)>,
@@ -97,6 +100,7 @@ impl Copies {
             admission: Admission::new(Space::new(store), disk, BODY_RESERVE_BYTES),
             parts: None,
             spills,
+            link_pulls: LinkPulls::new(transport.clone()),
             transport,
             here: Here::default(),
             origins: Table::default(),
@@ -151,8 +155,9 @@ impl Copies {
         self.largest.take();
     }
 
-    pub fn has_backups(&self) -> bool {
-        !self.backups.is_empty()
+    /// Whether [`Self::report_backups`] or [`Self::review_link_pulls`] may have work.
+    pub fn needs_chores(&self) -> bool {
+        !self.backups.is_empty() || !self.link_pulls.is_empty()
     }
 
     pub fn report_backups(&mut self, host: &mut Host) {
@@ -227,6 +232,9 @@ impl Copies {
         host: &mut Host,
     ) {
         self.admission.want(value, size, sources, purpose, awake_time());
+        if let Some(room) = self.link_pulls.stop(value) {
+            return self.start_pull(value, room, None, host);
+        }
         match self.pulls.get(&value) {
             Some(pull) => {
                 pull.set_sources(peers::among(self.admission.sources_of(value), host));
@@ -272,8 +280,39 @@ impl Copies {
             && self.admission.wanted(value) == Some((Purpose::Backup, bytes.len() as u64))
         {
             room.as_mut_slice().copy_from_slice(&bytes);
-            self.on_pulled(value, room.freeze(), host);
-        } else {
+            return self.on_pulled(value, room.freeze(), host);
+        }
+        let asked = match self.admission.wanted(value) {
+            Some((Purpose::Fetch | Purpose::Prefetch, _)) => {
+                self.link_pulls.start(value, room, self.admission.sources_of(value), host)
+            }
+            _ => Err(room),
+        };
+        asked.unwrap_or_else(|room| self.start_pull(value, room, None, host));
+    }
+
+    pub fn on_short(&mut self, from: NodeId, short: Short, host: &mut Host) {
+        match short {
+            Short::Wanted { value, token } => {
+                let blob = self.here.blobs.get(&value).filter(|blob| {
+                    let is_served = blob.is_whole() && !self.here.withheld.contains(&value);
+                    is_served && fits_on_link(blob.len(), from, host)
+                });
+                let bytes = blob.map_or(&[][..], |blob| blob.as_slice()).into();
+                host.send_short(from, Short::Given { value, token, bytes });
+            }
+            Short::Given { value, token, bytes } => {
+                match self.link_pulls.finish(value, token, &bytes) {
+                    Some(Ok(blob)) => self.on_pulled(value, blob, host),
+                    Some(Err(room)) => self.start_pull(value, room, None, host),
+                    None => {}
+                }
+            }
+        }
+    }
+
+    pub fn review_link_pulls(&mut self, now: Time, host: &Host) {
+        for (value, room) in self.link_pulls.take_late(now) {
             self.start_pull(value, room, None, host);
         }
     }
@@ -354,6 +393,7 @@ impl Copies {
 
     pub fn stop_pulling(&mut self) {
         (self.pulls, self.pulled_by, self.ahead) = Default::default();
+        self.link_pulls.stop_all();
         self.admission.forget_all();
     }
 
@@ -381,6 +421,7 @@ impl Copies {
     }
 
     fn stop_pull(&mut self, value: ValueId) {
+        self.link_pulls.stop(value);
         if let Some(pull) = self.pulls.remove(&value) {
             self.pulled_by.remove(&pull.id());
         }

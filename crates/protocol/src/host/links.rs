@@ -52,6 +52,13 @@ impl Host {
         }
     }
 
+    /// It waits for no view, and comes out as [`HostEvent::Short`].
+    pub fn send_short(&mut self, to: NodeId, short: crate::wire::Short) {
+        if self.node.as_ref().is_some_and(|node| node.view().members.contains_key(&to)) {
+            self.tell_host(to, Message::Short(short));
+        }
+    }
+
     /// Takes a frame from a connection that was made to or from this host's present membership.
     pub fn receive(&mut self, from: NodeId, frame: Frame) -> Result<(), LinkError> {
         let node = self.node.as_ref().ok_or(LinkError::NotMember)?;
@@ -180,7 +187,8 @@ impl Host {
     }
 
     fn transmit(&mut self, to: NodeId, view: u64, message: Option<Message>) {
-        let is_cargo = matches!(message, Some(Message::Parcel(_) | Message::Ahead(..)));
+        let is_cargo =
+            matches!(message, Some(Message::Parcel(_) | Message::Ahead(..) | Message::Short(_)));
         let link = self.links.entry(to).or_default();
         let length = link.push(view, message);
         if !is_cargo {
@@ -237,7 +245,7 @@ impl Host {
             self.tell_host(from, Message::Probe);
         }
         let Some(link) = self.links.get_mut(&from) else { return };
-        let Some((_, Message::Probe | Message::Aside(_) | Message::Ahead(..))) =
+        let Some((_, Message::Probe | Message::Aside(_) | Message::Ahead(..) | Message::Short(_))) =
             link.incoming.back()
         else {
             return;
@@ -245,6 +253,7 @@ impl Host {
         self.events.extend(match link.incoming.pop_back() {
             Some((_, Message::Aside(bytes))) => Some(HostEvent::Aside(from, bytes)),
             Some((_, Message::Ahead(value, bytes))) => Some(HostEvent::Ahead(value, bytes)),
+            Some((_, Message::Short(short))) => Some(HostEvent::Short(from, short)),
             _ => None,
         });
     }

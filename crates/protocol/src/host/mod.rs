@@ -46,6 +46,8 @@ pub enum HostEvent {
     Aside(NodeId, Vec<u8>),
     /// See [`Host::send_ahead`].
     Ahead(crate::ValueId, crate::Body),
+    /// From this peer's [`Host::send_short`].
+    Short(NodeId, crate::wire::Short),
     /// The host has stopped for good, as if it had been expelled.
     Mismatch(Mismatch),
     /// What an entry has changed in the table. It comes after that entry's view.

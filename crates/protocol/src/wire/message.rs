@@ -178,6 +178,24 @@ pub enum Message {
     },
     /// For the node too.
     Doors(crate::DoorNews),
+
+    /// For the driver, like `Ahead`.
+    Short(Short),
+}
+
+/// A driver's pull of a short value, made on the link.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Short {
+    Wanted {
+        value: ValueId,
+        token: u64,
+    },
+    /// With no bytes, it must be pulled in the usual way.
+    Given {
+        value: ValueId,
+        token: u64,
+        bytes: Body,
+    },
 }
 
 impl Message {

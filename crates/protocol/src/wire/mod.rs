@@ -9,6 +9,7 @@ pub(crate) mod message;
 use moorings_types::append;
 use serde::{Deserialize, Serialize};
 
+pub use self::message::Short;
 use crate::Message;
 
 const HEADER_LEN: usize = 12;

@@ -568,6 +568,7 @@ impl Cluster {
                 HostEvent::Seek(_, members) => self.seek(machine, members),
                 HostEvent::Aside(..)
                 | HostEvent::Ahead(..)
+                | HostEvent::Short(..)
                 | HostEvent::Effect(_)
                 | HostEvent::Result(..) => {
                     unreachable!("the simulator sends nothing aside, and has no names")

@@ -123,9 +123,12 @@ impl Worker {
         } else {
             self.copy_while_saving(put, stored, wait)?
         };
+        // Nobody need ever take the answer. Room in the store is the node's to keep from now on.
+        if let Place::Ring { _share: share } = room {
+            session.notices().keep_until_answered(put, share);
+        }
         let (worker, meta) = (self.clone(), value.meta.to_vec());
         let ending = move |outcome| {
-            drop(room);
             Handle::from_outcome(&worker, outcome, &new_label(inner.tail, &meta))?
                 .containing(inner.handles)
         };

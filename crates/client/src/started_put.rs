@@ -26,6 +26,16 @@ impl StartedPut {
         answer.and_then(self.take_ending())
     }
 
+    /// The same if it has ended already. Otherwise it gives itself back.
+    pub fn try_finish(mut self) -> std::result::Result<Result<Handle>, Self> {
+        let session = self.worker.session();
+        let take = || session.notices().answers.remove(&self.call);
+        match (!session.is_inherited()).then(take).flatten() {
+            Some(answer) => Ok(answer.and_then(self.take_ending())),
+            None => Err(self),
+        }
+    }
+
     /// If this returns `Ok`, `done` is called exactly once, on a thread that the worker keeps for that.
     pub fn then(mut self, done: impl FnOnce(Result<Handle>) + Send + 'static) -> Result<()> {
         let (worker, call) = (self.worker.clone(), self.call);

@@ -9,6 +9,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     Peers, Session, Undo,
+    allowance::Share,
     orphans::{self, Orphan},
 };
 
@@ -24,6 +25,7 @@ pub(crate) struct Notices {
     /// Unanswered calls that their callers should give up on.
     pub overdue: FxHashSet<CallId>,
     abandoned: FxHashMap<CallId, Undo>,
+    shares: FxHashMap<CallId, Share>,
     /// The tickets whose withdrawal the node has yet to answer.
     withdrawing: FxHashMap<CallId, Orphan>,
     /// Those to withdraw again when their makers have gone, and the unanswered calls that ask about that.
@@ -46,6 +48,7 @@ impl Notices {
             answers: FxHashMap::default(),
             overdue: FxHashSet::default(),
             abandoned: FxHashMap::default(),
+            shares: FxHashMap::default(),
             withdrawing: FxHashMap::default(),
             awaiting_makers: FxHashMap::default(),
             makers_asked_for: FxHashMap::default(),
@@ -100,6 +103,7 @@ impl Notices {
 
     fn note_answer(&mut self, call: CallId, answer: Result<Outcome>, session: &Session) {
         self.overdue.remove(&call);
+        self.shares.remove(&call);
         if let Some(orphan) = self.withdrawing.remove(&call)
             && answer.as_ref().is_err_and(|error| error.kind == ErrorKind::Unavailable)
         {
@@ -124,6 +128,12 @@ impl Notices {
         self.answers.insert(call, answer);
         if let Some(undo) = self.abandoned.remove(&call) {
             self.give_up(call, undo, session);
+        }
+    }
+
+    pub fn keep_until_answered(&mut self, call: CallId, share: Share) {
+        if !self.answers.contains_key(&call) {
+            self.shares.insert(call, share);
         }
     }
 

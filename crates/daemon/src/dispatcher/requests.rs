@@ -48,7 +48,9 @@ impl Dispatcher {
             self.ready.extend(self.workers.with_work());
         }
         let most_open = self.calls.count() + MOST_CALLS_OF_A_TURN;
+        self.host.node_mut().into_iter().for_each(|node| node.set_puts_together(true));
         Share::spend(|| self.serve_next() && self.calls.count() < most_open);
+        self.host.node_mut().into_iter().for_each(|node| node.set_puts_together(false));
     }
 
     fn serve_next(&mut self) -> bool {

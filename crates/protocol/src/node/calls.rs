@@ -120,6 +120,12 @@ impl Node {
         Ok(())
     }
 
+    /// Says that the puts from now on come at one moment, with no input from a peer between them, or
+    /// that they no longer do.
+    pub fn set_puts_together(&mut self, are_together: bool) {
+        self.puts.set_together(are_together);
+    }
+
     /// Saves a lost value again, under a new id. Ends with a new handle.
     pub fn resave(&mut self, worker: WorkerId, call: CallId, handle: Handle) -> Result<(), Misuse> {
         self.check_holds(worker, &[handle])?;

@@ -48,6 +48,20 @@ pub(crate) struct Puts {
     aims: Aims,
     sizes: Sizes,
     last_serial: u64,
+    company: Company,
+}
+
+/// The most that a put may have to go wherever the last one went.
+const MOST_BYTES_IN_COMPANY: u64 = 32 << 10;
+
+/// Short puts that come together share a backup, and so one write and one answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+enum Company {
+    #[default]
+    Absent,
+    Gathering,
+    /// The latest was this worker's. A worker's own puts still take turns among the backups.
+    Going(GroupId, u32),
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -112,6 +126,10 @@ impl Puts {
         let consumers = others.collect::<BTreeSet<_>>().into_iter().collect();
         self.puts.insert(key, Put { size, consumers, ..Put::default() });
         self.attempt(cx, key);
+    }
+
+    pub fn set_together(&mut self, are_together: bool) {
+        self.company = if are_together { Company::Gathering } else { Company::Absent };
     }
 
     /// This node has freed the value, or no longer keeps its group.
@@ -299,6 +317,7 @@ impl Puts {
     /// Forgets the attempts in groups that this node has lost, and tries again where that may help.
     pub fn install(&mut self, cx: &mut Context) {
         let view = cx.view().clone();
+        self.company = Company::Absent;
         self.backups.install(cx);
         self.open_groups = view.open_groups_of(cx.me()).map(|(id, _)| id).collect();
         self.sizes.install(&self.open_groups);
@@ -365,9 +384,8 @@ impl Puts {
     }
 
     fn attempt(&mut self, cx: &mut Context, key: CallKey) {
-        let put = &self.puts[&key];
-        let Some(group) = self.best_group(cx, put) else { return self.wait_for_a_group(cx, key) };
-        let size = put.size;
+        let Some(group) = self.choose_group(cx, key) else { return self.wait_for_a_group(cx, key) };
+        let size = self.puts[&key].size;
         let value = self.name_value(cx, key, group);
         let handle = Handle { value, size, is_body: false };
         cx.signal(Signal::BeginPut(handle));
@@ -392,6 +410,20 @@ impl Puts {
             cx.want_view();
         }
         self.set_hedge(key, None);
+    }
+
+    fn choose_group(&mut self, cx: &Context, key @ (worker, _): CallKey) -> Option<GroupId> {
+        let put = &self.puts[&key];
+        let is_free = put.consumers.is_empty() && put.announced.is_none();
+        if self.company == Company::Absent || !is_free || put.size > MOST_BYTES_IN_COMPANY {
+            return self.best_group(cx, put);
+        }
+        let group = match self.company {
+            Company::Going(group, last) if last != worker => group,
+            _ => self.best_group(cx, put)?,
+        };
+        self.company = Company::Going(group, worker);
+        Some(group)
     }
 
     fn best_group(&self, cx: &Context, put: &Put) -> Option<GroupId> {
@@ -506,6 +538,28 @@ mod tests {
         let groups = [true, true, false, true, true, false].map(&mut put);
         assert_ne!(groups[0], groups[3]);
         assert_eq!(groups, [0, 0, 0, 3, 3, 3].map(|same_as| groups[same_as]));
+    }
+
+    #[test]
+    fn short_puts_of_several_workers_share_a_backup_only_while_they_come_together() {
+        let (mut puts, mut cx, mut calls) = (Puts::new(0), context(A), (0..).map(crate::CallId));
+        puts.install(&mut cx);
+        let mut groups_of = |are_together, size, workers: [u32; 2]| {
+            puts.set_together(are_together);
+            workers.map(|worker| {
+                let key = (worker, calls.next().unwrap());
+                puts.begin(&mut cx, key, size, &[]);
+                puts.puts[&key].attempts[0].group()
+            })
+        };
+        let [first, second] = [(); 2].map(|()| groups_of(true, 100, [1, 2]));
+        assert!(first[0] == first[1] && second[0] == second[1] && first != second);
+        for (together, size, workers) in
+            [(false, 1000, [1, 2]), (true, 9000, [1, 1]), (true, 1 << 20, [1, 2])]
+        {
+            let [one, other] = groups_of(together, size, workers);
+            assert_ne!(one, other);
+        }
     }
 
     #[test]

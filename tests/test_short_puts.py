@@ -1,9 +1,10 @@
-"""A short value goes through its worker's ring, and to its backup on the link."""
+"""A short value goes through its worker's ring, and to its backup and its readers on the link."""
 
 import numpy as np
 import pytest
 
 import moorings
+from faults import paused
 from network import cut_off, isolated, shell
 from support import MB, await_empty, noise
 
@@ -53,3 +54,25 @@ def test_messages_pass_a_wrong_mtu_that_begins_while_puts_go_on_the_link(start, 
     for body in "behind the put", value:
         writer.send(reader, body)
         assert reader.recv(timeout=25).body == body
+
+
+def test_short_values_of_every_size_are_fetched_right_and_leave_nothing(start, connect):
+    producer, consumer = map(connect, start(2, copies=1).nodes)
+    # Together they are more than a link takes.
+    arrays = [noise(size) for size in 150 * (LONGEST + 1, LONGEST, LONGEST, 9001, 1000, 1, 0)]
+    for fetch in consumer.fetch_many, lambda handles: [each.fetch() for each in handles]:
+        producer.send(consumer.id, [producer.put(array) for array in arrays])
+        assert all(map(np.array_equal, fetch(consumer.recv(timeout=60).body), arrays))
+    await_empty(consumer)
+
+
+def test_a_short_fetch_goes_round_a_source_that_has_just_stopped(start, connect):
+    nodes = start(4).nodes
+    producer, consumer = connect(nodes[0]), connect(nodes[1])
+    arrays = [noise(20_000) for _ in range(60)]
+    producer.send(consumer.id, [producer.put(array) for array in arrays])
+    handles = consumer.recv(timeout=60).body
+    fetched = [handle.fetch(timeout=60) for handle in handles[:30]]
+    with paused(nodes[0].pid):
+        fetched += consumer.fetch_many(handles[30:], timeout=20)
+    assert all(map(np.array_equal, fetched, arrays))

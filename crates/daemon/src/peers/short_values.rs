@@ -8,8 +8,9 @@ use moorings_protocol::{Host, NodeId};
 use moorings_transport::Proof;
 use rustc_hash::FxHashMap;
 
-/// Behind more than this, messages would wait long for the bytes of values.
-const MOST_BACKLOG_BYTES: usize = 512 << 10;
+/// Behind more than this, messages would wait long for the bytes of values. It is half of what
+/// throttles a link's senders, and takes the short values of 64 ranks that step together.
+const MOST_BACKLOG_BYTES: usize = 2 << 20;
 
 pub fn fits_on_link(size: u64, peer: NodeId, host: &Host) -> bool {
     size <= MAX_INLINE_BODY as u64 && host.backlog(peer) < MOST_BACKLOG_BYTES

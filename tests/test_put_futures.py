@@ -35,7 +35,8 @@ def test_futures_that_are_only_sent_start_no_thread(cluster, b):
         worker.flush()
         assert set(os.listdir("/proc/self/task")) <= set(threads)
     """
-    assert script(source, cluster.nodes[0].address, b.id).wait(60) == 0
+    with script(source, cluster.nodes[0].address, b.id) as sender:
+        assert sender.wait(60) == 0
     assert [b.recv().body.fetch() for _ in range(2)] == [b"tide"] * 2
     await_empty(b)
 

@@ -314,6 +314,7 @@ part!(fused_puts {
     largest: [
         nodes!(Start::Empty, fused_puts: 1, exits: 1, deaths: 1),
         nodes!(Start::Empty, fused_puts: 2, exits: 1, abandons: 1),
+        nodes!(Start::Empty, fused_puts: 2, full_stores: 1),
         nodes!(AT_OWNER, fused_puts: 1, sends: 1, exits: 1, expulsions: 1),
     ],
 });

@@ -168,8 +168,8 @@ fn every_seed_that_ever_failed_passes() {
             Options { actions, ambush, plots, losses, steady, aimed, tight, ..Options::default() };
         let (damage, laggards) = (how.contains("damage"), how.contains("laggards"));
         let (slow, voters) = (how.contains("slow"), how.contains("voters"));
-        let crowded = how.contains("crowded");
-        let options = Options { crowded, damage, laggards, slow, voters, ..options };
+        let (crowded, fused) = (how.contains("crowded"), how.contains("fused"));
+        let options = Options { crowded, damage, fused, laggards, slow, voters, ..options };
         seeds.split_whitespace().map(move |seed| (seed.parse().unwrap(), options))
     });
     // The older seeds failed with the plain ending, and the newer ones with the other.

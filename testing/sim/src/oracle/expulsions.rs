@@ -23,6 +23,9 @@ const SKEW: Duration = Duration::from_secs(26);
 /// A link may take this long to connect again when a fault has ended.
 const RECONNECTED_WITHIN: Duration = Duration::from_secs(4);
 
+/// The leader takes this long to find that it no longer hears a node.
+const MISSED_WITHIN: Duration = Duration::from_secs(2);
+
 /// A fault that the trial has caused.
 #[derive(Clone, Debug)]
 pub struct Trouble {
@@ -152,8 +155,11 @@ impl Oracle {
             (self.troubles.iter().filter(move |t| t.machine == machine && t.stops_renewals))
                 .filter(|trouble| trouble.during.end > renewed)
         };
-        let first = since(Some(machine)).map(|trouble| trouble.during.start).min();
-        let last = since(Some(machine)).map(|trouble| trouble.during.end.min(now)).max();
+        // A joiner renews only once it has read its join, which a log that loses packets can put off.
+        let is_joining = !self.leased_at.contains_key(&node);
+        let own = || since(Some(machine)).chain(since(None).filter(|_| is_joining));
+        let first = own().map(|trouble| trouble.during.start).min();
+        let last = own().map(|trouble| trouble.during.end.min(now)).max();
         // A stranded node's renewals end no silence, so one that stops renewing has a start.
         let stranded = self.parted_during.get(&node).map(|during| during.start);
         let first = first.map(|first| stranded.map_or(first, |since| since.min(first)));
@@ -180,7 +186,7 @@ impl Oracle {
     }
 
     /// The longest unbroken time since its last renewal in which it was paused, or its answers to that
-    /// machine may have been lost.
+    /// machine may have been lost, or no answer could save it, since half of the members were still heard.
     fn longest_unheard(
         &self,
         cluster: &Cluster,
@@ -196,6 +202,11 @@ impl Oracle {
             .map(|during| during.start..during.end + RECONNECTED_WITHIN);
         let pauses = self.pauses.iter().filter(|(paused, _)| *paused == machine);
         let mut spans = Vec::from_iter(losses.chain(pauses.map(|(_, during)| during.clone())));
+        let mut renewals = Vec::from_iter(
+            cluster.log.view.members.keys().filter_map(|it| self.renewed_at.get(it)),
+        );
+        renewals.sort();
+        spans.extend(renewals.get(renewals.len() / 2).map(|at| renewed..**at + MISSED_WITHIN));
         spans.sort_by_key(|span| span.start);
         let (mut unbroken, mut longest) = (renewed..renewed, Duration::ZERO);
         for span in spans {

@@ -63,7 +63,6 @@ def test_names_work_soon_after_each_death_of_a_leader_that_is_a_host(start, conn
     assert [worker.lookup(f"day/{day}") for day in range(3)] == [0, 1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.NotSaved, reason="bug 1900")
 def test_with_no_leader_a_put_goes_round_any_number_of_dead_backups(start, connect):
     cluster = start(7, expel_after=120)
     writer = connect(cluster.nodes[0])
@@ -72,6 +71,29 @@ def test_with_no_leader_a_put_goes_round_any_number_of_dead_backups(start, conne
         for _ in cluster.nodes[2:]:
             keepers(saved, cluster)[1].kill()
             saved = writer.put(noise(MB), timeout=3)
+
+
+def test_a_value_that_was_saved_without_the_log_outlives_its_owner(start, connect):
+    cluster = start(9, expel_after=120)
+    workers = {node.id: connect(node) for node in cluster.nodes}
+    owner, data = cluster.nodes[0], noise(MB)
+    saved = workers[owner.id].put(data)
+    with paused(cluster.arbiter.pid):
+        for _ in range(3):
+            keepers(saved, cluster)[1].kill()
+            saved = workers[owner.id].put(data, timeout=20)
+        kept_by = keepers(saved, cluster)
+        first, second, *_ = (
+            workers[it.id] for it in cluster.nodes if it.running and it not in kept_by
+        )
+        early, late = (workers[owner.id].dumps(saved) for _ in range(2))
+        loaded = first.loads(early, timeout=20)
+        owner.kill()
+        assert bytes(loaded.fetch(timeout=20)) == bytes(data)
+        loaded.drop()
+    loaded = second.loads(late, timeout=30)
+    assert bytes(loaded.fetch(timeout=20)) == bytes(data)
+    eventually(lambda: all(node.running for node in keepers(loaded, cluster)), 60)
 
 
 def test_the_arbiter_may_be_away_for_a_minute_and_come_back(start, connect):

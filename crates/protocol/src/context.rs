@@ -8,9 +8,10 @@ use std::{
 };
 
 use crate::{
-    CallId, Event, Flaw, Handle, Handles, Holder, Message, NodeId, Outcome, Purpose, Reason,
-    Settings, TicketId, Time, ValueId, View, WorkerId,
+    CallId, Event, Flaw, Handle, Handles, Holder, Message, NodeId, Opening, Outcome, Purpose,
+    Reason, Settings, TicketId, Time, ValueId, View, WorkerId,
     holder::{Handoff, HoldKind},
+    replication::openings::Unrecorded,
 };
 
 /// The room that a queue keeps once a burst has passed.
@@ -79,7 +80,9 @@ pub(crate) enum Signal {
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Context {
     me: NodeId,
+    /// It has the `unrecorded` groups too.
     view: Arc<View>,
+    unrecorded: Unrecorded,
     settings: Settings,
     now: Time,
     events: VecDeque<Event>,
@@ -135,7 +138,20 @@ impl Context {
         if to == self.me {
             self.signal(Signal::Message(message));
         } else if self.is_member(to) {
+            if !self.unrecorded.is_empty() {
+                self.tell_of_openings(to, &message);
+            }
             self.emit(Event::Send { to, view: self.view.number, message });
+        }
+    }
+
+    #[cold]
+    fn tell_of_openings(&mut self, to: NodeId, ahead_of: &Message) {
+        if matches!(ahead_of, Message::Parcel(_)) && self.has(Flaw::NoWordOfOpening) {
+            return;
+        }
+        for opening in self.unrecorded.take_news(to, ahead_of) {
+            self.tell(to, Message::Opened(opening));
         }
     }
 
@@ -160,9 +176,20 @@ impl Context {
 /// For the node.
 impl Context {
     pub fn new(me: NodeId, view: Arc<View>, settings: Settings) -> Self {
-        let (events, signals, slow, shut_off) = Default::default();
+        let (events, signals, slow, shut_off, unrecorded) = Default::default();
         let (now, is_view_wanted) = (Time::ZERO, false);
-        Self { me, view, settings, now, events, signals, is_view_wanted, slow, shut_off }
+        Self {
+            me,
+            view,
+            unrecorded,
+            settings,
+            now,
+            events,
+            signals,
+            is_view_wanted,
+            slow,
+            shut_off,
+        }
     }
 
     pub fn set_time(&mut self, now: Time) {
@@ -186,7 +213,19 @@ impl Context {
         assert!(view.number > self.view.number && view.members.contains_key(&self.me));
         self.slow.retain(|peer| view.members.contains_key(peer));
         self.shut_off.retain(|member| view.members.contains_key(member));
+        self.unrecorded.install(&view);
+        std::mem::replace(&mut self.view, view.with_unrecorded(self.unrecorded.openings()))
+    }
+
+    /// Gives the view as it was.
+    pub fn add_to_view(&mut self, opening: Arc<Opening>) -> Arc<View> {
+        let view = self.view.clone().with_unrecorded([&opening]);
+        self.unrecorded.insert(opening);
         std::mem::replace(&mut self.view, view)
+    }
+
+    pub fn unrecorded(&self) -> &Unrecorded {
+        &self.unrecorded
     }
 
     pub fn next_event(&mut self) -> Option<Event> {

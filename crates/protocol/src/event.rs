@@ -44,6 +44,8 @@ pub enum Event {
     Serve(ValueId),
     /// Compare how fast this peer and others take bytes in, and call [`crate::Node::note_trial`].
     Trial(NodeId),
+    /// The node's view now has this group too, as by [`crate::View::with_unrecorded`].
+    Opened(std::sync::Arc<crate::Opening>),
 
     /// The sender should send no more to this receiver until `Resume`.
     Throttle {

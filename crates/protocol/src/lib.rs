@@ -66,6 +66,7 @@ pub use moorings_types::*;
 pub use node::{Census, Description, Listing, Missing, NODE_ITSELF, Node};
 pub use puts::LONG_PUT_BYTES;
 pub use replication::group_set::GroupSet;
+pub use replication::openings::Opening;
 pub use replication::readiness::{Shortage, Unrepaired};
 pub use replication::view::{Change, Group, Member, Profile, Step, View};
 pub use settings::{Flaw, Settings};

@@ -197,6 +197,10 @@ pub enum Flaw {
     NoWithdrawal,
     /// An expelled host forgets the tickets that it was making, or withdrawing.
     NoWithdrawalOnReturn,
+    /// A handle of an unrecorded group is sent without word of that group.
+    NoWordOfOpening,
+    /// An expelled host forgets the unrecorded groups that it has heard of.
+    ForgetOpenings,
     /// A commit does not check that its worker still has its name.
     NoFence,
     /// A publisher answers before the keepers of the body have applied its commit.

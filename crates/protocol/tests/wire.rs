@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use moorings_protocol::{
     CallId, Content, DoorKey, DoorNews, GroupId, Handle, Holder, ListUpdate, Message, NodeId,
-    Parcel, Sequel, Term, TicketId, TicketOp, TicketPage, ValueId, ValuePage, WorkerId,
+    Opening, Parcel, Profile, Sequel, Term, TicketId, TicketOp, TicketPage, ValueId, ValuePage,
+    WorkerId,
     wire::{self, Frame, MAX_BODY_LEN, Malformed, Short},
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
@@ -72,6 +73,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
     let term = |n: u64| if n.is_multiple_of(2) { Term::Open(ttl) } else { published.clone() };
     let entries = list.iter().map(|n| (value(*n), ticket, term(*n))).collect();
     let tickets = TicketPage { entries, has_more: n & 1 > 0 };
+    let profile = Profile { address: n.to_string(), rack: None, token, store: n, seat: n };
     let messages = [
         parcel(Content::Body(list.iter().map(|n| *n as u8).collect::<Vec<_>>().into())),
         parcel(Content::Probe(call)),
@@ -151,6 +153,8 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Probe,
         Message::Ahead(value(n), n.to_le_bytes()[..].into()),
         Message::Owes { sender: n as u32, receiver: 7, owes: true },
+        Message::Opened(Opening { group, view: n, keepers: vec![(NodeId(small), profile)] }.into()),
+        Message::AskOpened(group),
         Message::Short(Short::Wanted { value: value(n), token: n }),
         Message::Short(Short::Given { value: value(n), token: n, bytes: b"tide"[..].into() }),
     ];

@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use moorings_protocol::{
-    Change, Flaw, Health, Node, NodeId, Profile, Settings, Store, TicketId, Time, ValueId, View,
-    WorkerId,
+    Change, Event, Flaw, Health, Node, NodeId, Profile, Settings, Store, TicketId, Time, ValueId,
+    View, WorkerId,
 };
 
 use crate::{
@@ -44,6 +44,8 @@ pub enum Step {
     Propose(NodeId, Health),
     /// ...and they are made any time later, even after other views.
     Commit,
+    /// The first node opens a group without the log, with the second as its backup.
+    OpenGroup(NodeId, NodeId),
     Expel(NodeId),
     /// An operator says that the node is dead. That may be wrong, so it runs on as if expelled.
     Dead(NodeId),
@@ -135,6 +137,7 @@ impl Cluster {
             }
             Step::Commit => self.commit(None)?,
             Step::CommitAnd(ref change) => self.commit(Some(change.clone()))?,
+            Step::OpenGroup(node, backup) => _ = self.give(node, &Input::OpenGroup(backup))?,
             Step::Expel(node) => self.publish(vec![Change::Expel(node)], None)?,
             Step::Dead(node) => self.publish(vec![Change::Dead(node)], Some(node))?,
             Step::Return(node) => self.rejoin(node)?,
@@ -325,6 +328,7 @@ impl Cluster {
             Change::Step { group, epoch, .. } => {
                 self.view().groups.get(group).is_some_and(|group| group.epoch == *epoch)
             }
+            Change::Record(opening) => self.view().awaits(opening),
             Change::OpenAimed(_) => is_current,
             _ => groups_allowed.checked_sub(1).map(|left| groups_allowed = left).is_some(),
         });
@@ -395,7 +399,14 @@ impl Cluster {
                 self.letters.insert(end, ((from, *to), letter.clone()));
             }
         }
-        effect.for_workers.iter().try_for_each(|event| self.observe(event))?;
+        for event in &effect.for_workers {
+            match event {
+                Event::Opened(opening) if !self.view().knows_group(opening.group) => {
+                    self.log.edit(|log| log.note_opening(opening));
+                }
+                event => self.observe(event)?,
+            }
+        }
         Ok(!effect.refused)
     }
 

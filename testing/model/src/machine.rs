@@ -69,6 +69,7 @@ pub(crate) enum Input<'a> {
     Pulled(ValueId),
     NoRoom(ValueId),
     Evict(ValueId),
+    OpenGroup(NodeId),
     NextTimer,
     Wait,
     CancelHere(TicketId),
@@ -205,6 +206,7 @@ impl Machine {
                 _ => node.no_room(value),
             },
             Input::Evict(value) => node.evict(value),
+            Input::OpenGroup(backup) => return node.open_group(&[backup].into()),
             Input::NextTimer => {
                 self.now = node.next_timer().map_or(self.now, |at| at.max(self.now));
                 node.advance(self.now);

@@ -5,13 +5,17 @@
 
 use std::sync::Arc;
 
-use moorings_protocol::{Change, ClusterId, NodeId, Profile, Settings, View};
+use moorings_protocol::{Change, ClusterId, NodeId, Opening, Profile, Settings, View};
 
 use crate::{profile, shared::Shared};
 
 #[derive(Clone, Hash)]
 pub(crate) struct Views {
     pub views: Vec<Shared<Arc<View>>>,
+    /// The groups that owners have opened by themselves.
+    openings: Vec<Arc<Opening>>,
+    /// The last view, with those of them that it lacks.
+    latest: Shared<Arc<View>>,
     pub proposal: Vec<Change>,
     pub settings: Settings,
     /// A group is made only for a put that needs one. Empty groups only multiply the states.
@@ -21,8 +25,9 @@ pub(crate) struct Views {
 impl Views {
     pub fn new(nodes: usize, settings: Settings) -> Self {
         let joins = (1..=nodes).map(|number| Change::Join(profile(number)));
-        let views = vec![Shared::new(Arc::new(View::empty(ClusterId(1), &settings).after(joins)))];
-        Self { views, proposal: Vec::new(), settings, is_lean: false }
+        let latest = Shared::new(Arc::new(View::empty(ClusterId(1), &settings).after(joins)));
+        let (views, openings) = (vec![latest.clone()], Vec::new());
+        Self { views, openings, latest, proposal: Vec::new(), settings, is_lean: false }
     }
 
     pub fn lean(
@@ -37,11 +42,16 @@ impl Views {
     }
 
     pub fn view(&self) -> &View {
-        self.views.last().expect("a cluster is founded with a view")
+        &self.latest
     }
 
-    pub fn view_before(&self) -> &View {
-        &self.views[self.views.len() - 2]
+    pub fn view_before(&self) -> Arc<View> {
+        Arc::clone(&self.views[self.views.len() - 2]).with_unrecorded(&self.openings)
+    }
+
+    pub fn note_opening(&mut self, opening: &Arc<Opening>) {
+        self.openings.push(opening.clone());
+        self.latest = Shared::new(Arc::clone(&self.latest).with_unrecorded([opening]));
     }
 
     pub fn profile_of(&self, node: NodeId) -> &Profile {
@@ -51,14 +61,16 @@ impl Views {
 
     pub fn publish(&mut self, changes: Vec<Change>) {
         let is_join = changes.iter().any(|change| matches!(change, Change::Join(_)));
-        let mut next = self.view().after(changes);
+        let mut next = self.views.last().expect("a cluster is founded with a view").after(changes);
         if self.is_lean && is_join {
             next.groups.retain(|id, _| self.view().groups.contains_key(id));
         }
         self.proposal.retain(|change| {
-            matches!(change, Change::Step { .. })
+            matches!(change, Change::Step { .. } | Change::Record(_))
                 && next.after([change.clone()]).groups != next.groups
         });
-        self.views.push(Shared::new(Arc::new(next)));
+        self.latest = Shared::new(Arc::new(next));
+        self.views.push(self.latest.clone());
+        std::mem::take(&mut self.openings).iter().for_each(|opening| self.note_opening(opening));
     }
 }

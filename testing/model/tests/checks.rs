@@ -346,6 +346,26 @@ part!(puts_and_backups {
 
 const ONE_GROUP: Start = Start::OneGroup { nodes: 3 };
 
+part!(unrecorded_groups {
+    small: [
+        nodes!(Start::JustOpened { nodes: 3 }, puts: 1, sends: 1, early_repairs: true) => {
+            word_of_a_group_must_go_ahead_of_its_handles: NoWordOfOpening;
+        },
+        nodes!(Start::JustOpened { nodes: 3 }, puts: 1, expulsions: 1, returns: 1) => {
+            a_store_must_keep_what_is_unrecorded: ForgetOpenings;
+        },
+        nodes!(Start::JustOpened { nodes: 3 }, puts: 1, sends: 1, fetches: 1, expulsions: 1),
+        nodes!(Start::UnrecordedTicket, loads: 1, expulsions: 1),
+        walks!(2_000, Start::JustOpened { nodes: 4 }, puts: 2, sends: 3, fetches: 2, tickets: 1, ticket_kind: Kind::Open,
+            loads: 2, expulsions: 2, returns: 2, deaths: 1, false_alarms: 1, early_repairs: true),
+    ],
+    large: [],
+    largest: [
+        nodes!(Start::JustOpened { nodes: 3 }, puts: 1, sends: 1, deaths: 1, early_repairs: true),
+        nodes!(Start::UnrecordedTicket, loads: 1, expulsions: 1, returns: 1),
+    ],
+});
+
 part!(aimed_puts {
     small: [
         nodes!(ONE_GROUP, aimed_puts: 1, full_stores: 1, abandons: 1, early_timers: 1) => {

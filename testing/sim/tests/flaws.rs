@@ -59,6 +59,7 @@ caught! {
     lose_while_absent: LoseWhileAbsent breaks Cause with damage;
     forget_unreadable: ForgetUnreadable breaks NotFreedEarly with damage;
     deliver_without_body: DeliverWithoutBody breaks NotFreedEarly;
+    no_word_of_opening: NoWordOfOpening breaks NotFreedEarly;
     no_unexpect: NoUnexpect breaks Reclaimed with aimed;
     expect_from_expelled: ExpectFromExpelled breaks Reclaimed with aimed;
     dead_worker_holds: DeadWorkerHolds breaks Reclaimed;

@@ -19,6 +19,7 @@ fn a_thousand_seeds_or_more_keep_every_promise() {
     let total = all_pass((0..seeds).map(|seed| (seed, options(seed))).collect());
     // A load that had quietly stopped doing anything would pass too.
     assert!(total.handoffs > 1000 * seeds && total.nodes_expelled > seeds, "{total:?}");
+    assert!(total.own_groups > seeds / 10, "{total:?}");
 }
 
 #[test]

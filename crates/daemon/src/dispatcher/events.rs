@@ -111,6 +111,10 @@ impl Dispatcher {
             Event::Withhold(value) => self.copies.withhold(value),
             Event::Serve(value) => self.copies.serve(value),
             Event::Trial(peer) => self.transport.try_receiver(peer),
+            Event::Opened(opening) => {
+                let view = self.view.clone().map(|view| view.with_unrecorded([&opening]));
+                view.into_iter().for_each(|view| self.on_view(view));
+            }
             Event::Throttle { sender, receiver } => {
                 self.workers.notify(sender, &Notice::Throttle(receiver))
             }

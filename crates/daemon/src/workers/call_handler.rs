@@ -49,7 +49,7 @@ impl CallHandler<'_> {
             self.serve_line_for_room();
         }
         let node = self.host.node_mut().filter(|_| !self.calls.is_open(key)).ok_or(Misuse)?;
-        let view = node.view().number;
+        let view = node.view().revision();
         let kind = match call {
             Call::AllocateBody { .. } => PutKind::Body,
             Call::Create { len } if len >= LEAST_COLD_DRAFT_BYTES => PutKind::Draft,
@@ -191,7 +191,7 @@ impl CallHandler<'_> {
 
     /// Takes a call as far as it can go, if it waits on this node rather than on the protocol.
     pub fn advance(&mut self, key: CallKey) {
-        let view = self.view_number();
+        let view = self.view_revision();
         // A put's time is for the cluster to save it in, and does not run while its worker has yet to write.
         if let Some(Waiting::Saving { blob, .. }) = self.calls.waiting(key)
             && self.workers.progress_with(key.0, blob).is_some()
@@ -391,7 +391,7 @@ impl CallHandler<'_> {
     }
 
     fn on_failed(&mut self, key: CallKey, reason: Reason) {
-        let view = self.view_number();
+        let view = self.view_revision();
         let Some(waiting) = self.calls.waiting(key) else { return };
         let retry = match (reason, &mut *waiting) {
             (Reason::Behind, Waiting::Peers(call)) => {
@@ -456,7 +456,7 @@ impl CallHandler<'_> {
             && let Some(node) = self.host.node_mut()
             && node.put_to(worker, id, blob.len(), to).is_ok()
         {
-            let (site, retry) = (site.as_str().into(), Some((node.view().number, call)));
+            let (site, retry) = (site.as_str().into(), Some((node.view().revision(), call)));
             self.wait(key, Waiting::Saving { blob, site, room_by, retry });
         } else {
             self.answer(key, Err(failures::dropped_meanwhile()));
@@ -534,8 +534,8 @@ impl CallHandler<'_> {
         }
     }
 
-    fn view_number(&self) -> u64 {
-        self.view.map_or(0, |view| view.number)
+    fn view_revision(&self) -> u64 {
+        self.view.map_or(0, |view| view.revision())
     }
 }
 

@@ -242,7 +242,6 @@ impl Host {
             return;
         }
         self.collect_node_events();
-        self.events.push_back(HostEvent::View(view.clone()));
         if !self.settings.has(Flaw::NoProbes) {
             self.probes.install(self.now, &self.settings, me, view);
         }
@@ -256,6 +255,7 @@ impl Host {
         self.reopening.install(self.now, me, node.view(), view);
         node.advance(self.now);
         node.install(view.clone());
+        self.events.push_back(HostEvent::View(node.view().clone()));
         for peer in self.links.keys().copied().collect::<Vec<_>>() {
             self.handle_incoming(peer);
         }
@@ -267,6 +267,7 @@ impl Host {
         self.collect_node_events();
         self.links.clear();
         self.written_to.clear();
+        self.canvassed.clear();
         if let Some(node) = self.node.take() {
             let (store, unwanted) = node.into_store();
             self.store = store;

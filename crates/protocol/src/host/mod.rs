@@ -3,6 +3,7 @@
 //! The driver gives it the time, frames, what the log says and (through [`Host::node_mut`]) its
 //! workers' calls. After each input the driver takes every event before it gives the next.
 
+mod canvass;
 mod links;
 mod log;
 mod peers;
@@ -73,12 +74,15 @@ pub struct Host {
     to_log: VecDeque<ToLog>,
     next_catch_up: Time,
     next_seek: Time,
+    next_canvass: Time,
     node: Option<Node>,
     /// What the last membership kept, until the next begins.
     store: Store,
     reach: Reach,
     probes: Probes,
     reopening: Reopening,
+    /// The members that have been probed as backups, each with how much it had acknowledged before.
+    canvassed: BTreeMap<NodeId, u64>,
     roll_call: RollCall,
     /// When to look at who answers. Absent while nothing waits.
     next_look: Option<Time>,
@@ -115,11 +119,13 @@ impl Host {
             to_log: VecDeque::new(),
             next_catch_up: Time::ZERO,
             next_seek: Time::ZERO,
+            next_canvass: Time::ZERO,
             node: None,
             store: Store::default(),
             reach: Reach::default(),
             probes: Probes::default(),
             reopening: Reopening::default(),
+            canvassed: BTreeMap::new(),
             roll_call: RollCall::default(),
             next_look: None,
             links: BTreeMap::new(),
@@ -178,6 +184,9 @@ impl Host {
             let due = self.probes.take_due(now, &self.settings, self.reach.doubts());
             due.into_iter().for_each(|peer| self.probe(peer));
         }
+        if self.next_canvass <= now {
+            self.canvass();
+        }
         let Some(node) = &mut self.node else { return };
         if node.advance(now) {
             self.turns_left = TURNS;
@@ -209,7 +218,11 @@ impl Host {
         let turn = self.is_busy().then_some(self.next_turn);
         let timer = self.node.as_ref().and_then(Node::next_timer);
         let probes = self.node.as_ref().and(self.probes.next_at());
-        [turn, timer, probes, self.next_look, self.next_for_log()].into_iter().flatten().min()
+        let canvass = (!self.canvassed.is_empty()).then_some(self.next_canvass);
+        [turn, timer, probes, canvass, self.next_look, self.next_for_log()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Whether the next tick is within the window anyway.

@@ -44,6 +44,7 @@ mod views;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -59,7 +60,7 @@ use self::{
     values::{Bytes, Stored, Values},
 };
 use crate::{
-    Event, Flaw, GroupId, Handle, Message, NodeId, TicketId, TicketOp, Time, ValueId,
+    Event, Flaw, GroupId, Handle, Message, NodeId, Opening, TicketId, TicketOp, Time, ValueId,
     context::{Context, Signal},
     tickets::{calls::Withdrawal, withdrawals::Share},
 };
@@ -92,7 +93,7 @@ struct Replica {
 
 #[derive(Clone, Debug, Default, Hash)]
 enum Role {
-    /// Between two epochs, or two memberships.
+    /// Between two epochs, or two memberships, or until an unrecorded group that has lost its opener is recorded.
     #[default]
     None,
     Owner(Owner),
@@ -108,6 +109,7 @@ pub struct Store {
     pub(crate) shares: Vec<Share>,
     /// The values that it has told a worker are lost.
     pub(crate) called_lost: BTreeSet<ValueId>,
+    pub(crate) unrecorded: Vec<Arc<Opening>>,
 }
 
 impl Store {

@@ -35,7 +35,11 @@ impl Keeper {
     pub fn install(&mut self, cx: &mut Context) {
         let (view, me) = (cx.view().clone(), cx.me());
         self.lists.install(cx);
-        let is_named = |id: &GroupId| view.groups.get(id).is_some_and(|group| group.names(me));
+        // An unrecorded group may name this store by an earlier membership.
+        let is_named = |id: &GroupId| {
+            view.groups.get(id).is_some_and(|group| group.names(me))
+                || cx.unrecorded().get(*id).is_some()
+        };
         for id in self.replicas.keys().copied().filter(|id| !is_named(id)).collect::<Vec<_>>() {
             let replica = self.replicas.remove(&id).filter(|_| !cx.has(Flaw::KeepDisowned));
             replica.into_iter().for_each(|replica| self.disown(id, replica.values));
@@ -104,7 +108,7 @@ impl Keeper {
     }
 
     fn begin_epoch(&mut self, cx: &mut Context, id: GroupId, group: &Group) {
-        let owner = group.owner.expect("a group that names a member has an owner");
+        let Some(owner) = group.owner else { return self.replica(id).role = Role::None };
         let role = if owner == cx.me() {
             // What a keeper lacks was never saved, or has been freed.
             let mut gone = self.replicas[&id].values.that_are(Bytes::Awaited);

@@ -8,6 +8,7 @@ mod description;
 mod direct;
 mod fused;
 mod inspect;
+mod openings;
 mod published;
 mod tickets;
 
@@ -60,8 +61,10 @@ impl Node {
         let random = view.members.get(&me).map_or(0, |member| member.profile.token);
         let mut copies = Copies::new(std::mem::take(&mut store.called_lost));
         store.values().for_each(|handle| copies.adopt(handle));
+        let mut cx = Context::new(me, Arc::new(View::empty(view.cluster, &settings)), settings);
+        store.unrecorded.drain(..).for_each(|opening| _ = cx.add_to_view(opening));
         Self {
-            cx: Context::new(me, Arc::new(View::empty(view.cluster, &settings)), settings),
+            cx,
             mail: Mail::default(),
             direct: Direct::default(),
             pledges: Pledges::default(),
@@ -89,6 +92,9 @@ impl Node {
             store.shares = self.withdrawals.into_shares().chain(unfinished).collect();
             store.withdrawals = self.ticket_calls.into_withdrawals();
         }
+        if !self.cx.has(Flaw::ForgetOpenings) {
+            store.unrecorded = self.cx.unrecorded().openings().cloned().collect();
+        }
         let kept: BTreeSet<ValueId> = store.values().map(|handle| handle.value).collect();
         let rest = self.copies.values().into_iter().filter(|value| !kept.contains(value)).collect();
         store.called_lost = self.copies.into_called_lost();
@@ -110,10 +116,15 @@ impl Node {
 
     /// Moves to a later view in which this node is still a member. Views in between can be skipped.
     pub fn install(&mut self, view: Arc<View>) {
-        let (old, cx) = (self.cx.replace_view(view), &mut self.cx);
+        let old = self.cx.replace_view(view);
+        self.install_in_parts(&old);
+    }
+
+    fn install_in_parts(&mut self, old: &View) {
+        let cx = &mut self.cx;
         // First, so that the reports go ahead of all else that is said in this view.
-        self.holdings.install(cx, &old);
-        self.gathering.install(cx, &old);
+        self.holdings.install(cx, old);
+        self.gathering.install(cx, old);
         if cx.shut_off().contains(&cx.me()) {
             for joiner in cx.view().clone().members.keys().filter(|n| !old.knows_node(**n)) {
                 cx.tell(*joiner, Message::ShutOff(true));
@@ -137,7 +148,8 @@ impl Node {
         // One that is shut off is as unfit to keep anything. But it can still own, and hand over.
         let wary = &Health { unheard: &health.unheard | self.cx.shut_off(), ..health.clone() };
         let repairs = self.keeper.wanted_changes(&self.cx, health, wary);
-        [repairs, self.puts.wanted_changes(&self.cx, wary)].concat()
+        let records = self.cx.unrecorded().openings().cloned().map(Change::Record).collect();
+        [records, repairs, self.puts.wanted_changes(&self.cx, wary)].concat()
     }
 
     /// Handles a message that was made in the view `view`, or gives it back if this node must first
@@ -391,6 +403,11 @@ impl Node {
             }
             Message::Shortage { round, shortage } => {
                 self.readiness.on_answer(cx, from, round, shortage)
+            }
+            Message::Opened(opening) => self.on_opened(opening),
+            Message::AskOpened(group) => {
+                let opening = cx.unrecorded().get(group).cloned();
+                opening.into_iter().for_each(|it| cx.tell(from, Message::Opened(it)));
             }
             Message::Pulling => self.puts.on_pulling(cx, from),
             Message::NoRoom(value) => self.on_refusal(from, value),

@@ -12,7 +12,7 @@
 //! Any of them also ends when it is cancelled, or when its time limit passes. A load ends none: the
 //! worker cancels the ticket, or its share, once its program is about to have the handles.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use super::{NODE_ITSELF, Node};
 use crate::{
@@ -161,7 +161,7 @@ impl Node {
 
     /// Checks a call about a ticket, for which the worker must hold the handles `held`.
     ///
-    /// Gives no key if the ticket is from a view that this node has yet to see. The call has then
+    /// Gives no key if the ticket is of a view or a group that this node has yet to see. The call has then
     /// already failed with [`Reason::Behind`].
     fn check_ticket_call(
         &mut self,
@@ -179,9 +179,12 @@ impl Node {
             _ => &[],
         };
         let (view, mut workers) = (self.cx.view(), addressees.iter().chain([&ticket.id.maker]));
-        let is_known = workers.all(|worker| view.knows_node(worker.node))
-            && ticket.handles.iter().all(|handle| view.knows_group(handle.value.group()));
+        let groups = ticket.handles.iter().map(|handle| handle.value.group());
+        let unknown =
+            BTreeSet::from_iter(groups.filter(|id| !view.knows_group(*id) && !view.is_down(*id)));
+        let is_known = workers.all(|worker| view.knows_node(worker.node)) && unknown.is_empty();
         if !is_known {
+            unknown.into_iter().for_each(|id| self.ask_about_group(id, ticket.id.maker.node));
             self.cx.finish(key, Err(Reason::Behind));
             self.route_signals();
         }

@@ -340,21 +340,26 @@ impl Puts {
         [self.wanted_groups(cx, health), self.aims.wanted_groups(cx, health), twins].concat()
     }
 
-    /// More groups, if this node has too few, or one more if a put has tried them all. Only groups whose
-    /// keepers all answer count against that, so the limit never leaves a put with none to try.
-    fn wanted_groups(&self, cx: &Context, health: &Health) -> Vec<Change> {
-        let groups = self.open_groups.iter().map(|id| &cx.view().groups[id]);
-        let ordinary = groups.filter(|group| group.aim.is_none());
+    /// Whether a put has tried them all, and this node may have another. Only groups whose keepers all
+    /// answer count against that, so the limit never leaves a put with none to try.
+    pub fn lacks_a_group(&self, cx: &Context, health: &Health) -> bool {
         let answers = |group: &&Group| {
             can_save(cx, group) && !group.named().any(|node| health.unheard.contains(&node))
         };
-        let open = ordinary.clone().count();
-        let answering: Vec<_> = ordinary.filter(answers).map(|group| &group.keepers).collect();
+        let answering: Vec<_> =
+            self.ordinary_groups(cx).filter(answers).map(|group| &group.keepers).collect();
         let has_enough = BTreeSet::from_iter(&answering).len() >= MOST_GROUPS_PER_NODE
             || answering.len() >= MOST_GROUPS_PER_NODE + most_twins(cx);
-        let is_stuck = self.puts.values().any(|put| put.hedge_at.is_none());
-        let needs_one_more = is_stuck && !has_enough;
-        let most = GROUPS_PER_NODE.max(open + usize::from(needs_one_more));
+        !has_enough && self.puts.values().any(|put| put.hedge_at.is_none())
+    }
+
+    fn ordinary_groups<'a>(&self, cx: &'a Context) -> impl Iterator<Item = &'a Group> {
+        self.open_groups.iter().map(|id| &cx.view().groups[id]).filter(|it| it.aim.is_none())
+    }
+
+    fn wanted_groups(&self, cx: &Context, health: &Health) -> Vec<Change> {
+        let open = self.ordinary_groups(cx).count();
+        let most = GROUPS_PER_NODE.max(open + usize::from(self.lacks_a_group(cx, health)));
         if open >= most || health.is_isolated {
             return Vec::new();
         }

@@ -3,6 +3,7 @@
 pub(crate) mod barrier;
 pub mod copies;
 pub mod group_set;
+pub mod openings;
 pub mod placement;
 pub mod readiness;
 pub mod reopening;

@@ -10,12 +10,20 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
     time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, GroupId, GroupSet, NodeId, Settings, ValueId, replication::placement};
+use crate::{
+    ClusterId, GroupId, GroupSet, NodeId, Opening, Settings, ValueId,
+    replication::{
+        openings::{OWN_IDS, OWN_IDS_EACH},
+        placement,
+    },
+};
 
 /// How many view numbers, node ids and group ids a recovery skips, if it may have lost entries.
 const IDS_SKIPPED: u32 = 1 << 16;
@@ -44,6 +52,9 @@ pub struct View {
     pub lost: GroupSet,
     pub(crate) next_node: u32,
     pub(crate) next_group: u32,
+    pub(crate) next_own_group: u32,
+    /// The groups that members have opened by themselves, and that a view has had.
+    pub(crate) recorded: GroupSet,
 }
 
 /// What a node says of itself when it joins.
@@ -66,11 +77,13 @@ pub struct Member {
     pub draining: bool,
     /// Names the long bodies that are made on this node. It has no keepers.
     pub unlisted_group: GroupId,
+    /// The ids of the groups that it may open by itself.
+    pub own_groups: Range<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Group {
-    /// With none, the group is down.
+    /// With none, the group is down, or is [unrecorded](super::openings) and has lost its opener.
     pub owner: Option<NodeId>,
     /// The nodes that are in sync: each has every saved value and every open ticket.
     pub keepers: Vec<NodeId>,
@@ -89,6 +102,20 @@ pub struct Group {
 }
 
 impl Group {
+    /// The first keeper owns it.
+    pub(super) fn new(keepers: Vec<NodeId>, aim: Option<NodeId>, since: u64) -> Self {
+        Self {
+            owner: keepers.first().copied(),
+            keepers,
+            newcomer: None,
+            newcomer_since: 0,
+            is_open: true,
+            aim,
+            owner_since: since,
+            epoch: since,
+        }
+    }
+
     /// An aimed group is of no more use once it has lost the keeper that it was opened for.
     pub fn takes_puts(&self) -> bool {
         self.is_open && self.aim.is_none_or(|node| self.keepers.contains(&node))
@@ -127,6 +154,8 @@ pub enum Change {
     OpenAimed(Vec<NodeId>),
     /// Has no effect unless the group is still in this epoch.
     Step { group: GroupId, epoch: u64, step: Step },
+    /// A group that its owner has opened already. A keeper that the view has forgotten is absent again.
+    Record(Arc<Opening>),
 }
 
 /// What a group's keepers can ask for it.
@@ -163,6 +192,8 @@ impl View {
             lost: GroupSet::default(),
             next_node: 1,
             next_group: 1,
+            next_own_group: OWN_IDS.start,
+            recorded: GroupSet::default(),
         }
     }
 
@@ -181,9 +212,17 @@ impl View {
         self.copies > 1 && self.members.keys().filter(may_keep).nth(1).is_none()
     }
 
-    /// Whether the group's keepers are all absent.
+    /// Whether the group's keepers are all absent, or all that this view knows of.
     pub fn is_down(&self, group: GroupId) -> bool {
-        self.groups.get(&group).is_some_and(|group| group.owner.is_none())
+        match self.groups.get(&group) {
+            Some(it) => it.owner.is_none() && it.keepers.iter().all(|k| self.has_expelled(*k)),
+            None => self.may_have_missed(group) && self.opener_of(group).is_none(),
+        }
+    }
+
+    /// Rises with each view, and with each unrecorded group that a node hears of in one.
+    pub fn revision(&self) -> u64 {
+        self.number << 24 | self.groups.len() as u64
     }
 
     /// False for a node that joins in a later view.
@@ -207,9 +246,11 @@ impl View {
         members.chain(&self.absent).map(|(node, profile)| (*node, profile))
     }
 
-    /// False for a group that is made in a later view.
+    /// False for a group that is made in a later view, or is unrecorded and has not been heard of.
     pub fn knows_group(&self, group: GroupId) -> bool {
         group.0 < self.next_group
+            || self.recorded.contains(&group)
+            || self.groups.contains_key(&group)
     }
 
     pub fn has_expelled(&self, node: NodeId) -> bool {
@@ -263,13 +304,15 @@ impl View {
     }
 
     /// The next view: this one with the changes made. Steps come last, so that one which relies on a
-    /// node is void if the same view expels that node.
+    /// node is void if the same view expels that node. Records come first, so that a death strikes their keepers.
     pub fn after(&self, changes: impl IntoIterator<Item = Change>) -> View {
         let mut next = self.clone();
         next.number += 1;
-        let (steps, others): (Vec<_>, Vec<_>) =
-            changes.into_iter().partition(|change| matches!(change, Change::Step { .. }));
-        others.into_iter().chain(steps).for_each(|change| next.apply(change));
+        let mut changes = Vec::from_iter(changes);
+        changes.sort_by_key(|it| {
+            (!matches!(it, Change::Record(_)), matches!(it, Change::Step { .. }))
+        });
+        changes.into_iter().for_each(|change| next.apply(change));
         let keepers: BTreeSet<NodeId> = next.groups.values().flat_map(Group::named).collect();
         next.absent.retain(|node, _| keepers.contains(node));
         for joined in (self.next_node..next.next_node).map(NodeId) {
@@ -289,6 +332,7 @@ impl View {
         next.barrier = next.number;
         next.next_node = self.next_node.saturating_add(IDS_SKIPPED);
         next.next_group = self.next_group.saturating_add(IDS_SKIPPED);
+        next.next_own_group = self.next_own_group.saturating_add(IDS_SKIPPED).min(OWN_IDS.end);
         next.lost.insert_run(self.next_group..next.next_group);
         next.note_reporters();
         next
@@ -308,7 +352,9 @@ impl View {
             let members = before.members.values().chain(self.members.values());
             let mut in_use = BTreeSet::from_iter(members.map(|member| member.unlisted_group));
             in_use.extend(before.groups.keys().chain(self.groups.keys()));
-            self.lost.fill_early_gaps(GAPS_KEPT, |gap| in_use.range(gap).next().is_none());
+            self.lost.fill_early_gaps(GAPS_KEPT, |gap| {
+                gap.end.0 < OWN_IDS.start && in_use.range(gap).next().is_none()
+            });
         }
     }
 
@@ -321,6 +367,7 @@ impl View {
             Change::Undrain(node) => self.undrain(node),
             Change::Open(keepers) => self.open(keepers, None),
             Change::OpenAimed(keepers) => self.open(keepers.clone(), keepers.get(1).copied()),
+            Change::Record(opening) => self.record(&opening),
             Change::Step { group, epoch, step } => {
                 // A request can come from a later view, whose epoch this one may be using too.
                 let is_known = epoch < self.number;
@@ -334,7 +381,11 @@ impl View {
     fn join(&mut self, profile: Profile) {
         let joiner = self.next_joiner();
         let former = self.known().find(|(_, old)| old.store == profile.store).map(|(node, _)| node);
-        let member = Member { profile, draining: false, unlisted_group: self.new_group_id() };
+        let own_groups =
+            self.next_own_group..self.next_own_group.saturating_add(OWN_IDS_EACH).min(OWN_IDS.end);
+        self.next_own_group = own_groups.end;
+        let member =
+            Member { profile, draining: false, unlisted_group: self.new_group_id(), own_groups };
         self.members.insert(joiner, member);
         self.next_node += 1;
         if let Some(old) = former {
@@ -369,19 +420,26 @@ impl View {
     fn open(&mut self, keepers: Vec<NodeId>, aim: Option<NodeId>) {
         let staying = BTreeSet::from_iter(keepers.iter().filter(|node| self.is_staying(**node)));
         if !keepers.is_empty() && staying.len() == keepers.len() {
-            let (id, since) = (self.new_group_id(), self.number);
-            let group = Group {
-                owner: keepers.first().copied(),
-                keepers,
-                newcomer: None,
-                newcomer_since: 0,
-                is_open: true,
-                aim,
-                owner_since: since,
-                epoch: since,
-            };
-            self.groups.insert(id, group);
+            let id = self.new_group_id();
+            self.groups.insert(id, Group::new(keepers, aim, self.number));
         }
+    }
+
+    /// Each store has the place that it would have, had the group been in every view since it was opened.
+    fn record(&mut self, opening: &Opening) {
+        if !self.awaits(opening) {
+            return;
+        }
+        let mut keepers = Vec::new();
+        for (node, profile) in &opening.keepers {
+            let present = self.known().find(|(id, it)| id == node || it.store == profile.store);
+            let present = present.map(|(id, _)| id);
+            self.absent.extend(present.is_none().then(|| (*node, profile.clone())));
+            keepers.push(present.unwrap_or(*node));
+        }
+        self.recorded.insert(opening.group);
+        self.groups.insert(opening.group, opening.as_opened());
+        self.edit_group(opening.group, |group| group.keepers = keepers);
     }
 
     fn take_step(&mut self, id: GroupId, step: Step) {
@@ -451,7 +509,7 @@ impl View {
     pub(crate) fn is_sound(&self) -> bool {
         let is_member = |node: &NodeId| self.members.contains_key(node);
         let is_sound = |(id, group): (&GroupId, &Group)| {
-            self.knows_group(*id)
+            (id.0 < self.next_group || self.recorded.contains(id))
                 && group.owner.is_some() == group.keepers.iter().any(is_member)
                 && group.owner.is_none_or(|it| is_member(&it) && group.keepers.contains(&it))
                 && group.newcomer.is_none_or(|it| is_member(&it) && !group.keepers.contains(&it))

@@ -16,11 +16,13 @@ pub struct Difference {
     is_barrier: bool,
     new_nodes: u16,
     new_groups: u32,
+    next_own_group: u32,
     members: Edits<NodeId, Member>,
     absent: Edits<NodeId, Profile>,
     groups: Edits<GroupId, Group>,
-    /// Absent if it is the same.
+    /// Each is absent if it is the same.
     lost: Option<GroupSet>,
+    recorded: Option<GroupSet>,
 }
 
 impl Difference {
@@ -31,10 +33,12 @@ impl Difference {
             is_barrier: new.barrier == new.number,
             new_nodes: (new.next_node - old.next_node) as u16,
             new_groups: new.next_group - old.next_group,
+            next_own_group: new.next_own_group,
             members: edits(&old.members, &new.members),
             absent: edits(&old.absent, &new.absent),
             groups: edits(&old.groups, &new.groups),
             lost: (new.lost != old.lost).then(|| new.lost.clone()),
+            recorded: (new.recorded != old.recorded).then(|| new.recorded.clone()),
         }
     }
 
@@ -47,11 +51,13 @@ impl Difference {
         }
         new.next_node = old.next_node.checked_add(self.new_nodes.into())?;
         new.next_group = old.next_group.checked_add(self.new_groups)?;
+        new.next_own_group = self.next_own_group;
         new.note_reporters();
         edit(&mut new.members, &self.members);
         edit(&mut new.absent, &self.absent);
         edit(&mut new.groups, &self.groups);
         new.lost = self.lost.clone().unwrap_or(new.lost);
+        new.recorded = self.recorded.clone().unwrap_or(new.recorded);
         let is_back = |node: &NodeId| old.has_expelled(*node);
         (new.is_sound() && !new.members.keys().any(is_back)).then_some(new)
     }

@@ -257,6 +257,7 @@ impl TicketCalls {
         let (token, id) = (self.last_token, question.group());
         let group = cx.view().groups.get(&id).map(|group| (group.owner, group.epoch));
         match group {
+            None if cx.view().may_have_missed(id) => {}
             // A lost value is not gone: its handles stay valid, and it is the fetch that fails.
             None => {
                 let are_there = cx.view().lost.contains(&id);

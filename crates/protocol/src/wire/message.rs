@@ -7,7 +7,9 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, CallId, GroupId, Handle, Handles, Holder, NodeId, Shortage, TicketId, ValueId};
+use crate::{
+    Body, CallId, GroupId, Handle, Handles, Holder, NodeId, Opening, Shortage, TicketId, ValueId,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
@@ -179,6 +181,10 @@ pub enum Message {
     /// For the node too.
     Doors(crate::DoorNews),
 
+    /// A group that no view of the sender's has had. It goes ahead of any handle or message of that group.
+    Opened(Arc<Opening>),
+    /// Answered by `Opened`, if the receiver has heard of such a group.
+    AskOpened(GroupId),
     /// For the driver, like `Ahead`.
     Short(Short),
 }

@@ -39,8 +39,11 @@ impl Cluster {
     /// `dead` is the node, if any, whose death the view reports.
     pub(crate) fn check_new_view(&self, dead: Option<NodeId>) -> Result<(), Violation> {
         let (old, new) = (self.log.view_before(), self.view());
+        // An unrecorded group may name a store by an earlier membership.
+        let store = |node| self.log.profile_of(node).store;
         for (id, before) in &old.groups {
-            let mut living = before.keepers.iter().filter(|keeper| Some(**keeper) != dead);
+            let mut living =
+                before.keepers.iter().filter(|keeper| Some(store(**keeper)) != dead.map(store));
             match new.groups.get(id) {
                 None => ensure(!new.lost.contains(id) || living.next().is_none(), || {
                     format!("{id:?} is called lost, and one of its keepers lives")

@@ -276,7 +276,7 @@ impl Cluster {
         match (op, reason) {
             // Its holds have ended, so what it held may have been freed.
             (_, Reason::ValueLost | Reason::Expired) if !self.is_member(worker.node) => true,
-            (_, Reason::Behind) => view.number < self.view().number,
+            (_, Reason::Behind) => view.revision() < self.view().revision(),
             (_, Reason::NoBackup) if op.is_put() => staying() < view.copies,
             (_, Reason::Draining) if op.is_put() => view.members[&worker.node].draining,
             (_, Reason::BackupFull) if !self.oracle.has_been_full => false,
@@ -351,7 +351,11 @@ impl Cluster {
 
 fn is_down(handle: &Handle, view: &View) -> bool {
     let group = view.group_of(handle.value);
+    let has_opener =
+        || view.members.values().any(|it| it.own_groups.contains(&handle.value.group().0));
     group.is_some_and(|group| group.keepers.iter().all(|node| !view.members.contains_key(node)))
+        || !(view.knows_group(handle.value.group()) || has_opener())
+            && view.is_down(handle.value.group())
 }
 
 /// Each view is checked as it is made, so this means that every keeper has died.

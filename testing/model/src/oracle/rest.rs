@@ -53,7 +53,11 @@ impl Cluster {
         let view = self.view();
         let staying = view.members.keys().filter(|node| view.is_staying(**node)).count();
         let unrepaired = view.groups.iter().find(|(id, group)| {
-            let Some(owner) = group.owner else { return false };
+            // One that is unrecorded must get an owner, unless no member has heard of it.
+            let Some(owner) = group.owner else {
+                return group.keepers.iter().any(|keeper| self.is_member(*keeper))
+                    && self.members().any(|machine| machine.node.view().knows_group(**id));
+            };
             let fit = group.keepers.iter().filter(|keeper| view.is_staying(**keeper)).count();
             let is_used = || self.node(owner).described_values(&[]).any(|(v, _)| v.group() == **id);
             fit < view.copies.min(staying)

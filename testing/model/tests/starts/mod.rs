@@ -13,7 +13,11 @@ pub enum Start {
     Empty,
     /// Nothing is stored, among so many nodes. Node 1 can put only with node 2 as its backup.
     OneGroup { nodes: usize },
-    /// The same among three, and node 1 has an aimed group with node 3 too.
+    /// Nothing is stored, and the only group is one that node 1 has just opened with node 3, without the log.
+    JustOpened { nodes: usize },
+    /// Among three, only an open ticket holds a value of that group. Node 2 has not heard of it.
+    UnrecordedTicket,
+    /// Like `OneGroup` among three, and node 1 has an aimed group with node 3 too.
     AimedGroup,
     /// Node 1 holds a value that it aimed at node 3, which has yet to be told to expect it.
     Expected,
@@ -54,6 +58,13 @@ impl Start {
         let workers @ [first, second, third, fourth, ..] = k.workers::<6>();
         let inner = match self {
             Self::Empty | Self::OneGroup { .. } => return k,
+            Self::JustOpened { .. } | Self::UnrecordedTicket => {
+                k.step(Step::OpenGroup(first.node, third.node));
+                if matches!(self, Self::JustOpened { .. }) {
+                    return k;
+                }
+                None
+            }
             Self::AimedGroup | Self::Expected => {
                 k.begin(first, Op::PutTo(vec![third.node]));
                 k.settle_without(third);
@@ -88,6 +99,7 @@ impl Start {
             | Self::Unpruned { .. }
             | Self::Empty
             | Self::OneGroup { .. }
+            | Self::JustOpened { .. }
             | Self::AimedGroup
             | Self::Expected
             | Self::EmptyInRepair
@@ -104,6 +116,7 @@ impl Start {
                 k.pass(first, third, value);
             }
             Self::InOpenTicket { .. }
+            | Self::UnrecordedTicket
             | Self::NestInOpenTicket
             | Self::Pair
             | Self::ThreeCopies { .. } => {
@@ -155,6 +168,8 @@ impl Start {
             | Self::EmptyInRepair
             | Self::Body
             | Self::EmptyInDrain => Cluster::lean(3, &[[1, 2]], settings),
+            Self::JustOpened { nodes } => Cluster::lean::<2>(nodes, &[], settings),
+            Self::UnrecordedTicket => Cluster::lean::<2>(3, &[], settings),
             Self::Empty => Cluster::lean(3, &[[1, 2], [1, 3]], settings),
             Self::Nest | Self::NestInOpenTicket => Cluster::lean(3, &[[1, 2], [3, 2]], settings),
             Self::Pair => Cluster::lean(2, &[[1, 2], [2, 1]], settings),

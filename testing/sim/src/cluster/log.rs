@@ -10,7 +10,7 @@ use std::{
 
 use moorings_control::{Command, Config, Control, Outcome, Output, Refusal, Route};
 use moorings_protocol::{
-    ClusterId, NodeId, Profile, Settings, Time, View,
+    ClusterId, GroupId, NodeId, Opening, Profile, Settings, Time, View,
     table::{Entry, FromLog, Request, Table, ToLog},
 };
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -31,8 +31,10 @@ pub enum Voters {
 }
 
 pub struct Log {
-    /// The latest that is committed. Number 0 stands for none.
+    /// The latest that is committed, with the groups that owners have opened since. Number 0 stands for none.
     pub view: Arc<View>,
+    /// All that owners have opened by themselves, recorded or not.
+    pub openings: Vec<Arc<Opening>>,
     pub voters: Voters,
     /// Until then, each packet is lost, or held up for long, with the chance below.
     pub failing_until: Time,
@@ -83,6 +85,7 @@ impl Log {
         let arbiters = if let Voters::Arbiters(count) = voters { count } else { 0 };
         Self {
             view: Arc::new(View::empty(ClusterId(0), settings)),
+            openings: Vec::new(),
             voters,
             failing_until: Time::ZERO,
             failure_chance: 0.0,
@@ -112,6 +115,10 @@ impl Log {
             self.digests.retain(|other, _| *other < index);
             self.table = Some(table);
         }
+    }
+
+    pub fn is_unrecorded(&self, group: GroupId) -> bool {
+        self.openings.iter().any(|it| it.group == group && self.view.awaits(it))
     }
 
     /// Where a node runs, or once ran.
@@ -165,6 +172,20 @@ impl Cluster {
     pub fn has_survivor(&self) -> bool {
         let mut parties = self.log.table.iter().flat_map(parties);
         parties.any(|(_, store)| self.stores.contains(&Some(store)))
+    }
+
+    /// Whether the group is unrecorded, and no member that runs has heard of it, so that it never will be.
+    pub fn is_forgotten(&self, group: GroupId) -> bool {
+        let mut nodes = (0..self.machines.len()).filter_map(|machine| self.node(machine));
+        self.log.is_unrecorded(group) && !nodes.any(|node| node.view().knows_group(group))
+    }
+
+    pub(super) fn note_opening(&mut self, opening: Arc<Opening>) {
+        if !self.log.openings.contains(&opening) {
+            let view = self.log.view.clone().with_unrecorded([&opening]);
+            self.notices.push_back(Notice::ViewAfter(std::mem::replace(&mut self.log.view, view)));
+            self.log.openings.push(opening);
+        }
     }
 
     pub fn is_in_doubt(&self) -> bool {
@@ -380,7 +401,8 @@ impl Cluster {
         }
         let table = log.table.as_mut().expect("a snapshot comes first");
         if table.view.number < log.view.number {
-            let lost = std::mem::replace(&mut log.view, table.view.clone());
+            let lost =
+                std::mem::replace(&mut log.view, table.view.clone().with_unrecorded(&log.openings));
             self.notices.push_back(Notice::WentBack { from: lost, to: log.view.clone() });
         }
         if *log.digests.entry(index).or_insert_with(|| digest(entry)) != digest(entry) {
@@ -407,7 +429,8 @@ impl Cluster {
                 let Profile { address, token, .. } = &member.profile;
                 log.homes.insert(*node, (place_at(address), token >> REJOIN_BITS));
             }
-            let before = std::mem::replace(&mut log.view, table.view.clone());
+            let before =
+                std::mem::replace(&mut log.view, table.view.clone().with_unrecorded(&log.openings));
             self.notices.push_back(Notice::ViewAfter(before));
         }
     }

@@ -622,6 +622,7 @@ impl Cluster {
                 };
                 self.notices.push_back(Notice::ForWorker(event, bytes));
             }
+            Event::Opened(opening) => self.note_opening(opening),
             Event::Gone(_) => {}
             Event::Doors(peer, news) => self.process(machine).doors.note(peer, news),
             event => self.notices.push_back(Notice::ForWorker(event, None)),

@@ -71,7 +71,9 @@ impl Oracle {
                 // A group that went down later may have answered first, and the call waits for another.
                 let began_down = |handle: &Handle| {
                     let group = view.group_of(handle.value);
-                    group.is_some_and(|g| g.owner.is_none() && g.owner_since <= call.began_in_view)
+                    group.is_some_and(|g| {
+                        g.owner.is_none() && (1..=call.began_in_view).contains(&g.owner_since)
+                    })
                 };
                 let is_down = |h: &Handle| view.is_down(h.value.group());
                 let is_stuck = match call.goal {
@@ -244,9 +246,15 @@ impl Oracle {
         let machine = self.workers[&worker].machine;
         let Some(node) = cluster.node(machine) else { return true };
         let is_lost = |h: &Handle| self.lost_groups.contains(&h.value.group());
+        let unheard_of = |handle: &Handle| {
+            let mut openings = cluster.log.openings.iter();
+            openings
+                .find(|it| it.group == handle.value.group() && !node.view().knows_group(it.group))
+        };
         let is_down = |handle: &Handle| {
             let group = node.view().group_of(handle.value);
             group.is_some_and(|group| group.keepers.iter().all(|keeper| self.is_lost(*keeper)))
+                || unheard_of(handle).is_some_and(|opening| self.is_lost(opening.keepers[0].0))
         };
         match (&call.goal, why) {
             (Goal::Put { .. }, Reason::NoBackup) => {
@@ -304,6 +312,15 @@ impl Oracle {
             (Goal::Load(index), Reason::Expired) => {
                 let state = &self.tickets[*index];
                 !self.must_hold(state, cluster.now)
+            }
+            (Goal::Load(index) | Goal::Cancel(index), Reason::Behind)
+                if self.tickets[*index]
+                    .ticket
+                    .handles
+                    .iter()
+                    .any(|it| unheard_of(it).is_some()) =>
+            {
+                true
             }
             (_, Reason::Behind) => node.view().number < cluster.log.view.number,
             _ => false,

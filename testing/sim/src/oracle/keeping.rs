@@ -134,7 +134,7 @@ impl Oracle {
         let (view, copies) = (&cluster.log.view, cluster.settings.copies);
         let stays = |node: &&NodeId| view.members.get(node).is_some_and(|member| !member.draining);
         let due = view.members.keys().filter(stays).count().min(copies);
-        for (id, group) in &view.groups {
+        for (id, group) in view.groups.iter().filter(|(id, _)| !cluster.is_forgotten(**id)) {
             let is_whole = group.keepers.iter().filter(stays).count() == due
                 && group.keepers.iter().all(|keeper| !self.is_lost(*keeper))
                 && (group.newcomer.is_none() || cluster.tries_another_rack_again(group));

@@ -167,6 +167,8 @@ pub struct Report {
     pub copies_damaged: u64,
     pub owners_changed: u64,
     pub aimed_groups: u64,
+    /// Groups that owners opened without the log.
+    pub own_groups: u64,
     pub waits_for_room: u64,
     /// The longest that a group needed a steadily silent host, if it could do without.
     pub slowest_repair: Duration,
@@ -190,6 +192,7 @@ impl std::ops::AddAssign for Report {
         self.copies_damaged += other.copies_damaged;
         self.owners_changed += other.owners_changed;
         self.aimed_groups += other.aimed_groups;
+        self.own_groups += other.own_groups;
         self.waits_for_room += other.waits_for_room;
         self.slowest_repair = self.slowest_repair.max(other.slowest_repair);
         self.recoveries += other.recoveries;
@@ -208,6 +211,7 @@ pub fn run(seed: u64, options: Options) -> Result<Report, Violation> {
         }
         trial.report.waits_for_room = trial.cluster.waits_for_room;
         trial.report.taken_directly = trial.cluster.taken_directly;
+        trial.report.own_groups = trial.cluster.log.openings.len() as u64;
         let simulated = trial.cluster.now;
         verdict.map(|()| Report { simulated, ..trial.report }).map_err(|violation| Violation {
             detail: format!("at {simulated:.3?}, {}", violation.detail),
@@ -471,7 +475,11 @@ impl Trial {
             ensure!(worker.throttled.is_empty(), Progress, "{id} is still throttled");
         }
         for (id, group) in &self.cluster.log.view.groups {
-            ensure!(group.takes_puts(), Reclaimed, "the view still has {id:?}: {group:?}");
+            ensure!(
+                group.takes_puts() || self.cluster.is_forgotten(*id),
+                Reclaimed,
+                "the view still has {id:?}: {group:?}"
+            );
         }
         self.cluster.check_empty()?;
         if self.shape.is_tight() {
@@ -537,6 +545,11 @@ impl Trial {
                     self.report.owners_changed += moved.count() as u64;
                     let opened = view.groups.iter().filter(|(id, _)| !before.knows_group(**id));
                     self.report.aimed_groups += opened.filter_map(|(_, g)| g.aim).count() as u64;
+                    // A record can name a keeper that has been struck, so the operator must say so again.
+                    let back =
+                        view.absent.keys().filter(|node| before.profile_of(**node).is_none());
+                    let dead = back.filter(|node| !self.cluster.is_alive(**node));
+                    self.untold_deaths.extend(dead.map(|node| (self.cluster.now, *node)));
                     self.log(format_args!("{view:?}"));
                     self.check_steady_change(before)?;
                     self.lay_ambush();

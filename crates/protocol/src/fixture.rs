@@ -27,7 +27,7 @@ pub fn context(me: NodeId) -> Context {
         Change::Join(Profile { address: n.to_string(), rack: None, token: n, store: n, seat: 0 })
     };
     let view = View::empty(ClusterId(1), &Settings::default()).after((1..=4).map(join));
-    assert_eq!(view.groups[&GROUP].keepers, [A, B]);
+    assert_eq!(view.groups[&GROUP].keepers[..], [A, B]);
     Context::new(me, Arc::new(view), Settings::default())
 }
 

@@ -54,6 +54,7 @@ mod tickets;
 pub mod wire;
 
 pub use collections::ahead::RUN;
+pub use collections::id_map::IdMap;
 pub use event::{Event, Misuse, Outcome, Purpose, Reason};
 pub use holder::{Holder, LocalHold};
 pub use host::{Host, HostEvent, SentMail, Traffic};

@@ -208,10 +208,10 @@ fn a_keeper_that_is_named_again_as_the_newcomer_confirms_no_copy_on_its_disk() {
     k.change(Change::Drain(c));
     k.step(Step::Recruit(Some(b)));
     k.repair();
-    assert_eq!(k.group().keepers, [O, c]);
+    assert_eq!(k.group().keepers[..], [O, c]);
     k.stuck.clear();
     k.repair();
-    assert_eq!(k.group().keepers, [O, b]);
+    assert_eq!(k.group().keepers[..], [O, b]);
 }
 
 #[test]
@@ -231,10 +231,10 @@ fn nor_does_one_that_was_expelled_and_first_hears_of_itself_as_the_newcomer() {
     k.install(back);
     k.node(back).spilled(v);
     k.repair();
-    assert_eq!(k.group().keepers, [O, c]);
+    assert_eq!(k.group().keepers[..], [O, c]);
     k.stuck.clear();
     k.repair();
-    assert_eq!(k.group().keepers, [O, back]);
+    assert_eq!(k.group().keepers[..], [O, back]);
 }
 
 /// It never learns that it was a keeper.
@@ -257,10 +257,10 @@ fn nor_does_a_newcomer_that_slept_through_its_promotion_and_its_replacement() {
     k.change(Change::Drain(b));
     k.step(Step::Recruit(Some(c)));
     k.repair();
-    assert_eq!(k.group().keepers, [O, b], "a copy that nobody has read replaced another");
+    assert_eq!(k.group().keepers[..], [O, b], "a copy that nobody has read replaced another");
     k.stuck.clear();
     k.repair();
-    assert_eq!(k.group().keepers, [O, c]);
+    assert_eq!(k.group().keepers[..], [O, c]);
 }
 
 /// Gives the backup, which is being drained, and a newcomer that spilled the value and then slept
@@ -282,14 +282,14 @@ fn wake_a_newcomer_after(k: &mut Nodes, steps: impl Fn(NodeId) -> [Step; 2]) -> 
 fn nor_does_one_that_slept_through_being_dismissed_and_named_again() {
     let mut k = Nodes::new(3, 2, 1);
     let [b, _] = wake_a_newcomer_after(&mut k, |c| [None, Some(c)].map(Step::Recruit));
-    assert_eq!(k.group().keepers, [O, b]);
+    assert_eq!(k.group().keepers[..], [O, b]);
 }
 
 #[test]
 fn a_newcomer_that_was_named_throughout_keeps_its_copy_though_it_skips_views() {
     let mut k = Nodes::new(3, 2, 1);
     let [_, c] = wake_a_newcomer_after(&mut k, |_| [Step::TakeOver(O); 2]);
-    assert!(k.all[&c].has_copy(k.handles[0].value) && k.group().keepers == [O, c]);
+    assert!(k.all[&c].has_copy(k.handles[0].value) && k.group().keepers[..] == [O, c]);
 }
 
 /// The backup has died, and the owner's disk won't give the first of two values. Gives the newcomer,
@@ -302,7 +302,7 @@ fn stall_a_repair(k: &mut Nodes) -> NodeId {
     let newcomer = k.group().newcomer.unwrap();
     k.node(newcomer).stalled(v);
     k.repair();
-    assert_eq!(k.group().keepers, [O, newcomer]);
+    assert_eq!(k.group().keepers[..], [O, newcomer]);
     newcomer
 }
 
@@ -328,10 +328,10 @@ fn a_newcomer_that_lacks_a_value_replaces_nobody() {
     let newcomer = k.group().newcomer.unwrap();
     k.node(newcomer).stalled(v);
     k.repair();
-    assert_eq!(k.group().keepers, [O, backup]);
+    assert_eq!(k.group().keepers[..], [O, backup]);
     k.stuck.clear();
     k.repair();
-    assert_eq!(k.group().keepers, [backup, newcomer]);
+    assert_eq!(k.group().keepers[..], [backup, newcomer]);
 }
 
 #[test]
@@ -344,7 +344,7 @@ fn nor_does_one_that_finds_a_copy_damaged_while_it_fills() {
     k.stuck = [(O, v), (b, v)].into();
     k.node(k.group().newcomer.unwrap()).unreadable(v);
     k.repair();
-    assert_eq!(k.group().keepers, [O, b]);
+    assert_eq!(k.group().keepers[..], [O, b]);
 }
 
 #[test]
@@ -417,7 +417,7 @@ fn a_backup_that_is_drained_is_replaced_by_one_that_lacks_no_more() {
     let mut k = Nodes::new(4, 2, 2);
     let [_, newcomer] = drain_a_backup_that_lacks_a_value(&mut k);
     k.repair();
-    assert_eq!(k.group().keepers, [O, newcomer]);
+    assert_eq!(k.group().keepers[..], [O, newcomer]);
     k.stuck.clear();
     k.settle();
     assert_eq!([0, 1].map(|n| k.hosts_with(k.handles[n].value)), [2, 2]);
@@ -433,7 +433,7 @@ fn but_not_if_it_has_got_the_value_meanwhile() {
     let is_ours = |c: &Change| matches!(c, Change::Step { group, .. } if *group == v.group());
     assert!(!k.node(O).wanted_changes(&Health::default()).iter().any(is_ours));
     k.repair();
-    assert_eq!(k.group().keepers, [O, backup]);
+    assert_eq!(k.group().keepers[..], [O, backup]);
 }
 
 #[test]
@@ -447,7 +447,7 @@ fn it_pulls_nothing_while_it_may_lose_its_place_and_again_if_the_drain_is_undone
     k.change(Change::Undrain(backup));
     k.repair();
     k.stuck.clear();
-    assert!(k.pull(backup) && k.group().keepers == [O, backup]);
+    assert!(k.pull(backup) && k.group().keepers[..] == [O, backup]);
 }
 
 #[test]
@@ -461,7 +461,7 @@ fn one_that_joined_beside_an_absent_keeper_can_be_drained_and_the_absent_one_sta
         let newcomer = k.group().newcomer.unwrap();
         k.node(newcomer).stalled(v);
         k.repair();
-        assert_eq!(k.group().keepers, [O, absent, newcomer]);
+        assert_eq!(k.group().keepers[..], [O, absent, newcomer]);
     };
     join_after(&|_| Change::Expel(absent));
     join_after(&|group| Change::Drain(group.keepers[2]));
@@ -479,7 +479,7 @@ fn a_keeper_too_many_that_lacks_a_value_can_be_drained() {
     k.repair();
     k.change(Change::Drain(backup));
     k.repair();
-    assert_eq!(k.group().keepers, [O, third]);
+    assert_eq!(k.group().keepers[..], [O, third]);
 }
 
 #[test]
@@ -542,7 +542,7 @@ fn so_is_one_that_gets_a_value_now_and_then() {
     let lossy = k.group().newcomer.unwrap();
     [v, w].into_iter().for_each(|value| k.node(lossy).stalled(value));
     k.repair();
-    assert_eq!(k.group().keepers, [O, lossy]);
+    assert_eq!(k.group().keepers[..], [O, lossy]);
     k.pulls.remove(&(lossy, v));
     k.stuck.clear();
     advance(&mut k, 29);
@@ -660,9 +660,9 @@ fn a_host_that_is_shut_off_joins_beside_a_silent_backup_and_goes_when_that_answe
     let mut k = Nodes::new(3, 2, 1);
     let [backup, third] = shut_off_the_third(&mut k);
     k.repair_in(&Health { unheard: [backup].into(), ..Health::default() });
-    assert_eq!(k.group().keepers, [O, backup, third]);
+    assert_eq!(k.group().keepers[..], [O, backup, third]);
     k.repair();
-    assert_eq!(k.group().keepers, [O, backup]);
+    assert_eq!(k.group().keepers[..], [O, backup]);
 }
 
 #[test]
@@ -671,10 +671,10 @@ fn it_replaces_an_expelled_backup_only_once_it_can_be_dialled() {
     let [backup, third] = shut_off_the_third(&mut k);
     k.change(Change::Expel(backup));
     k.repair();
-    assert_eq!(k.group().keepers, [O, backup, third]);
+    assert_eq!(k.group().keepers[..], [O, backup, third]);
     k.node(third).set_shut_off(false);
     k.repair();
-    assert_eq!(k.group().keepers, [O, third]);
+    assert_eq!(k.group().keepers[..], [O, third]);
 }
 
 #[test]
@@ -792,7 +792,7 @@ fn a_name_or_an_open_ticket_waits_for_a_backup_that_lacks_its_value() {
         begin_to_save(&mut k, is_published);
         k.node(newcomer).stalled(v);
         k.repair();
-        assert_eq!(k.group().keepers, [O, newcomer]);
+        assert_eq!(k.group().keepers[..], [O, newcomer]);
         assert_is_saved_only_with(&mut k, 2);
     }
 }

@@ -212,7 +212,7 @@ fn no_group_has_a_keeper_twice_when_both_its_keepers_go_at_once() {
 #[test]
 fn a_drained_node_is_not_let_go_if_that_would_leave_one_copy() {
     let drained = repaired(cluster(2, 0).after([Change::Drain(NodeId(1))]));
-    let keepers: Vec<_> = drained.groups.values().map(|group| &group.keepers).collect();
+    let keepers: Vec<_> = drained.groups.values().map(|group| &group.keepers[..]).collect();
     assert_eq!(keepers, [&[NodeId(2), NodeId(1)]]);
 }
 
@@ -227,7 +227,7 @@ fn a_group_is_down_while_its_keepers_are_absent_and_lost_once_they_are_dead() {
 
         let successor = Change::Join(Profile { store: 99, ..owner });
         let restarted = down.after([Change::Dead(group.keepers[0]), successor]);
-        assert!(restarted.is_down(*id) && restarted.groups[id].keepers == group.keepers[1..]);
+        assert!(restarted.is_down(*id) && restarted.groups[id].keepers[..] == group.keepers[1..]);
         let returned = restarted.after([Change::Join(backup.clone())]);
         assert_eq!(
             (returned.groups[id].owner, returned.barrier),
@@ -242,8 +242,9 @@ fn a_group_is_down_while_its_keepers_are_absent_and_lost_once_they_are_dead() {
 #[test]
 fn a_return_counts_the_same_in_the_view_that_expels_the_node_as_in_the_next() {
     let (view, back) = (cluster(4, 0), Change::Join(profile(1)));
-    let keepers =
-        |view: View| view.groups.into_values().map(|g| (g.owner, g.keepers)).collect::<Vec<_>>();
+    let keepers = |view: View| {
+        view.groups.values().cloned().map(|g| (g.owner, g.keepers)).collect::<Vec<_>>()
+    };
     let in_turn = view.after([Change::Expel(NodeId(1))]).after([back.clone()]);
     assert_eq!(keepers(view.after([back])), keepers(in_turn));
 }

@@ -36,7 +36,7 @@ impl Views {
         settings: Settings,
     ) -> Self {
         let mut log = Self { is_lean: true, ..Self::new(nodes, settings) };
-        log.views[0].edit(|view| Arc::make_mut(view).groups.clear());
+        log.views[0].edit(|view| Arc::make_mut(view).groups = Default::default());
         log.publish(groups.map(Change::Open).collect());
         log
     }
@@ -63,7 +63,8 @@ impl Views {
         let is_join = changes.iter().any(|change| matches!(change, Change::Join(_)));
         let mut next = self.views.last().expect("a cluster is founded with a view").after(changes);
         if self.is_lean && is_join {
-            next.groups.retain(|id, _| self.view().groups.contains_key(id));
+            let old = next.groups.iter().filter(|(id, _)| self.view().groups.contains_key(id));
+            next.groups = old.map(|(id, group)| (*id, group.clone())).collect();
         }
         self.proposal.retain(|change| {
             matches!(change, Change::Step { .. } | Change::Record(_))

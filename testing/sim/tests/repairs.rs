@@ -49,7 +49,7 @@ fn a_newcomer_replaces_nobody_in_the_view_that_calls_it_dead() {
 
     let promotion = step(view.number, Step::Promote { replacing: Some(keeper) });
     let view = view.after([promotion, Change::Dead(newcomer)]);
-    assert_eq!(view.groups[&group].keepers, [keeper]);
+    assert_eq!(view.groups[&group].keepers[..], [keeper]);
 }
 
 #[test]

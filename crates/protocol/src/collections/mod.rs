@@ -3,3 +3,4 @@
 pub mod ahead;
 mod chunks;
 pub mod dense;
+pub mod id_map;

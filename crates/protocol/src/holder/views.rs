@@ -13,12 +13,18 @@ impl Holdings {
     pub fn install(&mut self, cx: &mut Context, old: &View) {
         let view = cx.view().clone();
         let is_barrier = view.barrier > old.barrier;
-        let stand_ins = self.replace_accounts(&view, is_barrier);
+        let has_joiners = view.next_joiner() > old.next_joiner();
+        let stand_ins = if is_barrier || has_joiners {
+            self.replace_accounts(&view, is_barrier)
+        } else {
+            Vec::new()
+        };
 
-        let since = |view: &View, id| view.groups.get(id).map(|group| group.owner_since);
-        let ids = old.groups.keys().chain(view.groups.keys());
-        let moved: BTreeSet<GroupId> =
-            ids.filter(|id| since(old, id) != since(&view, id)).copied().collect();
+        // Nothing is held here of a group that this node had not heard of.
+        let changes = old.groups.changes_to(&view.groups).into_iter();
+        let moved = BTreeSet::from_iter(changes.filter_map(|(id, old, new)| {
+            (Some(old?.owner_since) != new.map(|group| group.owner_since)).then_some(id)
+        }));
         if !moved.is_empty() {
             let has_moved = |value: &ValueId| moved.contains(&value.group());
             self.accounts

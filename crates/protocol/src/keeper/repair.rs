@@ -360,8 +360,7 @@ impl<'a> Repair<'a> {
 
     fn placement(&mut self) -> &mut Placement<'a> {
         let (cx, unheard) = (self.cx, &self.health.unheard);
-        self.placement
-            .get_or_insert_with(|| Placement::new(cx.view(), unheard).with_slow(cx.slow()))
+        self.placement.get_or_insert_with(|| Placement::of_member(cx, unheard).with_slow(cx.slow()))
     }
 }
 
@@ -453,8 +452,9 @@ mod tests {
         let mut cx = context(A);
         cx.step(Step::Recruit(Some(C)));
         let mut view = cx.view().after([]);
-        for (node, member) in &mut view.members {
-            member.profile.rack = Some(if *node == C { "far" } else { "near" }.into());
+        for node in [A, B, C, D] {
+            view.members.get_mut(&node).unwrap().profile.rack =
+                Some(if node == C { "far" } else { "near" }.into());
         }
         cx.replace_view(view.into());
         cx.set_slow(C, true);
@@ -469,8 +469,9 @@ mod tests {
         let whole = Situation { informed: vec![B, C], ..Situation::default() };
         assert_eq!(step(&cx, &[], &whole), Some(Step::Drop(C)));
         let mut view = cx.view().after([]);
-        for (node, member) in &mut view.members {
-            member.profile.rack = Some(if *node == C { "far" } else { "near" }.into());
+        for node in [A, B, C, D] {
+            view.members.get_mut(&node).unwrap().profile.rack =
+                Some(if node == C { "far" } else { "near" }.into());
         }
         cx.replace_view(view.into());
         assert_eq!(step(&cx, &[], &whole), Some(Step::Drop(B)));

@@ -31,8 +31,9 @@ impl Probes {
                 owner => self.fellow_keepers.extend(owner),
             }
         }
-        let members = view.members.range(me..).chain(view.members.range(..me));
-        self.ring = members.map(|(node, _)| *node).filter(|node| *node != me).collect();
+        let members = view.members.keys().copied();
+        self.ring =
+            members.clone().filter(|it| *it > me).chain(members.filter(|it| *it < me)).collect();
         let next_at = self.next_at.unwrap_or(now + patience(settings));
         self.next_at = (!self.ring.is_empty()).then_some(next_at);
     }

@@ -16,7 +16,7 @@ impl Node {
         let (me, view) = (self.id(), self.view().clone());
         let may_keep = |it: &NodeId| *it == me || candidates.contains(it) && !self.is_shut_off(*it);
         let avoided = view.members.keys().copied().filter(|it| !may_keep(it)).collect();
-        let keepers = Placement::new(&view, &avoided).group(me, usize::MAX);
+        let keepers = Placement::of_member(&self.cx, &avoided).group(me, usize::MAX);
         let opening = keepers.and_then(|keepers| view.opening(&keepers));
         opening.map(|opening| self.on_opened(Arc::new(opening))).is_some()
     }

@@ -73,7 +73,7 @@ impl Aims {
         let members = &cx.view().members;
         let wants_all = self.aimed_groups + self.missed.len() > MOST_ONE_BY_ONE
             && members.len() <= most_groups(cx);
-        let placement = Placement::new(cx.view(), &health.unheard);
+        let placement = Placement::of_member(cx, &health.unheard);
         (members.keys().filter(|node| wants_all || self.missed.contains(node)))
             .filter(|node| self.deserves_a_group(cx, **node))
             .filter_map(|node| placement.aimed_group(cx.me(), *node).map(Change::OpenAimed))

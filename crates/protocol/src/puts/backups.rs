@@ -59,7 +59,6 @@ struct Record {
 impl Backups {
     pub fn install(&mut self, cx: &Context) {
         self.records.retain(|node, _| cx.is_member(*node));
-        cx.view().members.keys().for_each(|member| _ = self.records.entry(*member).or_default());
     }
 
     pub fn note_sent(&mut self, value: ValueId, size: u64, to: impl Iterator<Item = NodeId>) {
@@ -142,7 +141,9 @@ impl Backups {
 
     /// When a long put that asked this backup at `since` should go round it.
     pub fn deadline(&self, cx: &Context, backup: NodeId, size: u64, since: Time) -> Time {
-        let Some(record) = self.records.get(&backup) else { return Time::ZERO };
+        let Some(record) = cx.is_member(backup).then(|| self.get(backup)) else {
+            return Time::ZERO;
+        };
         let slowest = Duration::from_secs_f64(size as f64 / SLOWEST_PULL_BYTES_PER_S);
         let kept_at = since.max(record.last_kept_at);
         let stopped = kept_at.max(record.last_pulling_at) + patience(cx, size);
@@ -154,7 +155,7 @@ impl Backups {
     }
 
     fn update(&mut self, backup: NodeId, update: impl FnOnce(&mut Record)) {
-        self.records.entry(backup).and_modify(update);
+        update(self.records.entry(backup).or_default());
     }
 }
 

@@ -363,7 +363,7 @@ impl Puts {
         if open >= most || health.is_isolated {
             return Vec::new();
         }
-        let mut placement = Placement::new(cx.view(), &health.unheard);
+        let mut placement = Placement::of_member(cx, &health.unheard);
         std::iter::from_fn(|| placement.group(cx.me(), most).map(Change::Open)).collect()
     }
 

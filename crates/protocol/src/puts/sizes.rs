@@ -66,7 +66,7 @@ impl Sizes {
                 && can_save(cx, group)
                 && group.named().all(is_fit)
         })
-        .map(|(group, _)| Change::Open(group.keepers.clone()))
+        .map(|(group, _)| Change::Open(group.keepers.to_vec()))
         .take(allowed)
         .collect()
     }

@@ -2,7 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{NodeId, View};
+use smallvec::SmallVec;
+
+use crate::{Group, IdMap, NodeId, View, context::Context};
+
+type Keepers = SmallVec<[NodeId; 4]>;
 
 /// How many groups a node has to choose between for a put.
 pub(crate) const GROUPS_PER_NODE: usize = 3;
@@ -14,25 +18,54 @@ pub(crate) const MOST_GROUPS_PER_NODE: usize = 12;
 pub(crate) struct Placement<'a> {
     view: &'a View,
     /// How many groups name each member that may be chosen.
-    load: BTreeMap<NodeId, usize>,
+    load: IdMap<NodeId, usize>,
     /// The keepers of each member's open groups. Aimed groups count in neither.
-    open: BTreeMap<NodeId, Vec<Vec<NodeId>>>,
+    open: BTreeMap<NodeId, Vec<Keepers>>,
     slow: BTreeSet<NodeId>,
+    crowd: Option<Crowd>,
+}
+
+/// Beyond a mesh, hundreds of owners choose in one view, and would all find the same member least loaded.
+struct Crowd {
+    /// Loads up to this count as equal.
+    fair_load: usize,
+    /// The chooser's fellow keepers, which it has connections to, and probes.
+    fellows: BTreeSet<NodeId>,
 }
 
 impl<'a> Placement<'a> {
-    pub fn new(view: &'a View, avoided: &BTreeSet<NodeId>) -> Self {
+    /// For a member's choices about its own groups.
+    pub fn of_member(cx: &'a Context, avoided: &BTreeSet<NodeId>) -> Self {
+        let (view, me) = (cx.view(), cx.me());
+        let placement = Self::new(view, avoided, |owner| *owner == me);
+        let crowd = (!cx.settings().is_mesh(view)).then(|| Crowd {
+            fair_load: placement.load.values().sum::<usize>() * 3 / 2 / placement.load.len().max(1),
+            fellows: view
+                .groups
+                .values()
+                .filter(|it| it.names(me))
+                .flat_map(Group::named)
+                .collect(),
+        });
+        Self { crowd, ..placement }
+    }
+
+    fn new(
+        view: &'a View,
+        avoided: &BTreeSet<NodeId>,
+        chooses_for: impl Fn(&NodeId) -> bool,
+    ) -> Self {
         let members = view.members.keys().copied();
         let eligible = members.filter(|node| view.is_staying(*node) && !avoided.contains(node));
-        let mut load: BTreeMap<NodeId, usize> = eligible.map(|node| (node, 0)).collect();
-        let mut open: BTreeMap<NodeId, Vec<Vec<NodeId>>> = BTreeMap::new();
+        let mut load: IdMap<NodeId, usize> = eligible.map(|node| (node, 0)).collect();
+        let mut open: BTreeMap<NodeId, Vec<Keepers>> = BTreeMap::new();
         for group in view.groups.values().filter(|group| group.aim.is_none()) {
-            group.named().for_each(|node| _ = load.entry(node).and_modify(|load| *load += 1));
-            if let Some(owner) = group.owner.filter(|_| group.is_open) {
+            group.named().for_each(|node| load.get_mut(&node).into_iter().for_each(|it| *it += 1));
+            if let Some(owner) = group.owner.filter(|owner| group.is_open && chooses_for(owner)) {
                 open.entry(owner).or_default().push(group.keepers.clone());
             }
         }
-        Self { view, load, open, slow: BTreeSet::new() }
+        Self { view, load, open, slow: BTreeSet::new(), crowd: None }
     }
 
     /// These become newcomers only if all others are slow too. A copy in another rack can be made later,
@@ -56,9 +89,9 @@ impl<'a> Placement<'a> {
         let chosen = (self.load.keys().copied())
             .filter(|node| !keepers.contains(node) && is_allowed(*node))
             .min_by_key(|&node| {
-                (self.faults(node, keepers), self.uses(owner, node), self.load[&node])
+                (self.faults(node, keepers), self.uses(owner, node), self.burden(owner, node))
             })?;
-        self.load.entry(chosen).and_modify(|load| *load += 1);
+        self.note_choice(chosen);
         Some(chosen)
     }
 
@@ -81,7 +114,7 @@ impl<'a> Placement<'a> {
         let is_wanted = self.load.contains_key(&owner) && self.open_groups(owner).len() < most;
         let keepers = is_wanted.then(|| self.fill(vec![owner]))?;
         // One with too few keepers saves nothing, so it is no substitute.
-        let repeats = |open: &Vec<NodeId>| {
+        let repeats = |open: &Keepers| {
             open.len() == keepers.len() && keepers.iter().all(|keeper| open.contains(keeper))
         };
         let is_useful =
@@ -106,7 +139,11 @@ impl<'a> Placement<'a> {
         while keepers.len() < self.view.copies
             && let Some(next) = (self.load.keys().copied().filter(|node| !keepers.contains(node)))
                 .min_by_key(|&n| {
-                    (self.uses(keepers[0], n), self.shares_rack(n, &keepers), self.load[&n])
+                    (
+                        self.uses(keepers[0], n),
+                        self.shares_rack(n, &keepers),
+                        self.burden(keepers[0], n),
+                    )
                 })
         {
             keepers.push(next);
@@ -114,13 +151,23 @@ impl<'a> Placement<'a> {
         keepers
     }
 
+    fn burden(&self, owner: NodeId, node: NodeId) -> (usize, bool, u32) {
+        let load = self.load[&node];
+        let Some(Crowd { fair_load, fellows }) = &self.crowd else { return (load, false, 0) };
+        (load.max(*fair_load), !fellows.contains(&node), scramble((owner, owner), node))
+    }
+
+    fn note_choice(&mut self, node: NodeId) {
+        self.load.get_mut(&node).into_iter().for_each(|load| *load += 1);
+    }
+
     fn note_group(&mut self, keepers: Vec<NodeId>) -> Vec<NodeId> {
-        keepers.iter().for_each(|node| _ = self.load.entry(*node).and_modify(|load| *load += 1));
-        self.open.entry(keepers[0]).or_default().push(keepers.clone());
+        keepers.iter().for_each(|node| self.note_choice(*node));
+        self.open.entry(keepers[0]).or_default().push(keepers[..].into());
         keepers
     }
 
-    fn open_groups(&self, owner: NodeId) -> &[Vec<NodeId>] {
+    fn open_groups(&self, owner: NodeId) -> &[Keepers] {
         self.open.get(&owner).map_or(&[], Vec::as_slice)
     }
 
@@ -142,7 +189,7 @@ pub(crate) fn scramble((owner, consumer): (NodeId, NodeId), node: NodeId) -> u32
 
 /// The keepers of the groups to open when a node joins, so that nobody's first put has to wait.
 pub(crate) fn groups_for_a_join(view: &View, joiner: NodeId) -> Vec<Vec<NodeId>> {
-    let mut placement = Placement::new(view, &BTreeSet::new());
+    let mut placement = Placement::new(view, &BTreeSet::new(), |_| true);
     let mut groups = Vec::new();
     for &owner in view.members.keys() {
         groups.extend(std::iter::from_fn(|| placement.group(owner, GROUPS_PER_NODE)));

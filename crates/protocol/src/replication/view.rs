@@ -8,17 +8,13 @@
 //! - A group's epoch moves whenever anyone that it names comes, goes or changes role, and whenever it
 //!   can take puts again.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{
-    ClusterId, GroupId, GroupSet, NodeId, Opening, Settings, ValueId,
+    ClusterId, GroupId, GroupSet, IdMap, NodeId, Opening, Settings, ValueId,
     replication::{
         openings::{OWN_IDS, OWN_IDS_EACH},
         placement,
@@ -43,10 +39,10 @@ pub struct View {
     /// How many keepers a group should have.
     pub copies: usize,
     pub encrypts_values: bool,
-    pub members: BTreeMap<NodeId, Member>,
+    pub members: IdMap<NodeId, Member>,
     /// Nodes that were expelled, and are still keepers.
-    pub absent: BTreeMap<NodeId, Profile>,
-    pub groups: BTreeMap<GroupId, Group>,
+    pub absent: IdMap<NodeId, Profile>,
+    pub groups: IdMap<GroupId, Group>,
     /// Groups whose keepers all died. Any other that is gone was retired, because it was empty.
     /// In the end this also takes in those that were retired long ago, between ones that were lost.
     pub lost: GroupSet,
@@ -86,7 +82,7 @@ pub struct Group {
     /// With none, the group is down, or is [unrecorded](super::openings) and has lost its opener.
     pub owner: Option<NodeId>,
     /// The nodes that are in sync: each has every saved value and every open ticket.
-    pub keepers: Vec<NodeId>,
+    pub keepers: SmallVec<[NodeId; 4]>,
     /// A member that is being filled. It counts for nothing until it is promoted.
     pub newcomer: Option<NodeId>,
     /// The view in which that member was named. Zero if there is none.
@@ -106,7 +102,7 @@ impl Group {
     pub(super) fn new(keepers: Vec<NodeId>, aim: Option<NodeId>, since: u64) -> Self {
         Self {
             owner: keepers.first().copied(),
-            keepers,
+            keepers: SmallVec::from_slice(&keepers),
             newcomer: None,
             newcomer_since: 0,
             is_open: true,
@@ -127,7 +123,7 @@ impl Group {
     }
 
     pub fn names(&self, node: NodeId) -> bool {
-        self.named().any(|named| named == node)
+        self.keepers.iter().any(|keeper| keeper.0 == node.0) || self.newcomer == Some(node)
     }
 
     /// Everyone that is named but the owner.
@@ -186,9 +182,9 @@ impl View {
             expel_after: settings.expel_after,
             copies: settings.copies,
             encrypts_values: settings.encrypts_values,
-            members: BTreeMap::new(),
-            absent: BTreeMap::new(),
-            groups: BTreeMap::new(),
+            members: IdMap::default(),
+            absent: IdMap::default(),
+            groups: IdMap::default(),
             lost: GroupSet::default(),
             next_node: 1,
             next_group: 1,
@@ -291,7 +287,7 @@ impl View {
     /// The groups that this node can put values in.
     pub fn open_groups_of(&self, node: NodeId) -> impl Iterator<Item = (GroupId, &Group)> {
         let groups = self.groups.iter().map(|(id, group)| (*id, group));
-        groups.filter(move |(_, group)| group.takes_puts() && group.owner == Some(node))
+        groups.filter(move |(_, group)| group.owner == Some(node) && group.takes_puts())
     }
 
     pub fn spans_racks(&self, keepers: &[NodeId]) -> bool {
@@ -313,8 +309,8 @@ impl View {
             (!matches!(it, Change::Record(_)), matches!(it, Change::Step { .. }))
         });
         changes.into_iter().for_each(|change| next.apply(change));
-        let keepers: BTreeSet<NodeId> = next.groups.values().flat_map(Group::named).collect();
-        next.absent.retain(|node, _| keepers.contains(node));
+        let keepers = next.groups.values().flat_map(Group::named);
+        next.absent = keepers.filter_map(|it| Some((it, next.absent.get(&it)?.clone()))).collect();
         for joined in (self.next_node..next.next_node).map(NodeId) {
             let groups = placement::groups_for_a_join(&next, joined);
             groups.into_iter().for_each(|keepers| next.open(keepers, None));
@@ -363,7 +359,9 @@ impl View {
             Change::Join(profile) => self.join(profile),
             Change::Expel(node) => self.expel(node),
             Change::Dead(node) => self.strike(node),
-            Change::Drain(node) => _ = self.members.entry(node).and_modify(|m| m.draining = true),
+            Change::Drain(node) => {
+                self.members.get_mut(&node).into_iter().for_each(|it| it.draining = true)
+            }
             Change::Undrain(node) => self.undrain(node),
             Change::Open(keepers) => self.open(keepers, None),
             Change::OpenAimed(keepers) => self.open(keepers.clone(), keepers.get(1).copied()),
@@ -411,7 +409,7 @@ impl View {
 
     /// The node may have asked to retire its empty groups, which can now take puts again.
     fn undrain(&mut self, node: NodeId) {
-        self.members.entry(node).and_modify(|member| member.draining = false);
+        self.members.get_mut(&node).into_iter().for_each(|member| member.draining = false);
         for id in self.open_groups_of(node).map(|(id, _)| id).collect::<Vec<_>>() {
             self.edit_group(id, |_| ());
         }
@@ -430,11 +428,13 @@ impl View {
         if !self.awaits(opening) {
             return;
         }
-        let mut keepers = Vec::new();
+        let mut keepers = SmallVec::new();
         for (node, profile) in &opening.keepers {
             let present = self.known().find(|(id, it)| id == node || it.store == profile.store);
             let present = present.map(|(id, _)| id);
-            self.absent.extend(present.is_none().then(|| (*node, profile.clone())));
+            if present.is_none() {
+                self.absent.insert(*node, profile.clone());
+            }
             keepers.push(present.unwrap_or(*node));
         }
         self.recorded.insert(opening.group);

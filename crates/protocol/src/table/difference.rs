@@ -1,10 +1,10 @@
 //! One view as its difference from the last, so that only the leader works out what changes lead to.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
-use crate::{Group, GroupId, GroupSet, Member, NodeId, Profile, View};
+use crate::{
+    Group, GroupId, GroupSet, IdMap, Member, NodeId, Profile, View, collections::id_map::Id,
+};
 
 /// What to put under each key, or `None` to remove it.
 type Edits<K, V> = Vec<(K, Option<V>)>;
@@ -63,20 +63,15 @@ impl Difference {
     }
 }
 
-fn edits<K: Copy + Ord, V: Clone + PartialEq>(
-    old: &BTreeMap<K, V>,
-    new: &BTreeMap<K, V>,
-) -> Edits<K, V> {
-    let removed = old.keys().filter(|key| !new.contains_key(key)).map(|key| (*key, None));
-    let changed = new.iter().filter(|(key, value)| old.get(key) != Some(value));
-    removed.chain(changed.map(|(key, value)| (*key, Some(value.clone())))).collect()
+fn edits<K: Id, V: Clone + PartialEq>(old: &IdMap<K, V>, new: &IdMap<K, V>) -> Edits<K, V> {
+    old.changes_to(new).into_iter().map(|(key, _, value)| (key, value.cloned())).collect()
 }
 
-fn edit<K: Copy + Ord, V: Clone>(map: &mut BTreeMap<K, V>, edits: &Edits<K, V>) {
+fn edit<K: Id, V: Clone>(map: &mut IdMap<K, V>, edits: &Edits<K, V>) {
     for (key, value) in edits {
         match value {
             Some(value) => map.insert(*key, value.clone()),
-            None => map.remove(key),
-        };
+            None => _ = map.remove(key),
+        }
     }
 }

@@ -20,12 +20,12 @@ fn replace_slowly(settings: &Settings, silent: usize) {
     hosts.are_pulls_held = true;
     hosts.paused.insert(silent);
     hosts.run_watching(seconds(20), |hosts| {
-        assert_eq!(hosts.group(v).keepers, [node(0), node(1)], "a member is dropped early");
+        assert_eq!(hosts.group(v).keepers[..], [node(0), node(1)], "a member is dropped early");
     });
     let newcomer = hosts.group(v).newcomer.unwrap();
     hosts.are_pulls_held = false;
     hosts.run(seconds(1));
-    assert_eq!(hosts.group(v).keepers, [node(1 - silent), newcomer]);
+    assert_eq!(hosts.group(v).keepers[..], [node(1 - silent), newcomer]);
     assert!(hosts.has_copy(index(newcomer), v.value) && hosts.members() == [1, 2, 3, 4]);
 }
 
@@ -125,7 +125,7 @@ fn a_promotion_is_not_starved_by_other_changes_to_the_view() {
     hosts.paused.insert(1);
     // At every step, a group of two other hosts is made or changes hands.
     let churn = |hosts: &mut Hosts| {
-        let is_theirs = |group: &Group| group.keepers == [node(3), node(4)];
+        let is_theirs = |group: &Group| group.keepers[..] == [node(3), node(4)];
         let change = match hosts.view().groups.iter().find(|(_, group)| is_theirs(group)) {
             Some((&group, found)) => {
                 let step = moorings_protocol::Step::TakeOver(found.followers().next().unwrap());
@@ -141,7 +141,7 @@ fn a_promotion_is_not_starved_by_other_changes_to_the_view() {
     hosts.are_pulls_held = false;
     hosts.run_watching(seconds(1), churn);
     assert!(hosts.view().number > epoch + 40);
-    assert_eq!(hosts.group(v).keepers, [node(0), newcomer]);
+    assert_eq!(hosts.group(v).keepers[..], [node(0), newcomer]);
 }
 
 #[test]
@@ -189,10 +189,10 @@ fn an_owner_that_hears_few_hosts_adds_a_keeper_beside_one_that_the_beats_miss() 
     (3..7).for_each(|far| (0..3).for_each(|near| hosts.cut(near, far)));
     hosts.run(seconds(4));
     assert!(hosts.all[0].host.health().is_isolated);
-    assert_eq!(hosts.group(v).keepers, [node(0), node(1)]);
+    assert_eq!(hosts.group(v).keepers[..], [node(0), node(1)]);
     hosts.paused.insert(1);
     hosts.run(seconds(5));
-    assert_eq!(hosts.group(v).keepers, [node(0), node(1), node(2)]);
+    assert_eq!(hosts.group(v).keepers[..], [node(0), node(1), node(2)]);
     assert!(hosts.has_copy(2, v.value));
 }
 

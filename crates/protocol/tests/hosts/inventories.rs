@@ -30,6 +30,6 @@ fn no_frame_of_a_repair_grows_with_the_tickets() {
             assert_eq!(hosts.all[newcomer].host.kept_tickets().len(), 1000);
         }
     });
-    assert_eq!(hosts.group(handle).keepers, [node(0), node(newcomer)]);
+    assert_eq!(hosts.group(handle).keepers[..], [node(0), node(newcomer)]);
     assert!(longest < 1000, "{longest} bytes went at once");
 }

@@ -214,7 +214,7 @@ impl Trial {
     }
 
     pub(super) fn keepers_of(&self, value: ValueId) -> Vec<NodeId> {
-        self.cluster.log.view.group_of(value).map(|g| g.keepers.clone()).unwrap_or_default()
+        self.cluster.log.view.group_of(value).map(|g| g.keepers.to_vec()).unwrap_or_default()
     }
 
     pub(super) fn can_use(&self, actor: Actor, handle: Handle) -> bool {

@@ -18,6 +18,9 @@ const MOST_JOINS: usize = 16;
 /// Every member works on each view. So the next waits this long for each member, up to a limit.
 const REST: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(100));
 
+/// A view with no join rests at least this long for each member, so a large failure is repaired in few views.
+const LEAST_REPAIR_REST: Duration = Duration::from_micros(500);
+
 /// Aimed groups are only a saving, so after a view that opens some the next wait for longer.
 const AIMED_REST: (Duration, Duration) = (Duration::from_millis(30), Duration::from_secs(2));
 
@@ -103,7 +106,10 @@ impl Views {
             return None;
         }
         let rest = |(each, most): (Duration, Duration)| most.min(each * view.members.len() as u32);
-        self.rests_until = now + rest(REST);
+        let has_joins = changes.iter().any(|change| matches!(change, Change::Join(_)));
+        let least =
+            if has_joins { Duration::ZERO } else { LEAST_REPAIR_REST * view.members.len() as u32 };
+        self.rests_until = now + rest(REST).max(least);
         if changes.iter().any(|change| matches!(change, Change::OpenAimed(_))) {
             self.aimed_rest_until = now + rest(AIMED_REST);
         }

@@ -19,7 +19,7 @@ use std::{
 use fastrand::Rng;
 use moorings_protocol::{
     CallId, Change, DoorKey, Event, Host, HostEvent, Mismatch, Node, NodeId, Outcome, Profile,
-    Settings, Silence, Time, ValueId, View, WorkerId, table::FromLog,
+    Settings, Silence, TicketId, Time, ValueId, View, WorkerId, table::FromLog,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -330,6 +330,11 @@ impl Cluster {
 
     /// Checks that no machine has anything left: no bytes, no pull, no table entry and no frame.
     pub fn check_empty(&mut self) -> Verdict {
+        self.check_empty_but_for(&[])
+    }
+
+    /// Each of these tickets has a group that will be down for good, so an end of it waits for good.
+    pub fn check_empty_but_for(&mut self, stranded: &[TicketId]) -> Verdict {
         for process in self.machines.iter().filter_map(|machine| machine.process.as_ref()) {
             let Process { host, store, pulls, .. } = process;
             let Some(node) = host.node() else { continue };
@@ -338,7 +343,8 @@ impl Cluster {
             process.rooms.iter().try_for_each(|rooms| rooms.check_empty(id))?;
             let listed = node.described_values(&[]).find_map(|(value, _)| node.listing(value, &[]));
             ensure!(listed.is_none(), Reclaimed, "{id} still has {listed:?}");
-            ensure!(census.entries == 0, Reclaimed, "{id} still has {census:?}");
+            let ends = stranded.iter().filter(|ticket| node.is_ending(**ticket)).count();
+            ensure!(census.entries <= ends, Reclaimed, "{id} still has {census:?}");
         }
         self.check_links_drain()
     }

@@ -173,7 +173,10 @@ impl Trial {
                     });
                 self.judge()?;
             }
-            if is_finished {
+            // No member can know of a group that only expelled hosts have heard of.
+            let mut groups =
+                self.oracle.tickets[index].ticket.handles.iter().map(|h| h.value.group());
+            if is_finished && !groups.any(|id| !view.knows_group(id) && view.is_down(id)) {
                 self.oracle.note_spent(index);
                 break;
             }

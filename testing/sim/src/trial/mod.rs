@@ -481,7 +481,14 @@ impl Trial {
                 "the view still has {id:?}: {group:?}"
             );
         }
-        self.cluster.check_empty()?;
+        let mut stranded = Vec::new();
+        for ticket in self.oracle.tickets.iter().map(|state| &state.ticket) {
+            let groups = BTreeSet::from_iter(ticket.handles.iter().map(|it| it.value.group()));
+            stranded.extend(
+                groups.iter().filter(|id| self.cluster.is_forgotten(**id)).map(|_| ticket.id),
+            );
+        }
+        self.cluster.check_empty_but_for(&stranded)?;
         if self.shape.is_tight() {
             self.oracle.check_groups_are_whole(&self.cluster, |_, _| false)?;
         }

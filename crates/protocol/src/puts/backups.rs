@@ -26,6 +26,10 @@ const LONGEST_QUIET_PULL: Duration = Duration::from_secs(2);
 /// has compared it with others. All links may be as slow.
 const SLOWEST_PULL_BYTES_PER_S: f64 = 5e6;
 
+/// The longest that a save has lately taken halves in this time, and counts for no more than the second.
+const SLOWNESS_HALVES_IN: Duration = Duration::from_secs(4);
+const MOST_SLOWNESS: Duration = Duration::from_secs(1);
+
 /// How long puts avoid a backup that has let one down.
 const AVOID_FOR: Duration = Duration::from_secs(3);
 
@@ -39,6 +43,8 @@ pub(super) struct Backups {
     long_values: BTreeMap<ValueId, (u64, Vec<NodeId>)>,
     /// Of any one backup.
     most_short_bytes: u64,
+    /// The longest that the winning attempt of a short put has lately taken, and when that was.
+    slowest_save: (Duration, Time),
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -95,6 +101,19 @@ impl Backups {
     /// It counts for all that the backup has been asked to keep, since the rest may be waiting their turn.
     pub fn note_pulling(&mut self, backup: NodeId, now: Time) {
         self.update(backup, |record| record.last_pulling_at = now);
+    }
+
+    /// A quick one says nothing, since quick and slow come mixed.
+    pub fn note_saved(&mut self, cx: &Context, took: Duration) {
+        if took > self.slowness(cx.now()).max(cx.settings().hedge_after / 2) {
+            self.slowest_save = (took.min(MOST_SLOWNESS), cx.now());
+        }
+    }
+
+    /// How long a backup that works may now take.
+    pub fn slowness(&self, now: Time) -> Duration {
+        let (took, at) = self.slowest_save;
+        took / (1 << (now.saturating_sub(at).as_secs() / SLOWNESS_HALVES_IN.as_secs()).min(31))
     }
 
     pub fn avoid(&mut self, backup: NodeId, now: Time) {

@@ -36,8 +36,8 @@ use crate::{
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Puts {
     puts: BTreeMap<CallKey, Put>,
-    /// The put that each unsaved value is an attempt of.
-    attempts: BTreeMap<ValueId, CallKey>,
+    /// The put that each unsaved value is an attempt of, and when that attempt began.
+    attempts: BTreeMap<ValueId, (CallKey, Time)>,
     hedges: BTreeSet<(Time, CallKey)>,
     /// The puts for which some backup has had no room.
     refused: BTreeSet<CallKey>,
@@ -167,7 +167,10 @@ impl Puts {
     }
 
     pub fn on_saved(&mut self, cx: &mut Context, value: ValueId) {
-        if let Some(&key) = self.attempts.get(&value) {
+        if let Some(&(key, began)) = self.attempts.get(&value) {
+            if self.puts[&key].long_since.is_none() && !self.refused.contains(&key) {
+                self.backups.note_saved(cx, cx.now().saturating_sub(began));
+            }
             self.end(cx, key, Ok(value));
         }
     }
@@ -215,7 +218,7 @@ impl Puts {
 
     pub fn on_no_room(&mut self, cx: &mut Context, backup: NodeId, value: ValueId) {
         self.backups.avoid(backup, cx.now());
-        if let Some(&key) = self.attempts.get(&value) {
+        if let Some(&(key, _)) = self.attempts.get(&value) {
             self.refused.insert(key);
             let put = self.put(key);
             put.refusals.insert((value, backup));
@@ -259,7 +262,7 @@ impl Puts {
     }
 
     pub fn on_found_room(&mut self, backup: NodeId, value: ValueId) {
-        if let Some(&key) = self.attempts.get(&value) {
+        if let Some(&(key, _)) = self.attempts.get(&value) {
             self.put(key).refusals.remove(&(value, backup));
         }
     }
@@ -399,11 +402,17 @@ impl Puts {
         }
         self.backups.note_sent(value, size, cx.view().groups[&group].followers());
         self.sizes.note_put(cx, group, size);
-        self.attempts.insert(value, key);
+        self.attempts.insert(value, (key, cx.now()));
         let put = self.put(key);
         put.attempts.push(value);
         put.long_since = (size >= LONG_PUT_BYTES).then_some(cx.now());
-        self.set_hedge(key, Some(cx.now() + patience(cx, size)));
+        // One slow backup may be sick. If a second is slow too, as all have lately been, a third would only add load.
+        let slack = if put.attempts.len() > 1 {
+            self.backups.slowness(cx.now()) * 2
+        } else {
+            Duration::ZERO
+        };
+        self.set_hedge(key, Some(cx.now() + patience(cx, size) + slack));
     }
 
     fn wait_for_a_group(&mut self, cx: &mut Context, key: CallKey) {
@@ -411,7 +420,7 @@ impl Puts {
         if let Some(reason) = put.why_hopeless(cx) {
             return self.end(cx, key, Err(reason));
         }
-        if put.attempts.is_empty() {
+        if put.attempts.is_empty() || put.hedge_at.is_some() && put.refusals.is_empty() {
             cx.want_view();
         }
         self.set_hedge(key, None);

@@ -49,10 +49,11 @@ struct Amounts {
 }
 
 impl Amounts {
-    fn add(&mut self, size: u64, small_bytes: u64) {
-        self.kept_bytes += size;
-        self.stored_bytes += room_in_store(size);
-        self.unspillable_bytes += if size <= small_bytes { room_in_store(size) } else { 0 };
+    fn add(&mut self, (size, count): (u64, u64), small_bytes: u64) {
+        let room = room_in_store(size) * count;
+        self.kept_bytes += size * count;
+        self.stored_bytes += room;
+        self.unspillable_bytes += if size <= small_bytes { room } else { 0 };
     }
 
     /// What is left of this room, if it is enough.
@@ -70,7 +71,7 @@ impl Amounts {
 }
 
 impl SpareRoom {
-    /// Takes time in proportion to the host's copies.
+    /// Takes time in proportion to the host's spares, and its copies that could be spilled.
     pub fn of(part: Description, copies: &Copies) -> Self {
         let (node, spills) = (part.node, copies.spills());
         let small_bytes = node.small_bytes();
@@ -81,7 +82,7 @@ impl SpareRoom {
                 used = used.saturating_sub(room_in_store(size));
                 evictable.insert(value);
             } else if let Some(size) = copies.keepable_bytes(value) {
-                at_hand.entry(value.group()).or_default().add(size, small_bytes);
+                at_hand.entry(value.group()).or_default().add((size, 1), small_bytes);
             }
         }
         let mut unwritten_bytes = 0;
@@ -102,7 +103,8 @@ impl SpareRoom {
         };
         let groups = part.groups().map(|(id, sizes)| {
             let mut needed = Amounts::default();
-            let largest = sizes.inspect(|size| needed.add(*size, small_bytes)).max();
+            let largest =
+                sizes.inspect(|it| needed.add(*it, small_bytes)).map(|(size, _)| size).max();
             (id, needed, largest.unwrap_or(0))
         });
         Self { free, memory_bytes: capacity, groups: groups.collect(), at_hand }

@@ -62,6 +62,13 @@ impl Changed {
         self.arrears.pop_front().unwrap_or_else(|| self.take_sorted())
     }
 
+    /// For what a batch had no room for.
+    pub fn put_back(&mut self, run: &[ValueId]) {
+        if !run.is_empty() {
+            self.arrears.push_front(run.to_vec());
+        }
+    }
+
     pub fn take_all(&mut self) -> Vec<ValueId> {
         let mut all = self.take_sorted();
         all.extend(take(&mut self.arrears).into_iter().flatten());

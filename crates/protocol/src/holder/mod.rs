@@ -85,6 +85,11 @@ fn most_in_a_batch(cx: &Context) -> usize {
     cx.settings().slice_limit.div_ceil(4)
 }
 
+/// 8,192 by default. It is one if slices are very short, so that the simulator meets the limit.
+fn most_holders_in_a_batch(cx: &Context) -> usize {
+    most_in_a_batch(cx).pow(2).div_ceil(32)
+}
+
 /// Holding and handing on.
 impl Holdings {
     pub fn acquire(&mut self, cx: &Context, handle: Handle, holder: Holder, kind: HoldKind) {
@@ -307,19 +312,26 @@ impl Holdings {
         let Some(account) = self.accounts.get_mut(&to) else { return };
         let (mut update, was_partial) = (account.take_replies(), !account.unreported.is_empty());
         let is_report = matches!(extent, Extent::Report(_));
+        let (mut unreported, mut most) = (0, usize::MAX);
         let (changed, stand_ins) = match extent {
             Extent::Paced if !account.has_room_for_a_batch() => Default::default(),
             Extent::Paced => {
                 let mut changed = account.changed.take_oldest();
-                let some = account.take_unreported(most_in_a_batch(cx));
-                changed.extend(some.into_iter().filter(|v| cx.view().owner_of(*v) == Some(to)));
+                let mut some = account.take_unreported(most_in_a_batch(cx));
+                some.retain(|value| cx.view().owner_of(*value) == Some(to));
+                (unreported, most) = (some.len(), most_holders_in_a_batch(cx));
+                changed.extend(some);
                 (changed, Vec::new())
             }
             Extent::Everything => (account.changed.take_all(), Vec::new()),
             Extent::Report(stand_ins) => (account.changed.take_all(), stand_ins),
         };
+        let rest = self.fill_batch(to, &mut update, (&changed, most), stand_ins);
+        let (rest, unreported) = rest.split_at(rest.len().saturating_sub(unreported));
+        let account = self.account(to);
+        account.changed.put_back(rest);
+        account.unreported.extend((!unreported.is_empty()).then(|| unreported.to_vec()));
         update.is_partial = !account.unreported.is_empty();
-        self.fill_batch(to, &mut update, &changed, stand_ins);
         self.note_arrears(cx, to);
         update.hurried = is_hurried && !update.adds.is_empty();
         if is_report || update != (ListUpdate { is_partial: was_partial, ..ListUpdate::default() })
@@ -336,17 +348,23 @@ impl Holdings {
         }
     }
 
-    fn fill_batch(
+    /// Stops after the value that brings it to `most` holders, and gives the rest.
+    fn fill_batch<'a>(
         &mut self,
         to: NodeId,
         update: &mut ListUpdate,
-        changed: &[ValueId],
+        (changed, most): (&'a [ValueId], usize),
         stand_ins: Vec<StandIn>,
-    ) {
+    ) -> &'a [ValueId] {
+        let mut rest: &[ValueId] = &[];
         let number = self.account(to).next_batch_number();
         update.stand_ins = stand_ins.iter().map(|s| (s.handle.value, s.receiver)).collect();
         let mut batch = Batch { listed: Vec::new(), stand_ins };
         for (index, &value) in changed.iter().enumerate() {
+            if update.adds.len() + update.deletes.len() >= most {
+                rest = &changed[index..];
+                break;
+            }
             self.expect(run_at(changed, index).iter().copied());
             let Some(hold) = self.holds.get_mut(&value).filter(|hold| hold.is_changed) else {
                 continue;
@@ -365,6 +383,7 @@ impl Holdings {
         if update.has_batch() {
             self.account(to).note_sent(batch);
         }
+        rest
     }
 
     fn on_acknowledged(&mut self, cx: &mut Context, owner: NodeId, number: u32, batch: Batch) {

@@ -1,6 +1,6 @@
 //! An owner's list of one value's holders.
 
-use crate::{Holder, NodeId};
+use crate::{Holder, NodeId, ValueId};
 
 /// Sorted, and never much longer than it must be: there is an entry for every handle in the cluster.
 #[derive(Clone, Debug, Default, Hash)]
@@ -37,13 +37,21 @@ impl HolderList {
         }
     }
 
-    /// Returns whether it was listed.
-    pub fn remove(&mut self, holder: (NodeId, Holder)) -> bool {
-        let removed = self.find(holder).map(|index| self.0.remove(index)).is_ok();
+    /// Returns whether any was listed. Neighbours go together, since each removal moves the rest of the list.
+    pub fn remove_all(&mut self, node: NodeId, mut deletes: &[(ValueId, Holder)]) -> bool {
+        let before = self.0.len();
+        while let Some(&(_, first)) = deletes.first() {
+            let (Ok(start) | Err(start)) = self.find((node, first));
+            let pairs = self.0[start..].iter().zip(deletes);
+            let count =
+                pairs.take_while(|(it, (_, holder))| it.key() == (node, holder.split())).count();
+            self.0.drain(start..start + count);
+            deletes = &deletes[count.max(1)..];
+        }
         if self.0.len() * 4 + 8 < self.0.capacity() {
             self.0.shrink_to(self.0.len() * 2);
         }
-        removed
+        self.0.len() < before
     }
 
     pub fn retain_nodes(&mut self, keep: impl Fn(NodeId) -> bool) {

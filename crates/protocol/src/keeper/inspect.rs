@@ -45,6 +45,11 @@ impl Keeper {
         values.filter(|(_, bytes)| *bytes != Bytes::Awaited).map(|(it, _)| (it.value, it.size))
     }
 
+    /// Each size in the group, with how many values have it.
+    pub fn sizes_in(&self, group: GroupId) -> impl Iterator<Item = (u64, u64)> {
+        self.replicas.get(&group).into_iter().flat_map(|it| it.values.sizes())
+    }
+
     /// How many [`Self::values_in`] gives, and how many of those are saved.
     pub fn count_in(&self, group: GroupId) -> (usize, usize) {
         let Some(replica) = self.replicas.get(&group) else { return (0, 0) };

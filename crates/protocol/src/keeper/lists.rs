@@ -11,7 +11,7 @@ use super::holder_list::HolderList;
 use crate::{
     Flaw, GroupId, Holder, ListUpdate, NodeId, ValueId,
     collections::{
-        ahead::{read_ahead, run_at},
+        ahead::{RUN, read_ahead, run_at},
         dense::DenseTable,
     },
     context::Context,
@@ -86,12 +86,16 @@ impl Lists {
         }
 
         let mut emptied = Vec::new();
-        for (index, &(value, holder)) in update.deletes.iter().enumerate() {
-            self.read_ahead(run_at(&update.deletes, index));
+        let mut index = 0;
+        for run in update.deletes.chunk_by(|one, other| one.0 == other.0) {
+            let value = run[0].0;
+            index += run.len();
+            (index - run.len().min(RUN)..index)
+                .for_each(|it| self.read_ahead(run_at(&update.deletes, it)));
             if let Some(lists) = self.lists_as_of(value, view)
                 && lists
                     .get_mut(&value)
-                    .is_some_and(|list| list.remove((from, holder)) && list.is_empty())
+                    .is_some_and(|list| list.remove_all(from, run) && list.is_empty())
             {
                 lists.remove(&value);
                 emptied.push(value);

@@ -3,7 +3,7 @@
 //! Invariant: `amiss` has exactly those whose bytes are not [`Bytes::Here`].
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     ops::Bound,
 };
 
@@ -13,6 +13,8 @@ use crate::{Handle, ValueId};
 pub(super) struct Values {
     all: BTreeMap<ValueId, Stored>,
     amiss: BTreeSet<ValueId>,
+    /// How many there are of each size. A million different sizes would take 500 GB.
+    sizes: BTreeMap<u64, u64>,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -39,7 +41,8 @@ impl Values {
 
     pub fn insert(&mut self, value: ValueId, stored: Stored) -> Option<Stored> {
         self.note(value, stored.bytes);
-        self.all.insert(value, stored)
+        *self.sizes.entry(stored.size).or_default() += 1;
+        self.all.insert(value, stored).inspect(|old| self.uncount(old.size))
     }
 
     /// Returns whether there is such a value.
@@ -51,12 +54,13 @@ impl Values {
     }
 
     pub fn remove(&mut self, value: &ValueId) {
-        self.all.remove(value);
+        self.all.remove(value).inspect(|old| self.uncount(old.size));
         self.amiss.remove(value);
     }
 
     pub fn pop_first(&mut self) -> Option<ValueId> {
-        let (value, _) = self.all.pop_first()?;
+        let (value, old) = self.all.pop_first()?;
+        self.uncount(old.size);
         self.amiss.remove(&value);
         Some(value)
     }
@@ -85,6 +89,19 @@ impl Values {
 
     pub fn is_empty(&self) -> bool {
         self.all.is_empty()
+    }
+
+    /// Each size, with how many have it.
+    pub fn sizes(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.sizes.iter().map(|(size, count)| (*size, *count))
+    }
+
+    fn uncount(&mut self, size: u64) {
+        if let Entry::Occupied(count) = self.sizes.entry(size).and_modify(|count| *count -= 1)
+            && *count.get() == 0
+        {
+            count.remove();
+        }
     }
 
     fn note(&mut self, value: ValueId, bytes: Bytes) {

@@ -6,7 +6,7 @@
 //! Invariant: the parts add up only if all go by one view, which need not be the node's own, and each
 //! [`Description::is_whole`].
 
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
 
 use super::{Census, Listing, Missing, Node};
 use crate::{Group, GroupId, NodeId, TicketId, ValueId, View};
@@ -53,22 +53,24 @@ impl Description<'_> {
         self.group_ids().flat_map(move |id| self.node.keeper.values_in(id))
     }
 
-    /// The groups that they are in, each with its values' sizes.
-    pub fn groups(self) -> impl Iterator<Item = (GroupId, impl Iterator<Item = u64>)> {
-        self.group_ids().map(move |id| (id, self.node.keeper.values_in(id).map(|(_, size)| size)))
+    /// The groups that they are in, each with its values' sizes and how many have each.
+    pub fn groups(self) -> impl Iterator<Item = (GroupId, impl Iterator<Item = (u64, u64)>)> {
+        self.group_ids().map(move |id| (id, self.node.keeper.sizes_in(id)))
     }
 
     /// The largest of those values, largest first, from behind the one of this size and id if any.
     pub fn largest_values(self, limit: usize, after: Option<(u64, ValueId)>) -> Vec<ValueId> {
         let after = after.map(|(size, value)| (Reverse(size), value));
         let sizes = self.values().map(|(value, size)| (Reverse(size), value));
-        let mut sizes: Vec<_> = sizes.filter(|rank| Some(*rank) > after).collect();
-        if limit < sizes.len() {
-            sizes.select_nth_unstable(limit);
-            sizes.truncate(limit);
-        }
-        sizes.sort_unstable();
-        sizes.into_iter().map(|(_, value)| value).collect()
+        let mut largest = BinaryHeap::new();
+        sizes.filter(|rank| Some(*rank) > after).for_each(|rank| {
+            if largest.len() < limit {
+                largest.push(rank);
+            } else if let Some(mut last) = largest.peek_mut().filter(|last| rank < **last) {
+                *last = rank;
+            }
+        });
+        largest.into_sorted_vec().into_iter().map(|(_, value)| value).collect()
     }
 
     /// Each open ticket of each value that this node describes, with its age.

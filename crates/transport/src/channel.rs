@@ -9,7 +9,8 @@
 
 use std::{
     cell::Cell,
-    io::{self, IoSlice, IoSliceMut},
+    collections::VecDeque,
+    io::{self, IoSlice, IoSliceMut, Read},
     mem::replace,
     net,
     os::fd::{AsFd, BorrowedFd},
@@ -32,6 +33,9 @@ use crate::{
 
 pub const MOST_PIECE_BYTES: usize = sums::PIECE_BYTES;
 const FRAME_BYTES: usize = MESSAGE_BYTES + TAG_BYTES;
+
+/// A bundle's requests, and its short replies, are read and written about this much at a time.
+const RUN_BYTES: usize = 8 << 10;
 
 thread_local! {
     /// Room to encrypt a piece in. Fresh pages for each would cost more than the cipher.
@@ -80,6 +84,32 @@ impl Socket {
         }
     }
 
+    /// Gives what came `early` first. Nothing is lost if this is cancelled.
+    async fn read(
+        &mut self,
+        [a, b, c]: [&mut [u8]; 3],
+        early: &mut VecDeque<u8>,
+        reads_ahead: bool,
+    ) -> io::Result<usize> {
+        if !early.is_empty() {
+            let count = early.as_slices().0.read_vectored(&mut [a, b, c].map(IoSliceMut::new))?;
+            early.drain(..count);
+            if early.is_empty() {
+                early.shrink_to_fit();
+            }
+            return Ok(count);
+        }
+        let wanted = a.len() + b.len() + c.len();
+        let read = |from: BorrowedFd| {
+            let more: &mut [u8] = if reads_ahead { &mut [0; RUN_BYTES] } else { &mut [] };
+            let count =
+                readv(from, &mut [&mut *a, &mut *b, &mut *c, &mut *more].map(IoSliceMut::new))?;
+            early.extend(&more[..count.saturating_sub(wanted)]);
+            Ok(count.min(wanted))
+        };
+        not_ended(self.when_ready(Interest::READABLE, read).await?)
+    }
+
     async fn when_ready(
         &mut self,
         interest: Interest,
@@ -106,6 +136,11 @@ pub struct Channel {
     receiving: Seals,
     /// Frames that go with the next write.
     queued: Vec<u8>,
+    /// Whether a read takes whatever else has arrived too, into `early`.
+    pub reads_ahead: bool,
+    early: VecDeque<u8>,
+    /// Something more is sure to be sent, so a short piece may wait for that.
+    pub is_corked: bool,
     /// What has arrived of the next frame.
     frame: [u8; FRAME_BYTES],
     frame_len: usize,
@@ -124,6 +159,9 @@ impl Channel {
             sending: Seals::new(sending),
             receiving: Seals::new(receiving),
             queued: Vec::new(),
+            reads_ahead: false,
+            early: VecDeque::new(),
+            is_corked: false,
             frame: [0; FRAME_BYTES],
             frame_len: 0,
             piece_len: 0,
@@ -190,6 +228,10 @@ impl Channel {
     }
 
     async fn write(&mut self, bytes: &[u8], tag: &[u8]) -> io::Result<()> {
+        if self.is_corked && !bytes.is_empty() && self.queued.len() + bytes.len() < RUN_BYTES {
+            [bytes, tag].into_iter().for_each(|part| self.queued.extend(part));
+            return Ok(());
+        }
         let mut parts = &mut [&self.queued, bytes, tag].map(IoSlice::new)[..];
         while !parts.is_empty() {
             let writing = self.socket.when_ready(Interest::WRITABLE, |to| writev(to, parts));
@@ -205,9 +247,8 @@ impl Channel {
     /// Nothing is lost if this is cancelled.
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         while self.frame_len < FRAME_BYTES {
-            let rest = &mut self.frame[self.frame_len..];
-            let reading = self.socket.when_ready(Interest::READABLE, |from| read(from, &mut *rest));
-            self.frame_len += not_ended(reading.await?)?;
+            let parts = [&mut self.frame[self.frame_len..], &mut [], &mut []];
+            self.frame_len += self.socket.read(parts, &mut self.early, self.reads_ahead).await?;
         }
         self.frame_len = 0;
         let (message, tag) = self.frame.split_last_chunk_mut().expect("a frame ends in a tag");
@@ -224,13 +265,12 @@ impl Channel {
         frame_follows: bool,
     ) -> io::Result<bool> {
         let (len, before) = (piece.len(), self.piece_len.min(piece.len()));
-        let mut parts = [
-            IoSliceMut::new(&mut piece[before..]),
-            IoSliceMut::new(&mut self.tag[self.piece_len - before..]),
-            IoSliceMut::new(if frame_follows { &mut self.frame } else { &mut [] }),
+        let parts: [&mut [u8]; 3] = [
+            &mut piece[before..],
+            &mut self.tag[self.piece_len - before..],
+            if frame_follows { &mut self.frame } else { &mut [] },
         ];
-        let read = |from: BorrowedFd| readv(from, &mut parts);
-        self.piece_len += not_ended(self.socket.when_ready(Interest::READABLE, read).await?)?;
+        self.piece_len += self.socket.read(parts, &mut self.early, self.reads_ahead).await?;
         let Some(beyond) = self.piece_len.checked_sub(len + TAG_BYTES) else { return Ok(false) };
         (self.piece_len, self.frame_len) = (0, beyond);
         match cover {
@@ -248,8 +288,13 @@ impl Channel {
         Ok(true)
     }
 
+    pub fn has_next_frame(&self) -> bool {
+        self.early.len() >= FRAME_BYTES
+    }
+
     pub async fn skip_piece(&mut self, len: usize) -> io::Result<()> {
         let (mut rest, mut unused) = (len.saturating_add(TAG_BYTES), Vec::with_capacity(64 << 10));
+        rest -= self.early.drain(..rest.min(self.early.len())).len();
         while rest > 0 {
             let part = &mut unused.spare_capacity_mut()[..rest.min(64 << 10)];
             // With this flag TCP copies nothing.
@@ -265,7 +310,7 @@ impl Channel {
     /// leave the bytes for the core that sent them to free with its next packet.
     pub fn disconnect_unless_empty(&self) -> bool {
         let Ok(socket) = self.socket.fd() else { return true };
-        let is_empty = read(socket, &mut [0]) == Err(Errno::AGAIN);
+        let is_empty = self.early.is_empty() && read(socket, &mut [0]) == Err(Errno::AGAIN);
         if !is_empty {
             _ = rustix::net::connect_unspec(socket);
         }

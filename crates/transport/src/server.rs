@@ -13,7 +13,7 @@ use crate::{
     lock,
     peers::{Lane, Pool},
     serve,
-    wire::Request,
+    wire::{Request, Route},
 };
 
 pub fn start(shared: Arc<Shared>, channel: Channel, puller: NodeId, lane: Lane, pool: Arc<Pool>) {
@@ -83,6 +83,7 @@ impl Server {
     }
 
     async fn next_work(&mut self) -> io::Result<Work> {
+        self.channel.reads_ahead = true;
         let next_guess = || lock(&self.pool.ahead).next_guess();
         tokio::select! {
             biased;
@@ -100,7 +101,11 @@ impl Server {
         }
         match work {
             Work::Asked(request) => {
+                // Whatever follows such a request is another, which will be answered too.
+                channel.is_corked =
+                    matches!(request.route, Route::Direct) && channel.has_next_frame();
                 serve::answer(shared, channel, (*puller, *lane), request, &pool.closed).await?;
+                channel.is_corked = false;
             }
             Work::Guessed((value, here)) => {
                 serve::send_ahead(shared, channel, (value, here)).await?;

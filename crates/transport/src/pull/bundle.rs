@@ -128,6 +128,7 @@ async fn receive_all(
     let asking = pool.request_many(shared, &membership, source, &requests, pulls[0].order.lane);
     let (mut connection, first) = timeout(patience, asking).await??;
     let mut first = Some(first);
+    connection.channel.reads_ahead = true;
     for (request, _) in &requests {
         let reply = match first.take() {
             Some(reply) => reply,
@@ -154,6 +155,7 @@ async fn receive_all(
             timeout(patience, skip_value(&mut connection.channel, request.len)).await??;
         }
     }
+    connection.channel.reads_ahead = false;
     connection.recycle();
     Ok(())
 }

@@ -13,12 +13,14 @@ pub trait Id: Copy + Ord {
 }
 
 impl Id for NodeId {
+    #[inline]
     fn number(self) -> u32 {
         self.0
     }
 }
 
 impl Id for GroupId {
+    #[inline]
     fn number(self) -> u32 {
         self.0
     }

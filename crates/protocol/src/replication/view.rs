@@ -122,6 +122,7 @@ impl Group {
         self.keepers.iter().copied().chain(self.newcomer)
     }
 
+    #[inline]
     pub fn names(&self, node: NodeId) -> bool {
         self.keepers.iter().any(|keeper| keeper.0 == node.0) || self.newcomer == Some(node)
     }

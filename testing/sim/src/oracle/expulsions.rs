@@ -84,6 +84,8 @@ impl Oracle {
     pub(super) fn on_condemned(&mut self, cluster: &Cluster, view: &View, node: NodeId) -> Verdict {
         self.check_deserves_expulsion(cluster, view, node, self.renewed_at[&node])?;
         let process = cluster.machines[cluster.log.machine_of(node)].process.as_ref();
+        // A join can land after its process has died, and another runs there.
+        let process = process.filter(|_| cluster.is_alive(node));
         let answers = !self.is_lost(node) && process.is_some_and(|p| p.lease_until > cluster.now);
         ensure!(!answers, SilentExpelled, "{node} was expelled while it may answer its workers");
         self.must_stop_at.insert(node, cluster.now);

@@ -88,6 +88,8 @@ pub struct Dispatcher {
     after_release: Rest,
     /// The last turn did not empty the inbox.
     has_inputs_left: bool,
+    /// Workers whose sockets may have closed. A thousand can die at once, and each has its rings to unmap.
+    hang_ups: VecDeque<WorkerId>,
     /// The workers with work that have yet to be served in this round.
     ready: VecDeque<WorkerId>,
     /// The workers have been served in this turn, for what they have taken from datagrams.
@@ -129,6 +131,7 @@ impl Dispatcher {
             after_chores: Rest::default(),
             after_release: Rest::default(),
             has_inputs_left: false,
+            hang_ups: VecDeque::new(),
             ready: VecDeque::new(),
             questions: Questions::default(),
             scribes: Scribes::new(config),
@@ -209,12 +212,18 @@ impl Dispatcher {
         for event in events {
             match event.token().into() {
                 Source::Bell => {}
-                Source::Worker(worker) => self.on_worker_socket(worker),
+                Source::Worker(worker) => self.hang_ups.push_back(worker),
                 Source::Link(id) => self.read_link(id, event.is_read_closed(), event.is_writable()),
             }
         }
+        if !self.hang_ups.is_empty() {
+            Share::spend(|| {
+                self.hang_ups.pop_front().map(|it| self.on_worker_socket(it)).is_some()
+            });
+        }
         self.has_inputs_left =
-            Share::spend(|| inputs.try_recv().map(|i| self.take_input(i)).is_ok());
+            Share::spend(|| inputs.try_recv().map(|i| self.take_input(i)).is_ok())
+                || !self.hang_ups.is_empty();
         // Whoever waits for what has just come need not wait for the rest of the turn.
         self.write_to_workers();
         self.serve_some_workers();

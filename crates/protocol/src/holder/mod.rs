@@ -85,9 +85,8 @@ fn most_in_a_batch(cx: &Context) -> usize {
     cx.settings().slice_limit.div_ceil(4)
 }
 
-/// 8,192 by default. It is one if slices are very short, so that the simulator meets the limit.
 fn most_holders_in_a_batch(cx: &Context) -> usize {
-    most_in_a_batch(cx).pow(2).div_ceil(32)
+    cx.settings().slice_limit * 4
 }
 
 /// Holding and handing on.
@@ -485,6 +484,29 @@ mod tests {
             ListUpdate { acknowledged: 1, ..ListUpdate::default() },
         );
         assert_eq!(update_for(D, &mut holdings, &mut cx).covered, [1]);
+    }
+
+    #[test]
+    fn values_with_many_holders_go_in_short_batches_and_a_report_ends_only_with_the_last() {
+        let (mut holdings, mut cx) = holdings_on_c();
+        holdings.release(&mut cx, handle(1), WORKER, HoldKind::Handle);
+        for (serial, worker) in (0..40).flat_map(|serial| (0..1000).map(move |it| (serial, it))) {
+            holdings.acquire(&cx, handle(serial), Holder::Worker(worker), HoldKind::Handle);
+        }
+        for owner in [A, B] {
+            let mut added = BTreeSet::new();
+            for _ in 0..5 {
+                let update = update_for(owner, &mut holdings, &mut cx);
+                assert!(update.adds.len() <= 9000);
+                added.extend(update.adds);
+                assert_eq!(update.is_partial, owner == B && added.len() < 40_000);
+            }
+            assert_eq!(added.len(), 40_000);
+            let old = cx.change([Change::Expel(owner)]);
+            holdings.install(&mut cx, &old);
+            let is_partial = |it: &Message| matches!(it, Message::ListUpdate(it) if it.is_partial);
+            assert!(cx.sent_to(B).iter().all(is_partial));
+        }
     }
 
     #[test]

@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Account, Extent, HoldKind, Holdings, StandIn, Standing, most_in_a_batch};
+use super::{
+    Account, Extent, HoldKind, Holdings, StandIn, Standing, most_holders_in_a_batch,
+    most_in_a_batch,
+};
 use crate::{
     Flaw, GroupId, NodeId, ValueId, View, context::Context, replication::barrier::gatherer,
 };
@@ -119,7 +122,10 @@ impl Holdings {
             let group = cx.view().groups.get(&id);
             let owner = group.and_then(|group| group.owner);
             let taker = owner.filter(|_| group.is_some_and(|group| !group.is_open));
-            if let Some(taker) = taker.filter(|_| values.len() > most_in_a_batch(cx)) {
+            let holders = || values.iter().map(|it| self.holds[it].entries.len()).sum::<usize>();
+            let is_long =
+                values.len() > most_in_a_batch(cx) || holders() > most_holders_in_a_batch(cx);
+            if let Some(taker) = taker.filter(|_| is_long) {
                 self.account(taker).unreported.push(values);
                 continue;
             }

@@ -17,9 +17,10 @@ impl Node {
         self.direct.allow(key);
     }
 
-    /// The view in which this node's workers may now send and take datagrams, if any.
+    /// The view in which this node's workers may now send and take datagrams, if any. One could overtake the
+    /// word of an unrecorded group.
     pub fn direct_view(&self) -> Option<u64> {
-        Some(self.view().number)
+        self.cx.unrecorded().is_empty().then(|| self.view().number)
     }
 
     /// The worker takes datagrams at this port, or no longer does.

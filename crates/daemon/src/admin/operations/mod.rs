@@ -389,7 +389,7 @@ impl<'a> Cluster<'a> {
         let started = self.ask_all::<u64>(Question::Scribe(employer)).given.into_iter();
         let room =
             |(node, bytes)| (node, if self.view.members[&node].draining { 0 } else { bytes });
-        let keepers = self.view.groups.iter().map(|(id, group)| (*id, group.keepers.clone()));
+        let keepers = self.view.groups.iter().map(|(id, group)| (*id, group.keepers.to_vec()));
         Scribes { hosts: started.map(room).collect(), keepers: keepers.collect() }
     }
 

@@ -443,7 +443,8 @@ impl Copies {
         }
         if sources.is_empty() {
             // A keeper that is still looking for the bytes waits for an absent one.
-            let may_return = cx.view().is_down(value.group()) || copy.keeping != Keeping::No;
+            let is_keeper = copy.keeping != Keeping::No && cx.view().group_of(value).is_some();
+            let may_return = cx.view().is_down(value.group()) || is_keeper;
             cx.want_view();
             return match may_return {
                 true => self.fail_fetches(cx, value, Reason::Down),

@@ -155,6 +155,8 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Owes { sender: n as u32, receiver: 7, owes: true },
         Message::Opened(Opening { group, view: n, keepers: vec![(NodeId(small), profile)] }.into()),
         Message::AskOpened(group),
+        Message::Hail,
+        Message::Hailed,
         Message::Short(Short::Wanted { value: value(n), token: n }),
         Message::Short(Short::Given { value: value(n), token: n, bytes: b"tide"[..].into() }),
     ];

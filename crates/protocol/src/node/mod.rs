@@ -409,6 +409,8 @@ impl Node {
                 let opening = cx.unrecorded().get(group).cloned();
                 opening.into_iter().for_each(|it| cx.tell(from, Message::Opened(it)));
             }
+            Message::Hail => cx.tell(from, Message::Hailed),
+            Message::Hailed => self.puts.on_hailed(cx, from),
             Message::Pulling => self.puts.on_pulling(cx, from),
             Message::NoRoom(value) => self.on_refusal(from, value),
             Message::FoundRoom(value) => self.puts.on_found_room(from, value),

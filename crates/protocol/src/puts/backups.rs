@@ -51,6 +51,9 @@ pub(super) struct Backups {
 struct Record {
     last_kept_at: Time,
     last_pulling_at: Time,
+    /// When it last answered a hail, and whether another is on its way.
+    answered_at: Option<Time>,
+    is_hailed: bool,
     /// The other way round: when this node may next tell the peer that it is pulling.
     next_report: Time,
     avoid_until: Time,
@@ -114,6 +117,21 @@ impl Backups {
     pub fn slowness(&self, now: Time) -> Duration {
         let (took, at) = self.slowest_save;
         took / (1 << (now.saturating_sub(at).as_secs() / SLOWNESS_HALVES_IN.as_secs()).min(31))
+    }
+
+    pub fn hail(&mut self, cx: &mut Context, backup: NodeId) {
+        if !self.get(backup).is_hailed {
+            self.update(backup, |record| record.is_hailed = true);
+            cx.tell(backup, Message::Hail);
+        }
+    }
+
+    pub fn note_hailed(&mut self, backup: NodeId, now: Time) {
+        self.update(backup, |record| (record.answered_at, record.is_hailed) = (Some(now), false));
+    }
+
+    pub fn has_answered_since(&self, backup: NodeId, since: Time) -> bool {
+        self.get(backup).answered_at >= Some(since)
     }
 
     pub fn avoid(&mut self, backup: NodeId, now: Time) {

@@ -76,6 +76,8 @@ struct Put {
     hedge_at: Option<Time>,
     /// Only for a long put: when its latest attempt began.
     long_since: Option<Time>,
+    /// When it hailed its backups, if it has.
+    hailed_at: Option<Time>,
     /// Each attempt for which a backup still has no room, and that backup.
     refusals: BTreeSet<(ValueId, NodeId)>,
 }
@@ -208,6 +210,10 @@ impl Puts {
         self.backups.note_kept(backup, cx.now());
     }
 
+    pub fn on_hailed(&mut self, cx: &Context, backup: NodeId) {
+        self.backups.note_hailed(backup, cx.now());
+    }
+
     pub fn on_pulling(&mut self, cx: &Context, backup: NodeId) {
         self.backups.note_pulling(backup, cx.now());
     }
@@ -309,7 +315,20 @@ impl Puts {
             } else {
                 put.latest_backups(cx).into_iter().for_each(|b| self.backups.avoid(b, cx.now()));
                 self.attempt(cx, key);
+                self.hail_backups(cx, key);
             }
+        }
+    }
+
+    /// As a put tries the last of the usual groups, so that it has the answers before it would ask for another.
+    fn hail_backups(&mut self, cx: &mut Context, key: CallKey) {
+        let is_due =
+            |put: &&mut Put| put.attempts.len() >= GROUPS_PER_NODE && put.long_since.is_none();
+        let Some(put) = self.puts.get_mut(&key).filter(is_due) else { return };
+        put.hailed_at.get_or_insert(cx.now());
+        let view = cx.view().clone();
+        for backup in put.attempts.iter().flat_map(|it| view.groups[&it.group()].followers()) {
+            self.backups.hail(cx, backup);
         }
     }
 
@@ -353,7 +372,25 @@ impl Puts {
             self.ordinary_groups(cx).filter(answers).map(|group| &group.keepers).collect();
         let has_enough = BTreeSet::from_iter(&answering).len() >= MOST_GROUPS_PER_NODE
             || answering.len() >= MOST_GROUPS_PER_NODE + most_twins(cx);
-        !has_enough && self.puts.values().any(|put| put.hedge_at.is_none())
+        !has_enough
+            && self.puts.values().any(|put| put.hedge_at.is_none() && !self.is_only_slow(cx, put))
+    }
+
+    /// Whether all the backups of some attempt answer, and have room. Another group would then only add to
+    /// everyone's load. That holds only for a while, since a host may answer and be unable to pull.
+    fn is_only_slow(&self, cx: &Context, put: &Put) -> bool {
+        let Some(since) = put.hailed_at.filter(|at| cx.now() < *at + cx.settings().repair_after)
+        else {
+            return false;
+        };
+        put.attempts.iter().any(|value| {
+            let group = &cx.view().groups[&value.group()];
+            let is_busy = |backup| {
+                self.backups.has_answered_since(backup, since)
+                    && !put.refusals.contains(&(*value, backup))
+            };
+            can_save(cx, group) && group.followers().all(is_busy)
+        })
     }
 
     fn ordinary_groups<'a>(&self, cx: &'a Context) -> impl Iterator<Item = &'a Group> {

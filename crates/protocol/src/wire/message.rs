@@ -185,6 +185,10 @@ pub enum Message {
     Opened(Arc<Opening>),
     /// Answered by `Opened`, if the receiver has heard of such a group.
     AskOpened(GroupId),
+
+    /// To the backups that a put has waited for, to tell the busy from the silent. Answered at once.
+    Hail,
+    Hailed,
     /// For the driver, like `Ahead`.
     Short(Short),
 }

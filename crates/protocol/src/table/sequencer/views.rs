@@ -21,7 +21,7 @@ const REST: (Duration, Duration) = (Duration::from_millis(2), Duration::from_mil
 /// A view with no join rests at least this long for each member, so a large failure is repaired in few views.
 const LEAST_REPAIR_REST: Duration = Duration::from_micros(500);
 
-/// Aimed groups are only a saving, so after a view that opens some the next wait for longer.
+/// After a view that opens groups for which no put waits, the next of those wait for longer.
 const AIMED_REST: (Duration, Duration) = (Duration::from_millis(30), Duration::from_secs(2));
 
 #[derive(Clone, Debug, Hash)]
@@ -31,7 +31,8 @@ pub(super) struct Views {
     decided: Vec<Change>,
     /// By store.
     joins: BTreeMap<u64, Join>,
-    asked: BTreeMap<NodeId, Changes>,
+    /// Each with whether it can wait.
+    asked: BTreeMap<NodeId, (Changes, bool)>,
     rests_until: Time,
     aimed_rest_until: Time,
 }
@@ -63,7 +64,8 @@ impl Views {
 
     pub fn ask_for(&mut self, table: &Table, changes: Changes) {
         if self.is_awaited(table, &changes) {
-            self.asked.insert(changes.node, changes);
+            let can_wait = changes.changes.iter().all(|change| self.can_wait(&table.view, change));
+            self.asked.insert(changes.node, (changes, can_wait));
         }
     }
 
@@ -71,7 +73,7 @@ impl Views {
         let is_urgent = are_orders_due
             || !self.decided.is_empty()
             || !self.joins.is_empty()
-            || !self.asked.values().all(can_wait);
+            || !self.asked.values().all(|(_, can_wait)| *can_wait);
         let aimed = (!self.asked.is_empty()).then_some(self.aimed_rest_until.max(self.rests_until));
         is_urgent.then_some(self.rests_until).or(aimed)
     }
@@ -94,9 +96,9 @@ impl Views {
 
         let mut settled = Vec::new();
         let is_resting = now < self.aimed_rest_until;
-        for (node, asked) in take(&mut self.asked) {
-            if is_resting && can_wait(&asked) {
-                self.asked.insert(node, asked);
+        for (node, (asked, can_wait)) in take(&mut self.asked) {
+            if is_resting && can_wait {
+                self.asked.insert(node, (asked, can_wait));
             } else if self.is_awaited(table, &asked) {
                 settled.push(node);
                 changes.extend(asked.changes.into_iter().filter(|it| is_allowed(view, it)));
@@ -110,10 +112,20 @@ impl Views {
         let least =
             if has_joins { Duration::ZERO } else { LEAST_REPAIR_REST * view.members.len() as u32 };
         self.rests_until = now + rest(REST).max(least);
-        if changes.iter().any(|change| matches!(change, Change::OpenAimed(_))) {
+        if changes.iter().any(|change| self.can_wait(view, change)) {
             self.aimed_rest_until = now + rest(AIMED_REST);
         }
         Some(Entry::View { difference: Difference::between(view, &view.after(changes)), settled })
+    }
+
+    /// No put waits for an aimed group or a twin. Beyond a mesh, hundreds of owners want twins at about the same time.
+    fn can_wait(&self, view: &View, change: &Change) -> bool {
+        match change {
+            Change::Open(keepers) if !self.settings.is_mesh(view) => {
+                view.groups.values().any(|it| it.is_open && it.keepers[..] == keepers[..])
+            }
+            other => matches!(other, Change::OpenAimed(_)),
+        }
     }
 
     fn is_awaited(&self, table: &Table, changes: &Changes) -> bool {
@@ -144,10 +156,6 @@ impl Views {
         }
         changes
     }
-}
-
-fn can_wait(asked: &Changes) -> bool {
-    asked.changes.iter().all(|change| matches!(change, Change::OpenAimed(_)))
 }
 
 /// Joins, expulsions and deaths have requests and rules of their own.

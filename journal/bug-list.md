@@ -489,5 +489,5 @@ A page ends where its bug stood before [the log and the client's rules](README.m
 | [1752](reading-the-client.md#four-faults) | An MPI send of a fetched value waited for its receiver | fixed |
 | [1753](reading-the-client.md#four-faults) | Some comparisons of handles with lists were silently false | now refused |
 | [1810](bugs/1810-a-cut-beside-a-paused-peer.md) | A cut of under 27 s can expel a host whose only peer was paused | fixed |
-| [1900](bugs/1900-puts-with-no-leader.md) | With no leader, a put can't go round three dead backups | **open** |
+| [1900](bugs/1900-puts-with-no-leader.md) | With no leader, a put can't go round three dead backups | fixed |
 | [2000](rare-failures.md#bug-2000-a-drain-that-nobody-could-undo) | A drain that an expulsion cut short lasted for good, and could stop ticket calls | fixed |

@@ -1,8 +1,8 @@
 # Bug 1900: with no leader, a put can't go round three dead backups
 
-**Open.** It costs time, and loses nothing.
+**Fixed.** It cost time, and lost nothing.
 
-## What happens
+## What happened
 
 With no leader, [puts are to go on](../../docs/cluster.md#voters-and-arbiters) until the lease ends. But a node has only three open groups, each with its
 backup, and opening another takes an entry in the log. If those three backups are dead or silent, its puts raise `NotSaved` until the log is back,
@@ -22,9 +22,6 @@ The listings from just before show why it was these hosts and no others:
 
 Their puts worked again as soon as `moorings recover` had returned.
 
-## What might mend it
+## The fix
 
-Neither has been tried.
-
-- Give each node one open group whose backup has no vote. That covers the loss of voters, but not three other hosts beside a paused arbiter.
-- Promise less: that puts go on while one of the node's open groups has all its keepers.
+An owner [opens a group by itself](../opening-groups.md), and the log records it later.

@@ -35,3 +35,48 @@ fn a_put_with_three_copies_goes_round_a_silent_host_only_if_there_is_a_fourth() 
         assert_eq!((0..count).filter(|index| hosts.has_copy(*index, handle.value)).count(), 3);
     }
 }
+
+#[test]
+fn a_put_asks_for_no_group_while_its_backups_answer_and_have_only_been_slow_for_a_moment() {
+    let mut hosts = Hosts::new(7);
+    let before = hosts.view().number;
+    hosts.are_pulls_held = true;
+    hosts.all[0].node_mut().put(worker(0), CallId(0), 1000).unwrap();
+    hosts.run(seconds(2));
+    assert_eq!(hosts.view().number, before);
+    hosts.run(seconds(1));
+    assert!(hosts.view().number > before, "they may be unable to pull at all");
+}
+
+#[test]
+fn with_no_leader_a_put_finds_the_one_host_that_answers_and_its_group_is_recorded_later() {
+    for survivor in [4, 8, 11] {
+        let mut hosts = Hosts::new(12);
+        hosts.log.is_down = true;
+        hosts.paused.extend((1..12).filter(|index| *index != survivor));
+        hosts.all[0].node_mut().put(worker(0), CallId(0), 1000).unwrap();
+        hosts.run(seconds(2));
+        let Some(Ok(Outcome::Handle(handle))) = hosts.take_result(0) else { panic!("not saved") };
+        assert!(hosts.has_copy(survivor, handle.value));
+        assert_eq!(hosts.view().group_of(handle.value), None);
+
+        hosts.paused.clear();
+        hosts.elect(seconds(1));
+        hosts.run(seconds(2));
+        assert_eq!(
+            hosts.view().group_of(handle.value).unwrap().keepers[..],
+            [node(0), node(survivor)]
+        );
+    }
+}
+
+#[test]
+fn a_host_that_is_cut_off_from_everyone_opens_no_group() {
+    let mut hosts = Hosts::new(7);
+    let before = hosts.all[0].node_mut().view().clone();
+    hosts.cut_from_log.insert(0);
+    hosts.stalled.extend((1..7).map(|other| (other, 0)));
+    hosts.all[0].node_mut().put(worker(0), CallId(0), 1000).unwrap();
+    hosts.run(seconds(10));
+    assert_eq!(hosts.all[0].node_mut().view(), &before);
+}

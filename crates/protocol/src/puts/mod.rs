@@ -236,7 +236,11 @@ impl Puts {
 
     /// The worker's later puts give back all the room that they have on other hosts.
     pub fn stand_aside_for(&mut self, cx: &mut Context, first: CallKey) {
-        let keys = self.attempts.values().filter(|key| key.0 == first.0 && **key > first);
+        let keys = self
+            .attempts
+            .values()
+            .map(|(key, _)| key)
+            .filter(|key| key.0 == first.0 && **key > first);
         for key in BTreeSet::from_iter(keys.copied()) {
             self.set_hedge(key, None);
             self.aside.insert(key);
@@ -264,7 +268,7 @@ impl Puts {
     }
 
     pub fn put_of(&self, attempt: ValueId) -> Option<CallKey> {
-        self.attempts.get(&attempt).copied()
+        self.attempts.get(&attempt).map(|(key, _)| *key)
     }
 
     pub fn on_found_room(&mut self, backup: NodeId, value: ValueId) {

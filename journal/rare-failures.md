@@ -24,3 +24,8 @@ a paused node. But [sending ahead](sending-ahead.md) is a guess with a budget, a
 The test now sets its scene again until the bytes are there, checks the values of the tries in between, and fails if ten tries send none.
 
 `test_a_host_whose_answer_does_not_come_is_late_while_it_lives_and_then_silent` likewise took for granted that eight puts use both backups. It now puts until they have.
+
+## A take-over that blamed the log for a busy node
+
+`test_a_sender_whose_log_comes_through_a_busy_node_follows_a_take_over_there` failed in both runs on overloaded cores. It slows a node's loop to about 7 s of backlog, and a take-over
+gave up after 10 s. That limit is meant for a log with no leader, and here there was one. The wait now goes on for 30 s more if the node has a leader.

@@ -181,7 +181,9 @@ impl Porter {
     fn await_leader(&self) -> Result<(), Failure> {
         let (reply, answered) = mpsc::channel();
         self.inbox.send(Input::Read(reply));
-        answered.recv_timeout(LOG_WAIT).map_err(|_| {
+        // With a leader, it is this node's own loop that is behind, and that costs only time.
+        let slack = || if self.log.standing().has_leader() { 3 * LOG_WAIT } else { Duration::ZERO };
+        answered.recv_timeout(LOG_WAIT).or_else(|_| answered.recv_timeout(slack())).map_err(|_| {
             let message = "could not take the name over in time, and changed nothing; try again";
             self.log.standing().explain(Failure::new(FailureKind::Unavailable, message))
         })

@@ -10,7 +10,7 @@ use std::{
 };
 
 use crc32fast::Hasher;
-use moorings_ipc::{Call, Request};
+use moorings_ipc::{Call, MAX_INLINE_BODY, Request};
 use moorings_shm::{Piece, stripes};
 use rustix::fs::{Advice, fadvise};
 
@@ -19,10 +19,10 @@ use super::{
     manifest::{FAILS_CHECKSUM, Stored, damaged},
 };
 use crate::{
-    Error, ErrorKind, Handle, Result, Worker,
-    copy::no_memory,
-    label::Label,
-    put::{WHAT, allow_in_clear_if_array},
+    Error, ErrorKind, Result, Worker,
+    copy::{Room, no_memory},
+    put::allow_in_clear_if_array,
+    session::Pending,
 };
 
 /// Still in the cache when it is summed.
@@ -125,22 +125,29 @@ impl<'a> Opened<'a> {
                 &format!("has {len} bytes, and not {expected}"),
             ));
         }
+        _ = fadvise(&file, 0, NonZeroU64::new(STEP_BYTES as u64), Advice::WillNeed);
         Ok(Self { save, stored, file })
     }
 
-    /// All of the file, once it has been checked.
-    pub fn read(&self) -> Result<Vec<u8>> {
-        let mut bytes = vec![0; usize::from(self.stored.offset) + self.stored.nbytes as usize];
-        let mut sum = Hasher::new();
-        self.read_at(0, &mut bytes, &mut sum)?;
-        self.check(sum).map(|()| bytes)
-    }
-
-    /// Reads the value straight into the store, while its backup follows.
-    pub fn put(&self, worker: &Worker, meta: &[u8], site: &str) -> Result<Handle> {
+    /// Returns once the file has been checked. A long one is read straight into the store, while its
+    /// backup follows. That room must be kept until the put is answered.
+    pub fn start_put<'w>(
+        &self,
+        worker: &'w Worker,
+        meta: &[u8],
+        site: &str,
+    ) -> Result<(Option<Room>, Pending<'w>)> {
         let (session, Stored { offset, nbytes, .. }) = (worker.session(), self.stored);
         let mut sum = Hasher::new();
         self.read_at(0, &mut vec![0; usize::from(*offset)], &mut sum)?;
+        if *nbytes <= MAX_INLINE_BODY as u64 {
+            let mut bytes = vec![0; *nbytes as usize];
+            self.read_at(u64::from(*offset), &mut bytes, &mut sum)?;
+            self.check(sum)?;
+            // It needs no allowance, since the employer bounds what a scribe has under way.
+            let call = Call::PutBytes { bytes: bytes.into(), site: site.into(), to: Vec::new() };
+            return Ok((None, session.start(|| Ok(call))?));
+        }
         let mut room = worker.allocate(*nbytes, UNTIL_CLOSED)?;
         let pin = room.pin().id();
         let tell = |bytes| session.tell(&Request::Written { pin, bytes, sum: None }, true);
@@ -168,9 +175,7 @@ impl<'a> Opened<'a> {
             read_stripe(*first, stripe.expect("each is read once"))
         })?;
         sums.iter().for_each(|next| sum.combine(next));
-        self.check(sum)?;
-        let label = Label { meta, ..Label::default() };
-        Handle::from_outcome(worker, saving.finish(WHAT, UNTIL_CLOSED)?, &label)
+        self.check(sum).map(|()| (Some(room), saving))
     }
 
     fn read_at(&self, start: u64, place: &mut [u8], sum: &mut Hasher) -> Result<()> {

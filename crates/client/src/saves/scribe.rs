@@ -11,13 +11,12 @@ use super::{
     manifest::Stored,
     npy,
 };
-use crate::{Description, Handle, Order, Result, Tag, Value, Wait, Worker, error::nonsense};
+use crate::{
+    Description, Handle, Order, Result, Tag, Wait, Worker, error::nonsense, label::Label, put::WHAT,
+};
 
 /// How many tasks it does at once.
 pub(super) const THREADS: usize = 8;
-
-/// A shorter value is read and then put, so that many puts are under way.
-const LEAST_BYTES_READ_IN_PLACE: u64 = 256 << 10;
 
 /// Sent with a number, which comes back with the [`Report`].
 #[derive(Serialize, Deserialize)]
@@ -113,18 +112,17 @@ fn write(scribe: &Worker, save: &Path, values: &[(usize, u64)], handles: &[Handl
 
 fn read(scribe: &Worker, save: &Path, values: &[(Stored, Vec<u8>)]) -> Result<Vec<Handle>> {
     let site = &format!("loaded from {}", save.display());
-    let mut puts = Vec::<Box<dyn FnOnce() -> Result<Handle>>>::new();
-    for (stored, meta) in values {
-        let file = Opened::new(save, stored)?;
-        puts.push(if stored.nbytes < LEAST_BYTES_READ_IN_PLACE {
-            let parts = [&file.read()?[stored.offset.into()..]];
-            let (_, put) =
-                scribe.start_put(Value { meta, site, ..Value::new(&parts) }, UNTIL_CLOSED)?;
-            Box::new(|| put.finish(UNTIL_CLOSED))
-        } else {
-            let handle = file.put(scribe, meta, site)?;
-            Box::new(|| Ok(handle))
-        });
-    }
-    puts.into_iter().map(|finish| finish()).collect()
+    // First, so that the disk has them all to work on at once.
+    let files = values.iter().map(|(it, _)| Opened::new(save, it)).collect::<Result<Vec<_>>>()?;
+    let metas = || values.iter().map(|(_, meta)| &meta[..]);
+    let puts = files.iter().zip(metas()).map(|(file, meta)| file.start_put(scribe, meta, site));
+    let puts = puts.collect::<Result<Vec<_>>>()?.into_iter().zip(metas());
+    puts.map(|((_room, put), meta)| {
+        Handle::from_outcome(
+            scribe,
+            put.finish(WHAT, UNTIL_CLOSED)?,
+            &Label { meta, ..Label::default() },
+        )
+    })
+    .collect()
 }

@@ -4,7 +4,7 @@
 //! has an entry for it instead, and a value with an entry is not freed. A published ticket is kept in
 //! the same way, with its name as a label.
 //!
-//! Invariant: `expiries` has exactly the entries that have a time limit.
+//! Invariant: `expiries` has exactly the entries that have a time limit, and `by_ticket` all of them.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,6 +25,7 @@ pub(crate) const FIRST_TICKET: TicketId =
 pub(super) struct OpenTickets {
     entries: BTreeMap<EntryKey, Entry>,
     expiries: BTreeSet<(Time, ValueId, TicketId)>,
+    by_ticket: BTreeSet<(TicketId, ValueId)>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -46,11 +47,13 @@ impl OpenTickets {
         };
         let deadline = Deadline::after(ttl, now);
         self.entries.insert((value, id), Entry { since, deadline, label });
+        self.by_ticket.insert((id, value));
         self.expiries.extend(deadline.time().map(|at| (at, value, id)));
     }
 
     pub fn end(&mut self, value: ValueId, id: TicketId) {
         let Some(entry) = self.entries.remove(&(value, id)) else { return };
+        self.by_ticket.remove(&(id, value));
         if let Some(at) = entry.deadline.time() {
             assert!(self.expiries.remove(&(at, value, id)), "{id} had a time limit and no expiry");
         }
@@ -95,12 +98,17 @@ impl OpenTickets {
 
     /// The values that this ticket holds in the group.
     pub fn values_of(&self, id: TicketId, group: GroupId) -> Vec<ValueId> {
-        self.in_group(group, None).filter(|(key, _)| key.1 == id).map(|(key, _)| key.0).collect()
+        self.values_from(id, group).take_while(|value| value.group() == group).collect()
     }
 
     /// The values that have an entry for this ticket, in order.
     pub fn all_values_of(&self, id: TicketId) -> impl Iterator<Item = ValueId> {
-        self.entries.keys().filter(move |key| key.1 == id).map(|key| key.0)
+        self.values_from(id, GroupId(0))
+    }
+
+    fn values_from(&self, id: TicketId, group: GroupId) -> impl Iterator<Item = ValueId> {
+        let onward = self.by_ticket.range((id, ValueId::new(group, 0))..);
+        onward.take_while(move |key| key.0 == id).map(|key| key.1)
     }
 
     /// Absent unless the ticket is a published one.
@@ -140,6 +148,25 @@ impl OpenTickets {
 mod tests {
     use super::*;
     use crate::fixture::*;
+
+    /// A load replaces this many names at once. Searching the group for each would take minutes.
+    #[test]
+    fn many_published_tickets_are_ended_without_a_search() {
+        let (mut tickets, cx) = (OpenTickets::default(), context(B));
+        let all =
+            (0..200_000).map(|serial| (ValueId::new(GROUP, serial), TicketId { serial, ..TICKET }));
+        for (value, id) in all.clone() {
+            tickets.save((value, id, Term::Open(None)), &cx);
+            tickets.save((ValueId::new(GroupId(6), 0), id, Term::Open(None)), &cx);
+        }
+        let began = std::time::Instant::now();
+        for (value, id) in all {
+            assert_eq!(tickets.values_of(id, GROUP), [value]);
+            tickets.end(value, id);
+            assert_eq!(tickets.all_values_of(id).count(), 1);
+            assert!(began.elapsed().as_secs() < 20, "the node would have lost its lease");
+        }
+    }
 
     #[test]
     fn an_inventory_ends_the_tickets_of_its_group_that_it_does_not_name() {

@@ -123,6 +123,8 @@ impl Publications {
             Some(Action::Submit(_)) if set.is_some_and(|(of, _)| self.leave_set(of, number)) => {
                 true
             }
+            // Searching for each of a large set would hold up the node.
+            Some(Action::Await { .. }) if set.is_some() => false,
             Some(Action::Read | Action::Await { .. }) => {
                 self.reads.retain(|(_, job)| *job != number);
                 self.held_up.retain(|(.., job)| *job != number);

@@ -1,10 +1,12 @@
 """One of each form that a save can hold. Every release must load the committed saves.
 
-Never write one of those again. For a new form or version, add one: `python sample_save.py DIR`.
+Never write one of those again. For a new form or version, add one with
+`moorings run --hosts 2 python sample_save.py DIR PYTHON`, where PYTHON has PyTorch and JAX.
 """
 
 import datetime
 import shutil
+import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -27,7 +29,9 @@ def arrays():
 
 
 def records():
-    return np.array([(1, [2.5, 3.5]), (4, [5.5, 6.5])], [("day", "i4"), ("uv", "f8", 2)])
+    return np.array(
+        [(1, [2.5, 3.5]), (4, [5.5, 6.5])], np.dtype([("day", "i4"), ("uv", "f8", 2)], align=True)
+    )
 
 
 def masked():
@@ -98,12 +102,32 @@ def check(worker):
         assert field[:].tolist() == [[1, -1, -1], [1, 2, 2]]
 
 
+def publish_tensors():
+    import jax.numpy as jnp
+    import torch
+
+    tensor, other = torch.tensor([1.0, 2.0], requires_grad=True), jnp.array([1.0, 2.0])
+    inside = {"torch": tensor, "jax": other}
+    worker = moorings.connect()
+    values = tensor, other, tensor.detach().bfloat16(), inside
+    worker.publish("libraries", list(map(worker.put, values)))
+
+
+def check_without_other_libraries(worker):
+    tensor, other, short, inside = worker.fetch_many(worker.lookup("libraries"))
+    for array in tensor, other, inside["torch"], inside["jax"]:
+        assert_same(array, np.array([1, 2], "f4"))
+    assert short.tobytes() == bytes.fromhex("803f 0040")
+    assert_same(worker.lookup("sparse").fetch().toarray(), np.eye(2))
+
+
 if __name__ == "__main__":
-    with (
-        moorings.LocalCluster(2) as cluster,
-        moorings.connect(cluster.nodes[0].address) as worker,
-        tempfile.TemporaryDirectory() as folder,
-    ):
+    import scipy.sparse
+
+    with moorings.connect() as worker, tempfile.TemporaryDirectory() as folder:
         publish(worker)
+        worker.publish("sparse", worker.put(scipy.sparse.csr_array(np.eye(2))))
+        words = sys.argv[2], "-Bc", "import sample_save; sample_save.publish_tensors()"
+        subprocess.run(words, cwd=Path(__file__).parent, check=True)
         worker.save(folder)
         shutil.copytree(f"{folder}/save-000001", sys.argv[1])

@@ -43,6 +43,7 @@ def test_a_save_loads_in_a_cluster_of_any_size(start, connect, folder, hosts):
 def test_the_committed_save_of_version_1_opens(a, b):
     a.load(sample_save.VERSION_1)
     sample_save.check(b)
+    sample_save.check_without_other_libraries(b)
 
 
 def test_the_committed_save_of_version_1_is_as_specified():
@@ -67,6 +68,29 @@ def test_numpy_alone_reads_the_arrays_and_each_host_has_written_a_share(a, b, c,
     for name, file, array in zip(b.load(folder), files, arrays, strict=True):
         sample_save.assert_same(np.load(file), array)
         sample_save.assert_same(c.lookup(name).fetch(), array)
+
+
+@pytest.mark.parametrize(
+    "dtype",
+    [
+        np.dtype([("sjø\n", "u1"), (("a title", "uv"), ">f8", 2)], align=True),
+        np.dtype([("at", [("i", np.dtype("i2", metadata={"unit": "m"}))])]),
+    ],
+)
+def test_numpy_alone_reads_a_structured_arrays_fields(a, folder, dtype):
+    table = np.asfortranarray(np.arange(6).reshape(2, 3).astype(dtype))
+    a.publish("table", a.put(table))
+    a.save(folder)
+    sample_save.assert_same(np.load(*folder.glob("*/*/0.npy")), table)
+
+
+def test_numpy_alone_reads_a_masked_array_and_its_mask(a, folder):
+    a.publish("sst", a.put(sample_save.masked().T))
+    a.save(folder)
+    with open(*folder.glob("*/*/0.masked.npy"), "rb") as file:
+        data = np.load(file)
+        mask = np.fromfile(file, bool).reshape(data.shape, order="F")
+    assert np.ma.masked_array(data, mask).tolist() == [[1, 3], [None, 4]]
 
 
 def test_a_deep_nest_of_shared_values_has_each_saved_once(a, b, folder):

@@ -11,9 +11,7 @@ use super::{
     manifest::Stored,
     npy,
 };
-use crate::{
-    Description, Handle, Order, Result, Tag, Wait, Worker, error::nonsense, label::Label, put::WHAT,
-};
+use crate::{Handle, Result, Tag, Wait, Worker, error::nonsense, label::Label, put::WHAT};
 
 /// How many tasks it does at once.
 pub(super) const THREADS: usize = 8;
@@ -92,12 +90,7 @@ fn write(scribe: &Worker, save: &Path, values: &[(usize, u64)], handles: &[Handl
     let fetched = scribe.fetch_many(&Vec::from_iter(handles), UNTIL_CLOSED)?;
     let mut written = Vec::new();
     for ((&(place, nbytes), handle), fetched) in values.iter().zip(handles).zip(fetched) {
-        let (header, ending) = match handle.description()? {
-            Description::Array { dtype, shape, order } => {
-                (npy::header(dtype, &shape, order == Order::Fortran), "npy")
-            }
-            Description::Bytes | Description::Pickle => (Vec::new(), "bin"),
-        };
+        let (header, ending) = npy::header_and_ending(handle.meta())?;
         let (file, offset) = (format!("{folder}/{place}.{ending}"), header.len() as u16);
         let (open, crc32) =
             files::write(&save.join(&file), &[&header, &fetched.buffer.truncate(nbytes)?])?;

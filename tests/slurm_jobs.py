@@ -116,3 +116,8 @@ def test_a_job_that_is_warned_saves_and_the_next_goes_on_with_other_hosts(slurm,
     output("scancel", *whom, "--signal=USR1", job)
     eventually(lambda: "saved 1 name" in said.read_text(), 90, said.read_text)
     assert "run 2" in slurm.batch("-N2", f"{run} 0")
+
+
+def test_a_checkpoint_that_the_hosts_do_not_share_is_refused_at_the_start(slurm):
+    said = slurm.batch("-N2", f"{RUN} --checkpoint=/run/local/saves echo has begun", code=125)
+    assert "a directory that all hosts share" in said and "has begun" not in said

@@ -67,10 +67,13 @@ impl Save {
 impl Load {
     pub fn run(self) -> Result<()> {
         let Self { directory, as_checkpoint, node } = self;
-        if as_checkpoint {
-            client::check_save_directory(&directory)?;
-        }
-        as_worker(&node, |worker| match worker.load(&directory, Wait::FOREVER) {
+        let load = |worker: &Worker| {
+            if as_checkpoint {
+                worker.rehearse_save(&directory, Wait::FOREVER)?;
+            }
+            worker.load(&directory, Wait::FOREVER)
+        };
+        as_worker(&node, |worker| match load(worker) {
             Err(error) if as_checkpoint && error.kind == ErrorKind::NotFound => {
                 Ok(format!("there is no save in {} yet", directory.display()))
             }

@@ -147,6 +147,13 @@ impl<'a> Crew<'a> {
         Ok(done)
     }
 
+    pub fn run_on_each(mut self, task: impl Fn() -> Task) -> Result<()> {
+        // Scribes of one size are dealt one item each.
+        self.scribes.values_mut().for_each(|scribe| scribe.store_bytes = 1);
+        let items = Vec::from_iter(self.scribes.keys().map(|_| Item { nbytes: 0, group: None }));
+        self.run(&items, |_| Ok((task(), Vec::new()))).map(drop)
+    }
+
     /// The longest first, each to whichever of its keepers has least, or else to any that has.
     fn deal(&mut self, mut places: Vec<usize>, items: &[Item]) -> Result<()> {
         self.employer.check()?;

@@ -72,13 +72,19 @@ impl Worker {
         self.employ("a load", wait, move |it| load::load(it, &directory, by))
     }
 
+    /// Makes the directory, and fails as a save would if some host can't write to it.
+    pub fn rehearse_save(&self, directory: &Path, wait: Wait) -> Result<()> {
+        let directory = for_every_host(directory)?;
+        self.employ("a save", wait, move |it| save::rehearse(it, &directory))
+    }
+
     /// With a thread of its own, no disk holds up an event loop, a timeout or Ctrl-C.
-    fn employ(
+    fn employ<T: Send + 'static>(
         &self,
         what: &str,
         wait: Wait,
-        work: impl FnOnce(&Worker) -> Result<Saved> + Send + 'static,
-    ) -> Result<Saved> {
+        work: impl FnOnce(&Worker) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         self.admit(&[], wait)?;
         let employer = Worker::connect(Some(self.address()), None, wait)?;
         let ((done, outcome), theirs) = (mpsc::channel(), employer.clone());
@@ -105,11 +111,6 @@ impl Worker {
         };
         await_outcome().inspect_err(|_| _ = employer.session().leave(false))
     }
-}
-
-/// Makes the directory, and fails as a save to it would at its start.
-pub fn check_save_directory(directory: &Path) -> Result<()> {
-    directory::Unfinished::begin(&for_every_host(directory)?).map(drop)
 }
 
 fn for_every_host(directory: &Path) -> Result<PathBuf> {

@@ -56,6 +56,12 @@ pub(super) fn save(
     Ok(manifest.summary(&unfinished.commit(keep)?))
 }
 
+pub(super) fn rehearse(employer: &Worker, directory: &Path) -> Result<()> {
+    let unfinished = Unfinished::begin(directory)?;
+    let save = unfinished.path.as_os_str();
+    Crew::hire(employer)?.run_on_each(|| Task::Write { save: save.into(), values: Vec::new() })
+}
+
 fn may_have_names(save: &Path) -> bool {
     let manifest = files::read(save, manifest::FILE).and_then(|it| Manifest::from_bytes(&it, save));
     !manifest.is_ok_and(|it| it.names.is_empty())

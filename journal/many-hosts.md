@@ -66,7 +66,7 @@ With every change, on 32 quiet cores, in one run each:
 
 ## What is left
 
-- A failure among 512 still feeds on itself: that run had 9,778 stalled links between live hosts, and each node lost the leader about ten times. It was not profiled. Stalled links' redials and the log's
+- [Since mended](overload.md): a failure among 512 still feeds on itself: that run had 9,778 stalled links between live hosts, and each node lost the leader about ten times. It was not profiled. Stalled links' redials and the log's
   searches have no budget yet, and each take-over is a view and a barrier. The run on busy cores has not been repeated since the collapse.
 - Most nodes warn that there is no leader while 512 start.
 - An all-to-all costs a node 1.1 ms a value at 12 hosts and 4.2 ms at 120, where it made 241 views. Twins, and puts that have tried every group on busy cores, are the suspects. Neither was touched.

@@ -105,7 +105,7 @@ impl Handle {
         self.worker().admit(&[self], wait)?;
         let opener = Opener::of(self)?;
         let started = match self.start_fetch(None)? {
-            Started::Asked(call) => Started::Asked(call.spin(self.nbytes())),
+            Started::Asked(call) => Started::Asked(call.spin(self.nbytes())?),
             carried => carried,
         };
         self.finish_whole(started, &opener, wait)
@@ -224,7 +224,10 @@ impl Worker {
             // Each fetch may overrun the deadline a little, but not all of them in turn.
             overrun.next_sleep(WHAT)?;
             let fetch = match fetch {
-                Started::Asked(call) => Started::Asked(call.until_answered(WHAT, wait)?),
+                Started::Asked(call) => {
+                    let call = if handles.len() == 1 { call.spin(handle.nbytes())? } else { call };
+                    Started::Asked(call.until_answered(WHAT, wait)?)
+                }
                 carried => carried,
             };
             answered.push((handle, opener, fetch));

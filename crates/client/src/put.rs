@@ -89,7 +89,7 @@ impl Worker {
         } else {
             let (room, saving) =
                 self.copy_while_saving(self.session().new_call_id(), stored, wait)?;
-            (room, saving.spin(total_len(&parts)))
+            (room, saving.spin(total_len(&parts))?)
         };
         let outcome = await_saved(saving, had_lease, wait)?;
         Handle::from_outcome(self, outcome, &new_label(inner.tail, value.meta))?
@@ -197,7 +197,7 @@ impl Worker {
         let to = self.hosts_of(value.to);
         let [allocating, saving] =
             session.start_two(Call::AllocateAndPut { len, put, site, to }, put)?;
-        let mut room = self.await_room(allocating.spin(len), len, wait)?;
+        let mut room = self.await_room(allocating.spin(len)?, len, wait)?;
         let pin = room.pin().id();
         let tell = |bytes, sum| session.tell(&Request::Written { pin, bytes, sum }, true);
         let sum_of: fn(&[u8]) -> Sum = match allow_in_clear_if_array(session, pin, value.meta) {

@@ -144,9 +144,9 @@ impl Pending<'_> {
     }
 
     /// Stays awake for a moment, if a call about so many bytes is likely to be answered in that.
-    pub fn spin(self, bytes: u64) -> Self {
-        spin_until(bytes, || self.is_answered());
-        self
+    pub fn spin(self, bytes: u64) -> Result<Self> {
+        spin_until(bytes, || self.is_answered())?;
+        Ok(self)
     }
 
     /// Leaves the call open. The caller must take its answer, or give that up.

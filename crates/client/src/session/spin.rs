@@ -1,6 +1,7 @@
 //! Staying awake for an answer that is about a millisecond away.
 //!
-//! The caller can do nothing else meanwhile, and would lose its core's cache by sleeping.
+//! The caller would lose its core's cache by sleeping. A task keeps its event loop turning instead, so the
+//! others run meanwhile.
 
 use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
@@ -9,6 +10,8 @@ use std::{
 };
 
 use moorings_shm::boottime;
+
+use crate::{Result, task};
 
 /// Smaller values are too many to spin for.
 const LEAST_BYTES: u64 = 256 << 10;
@@ -33,21 +36,23 @@ pub(super) fn may_poll(since: &mut Option<Duration>) -> bool {
 }
 
 /// Spins for as long as suits a call about so many bytes, which may be not at all.
-pub(super) fn spin_until(bytes: u64, is_done: impl Fn() -> bool) {
+pub(super) fn spin_until(bytes: u64, is_done: impl Fn() -> bool) -> Result<()> {
     static PAUSED_UNTIL_MS: AtomicU64 = AtomicU64::new(0);
-    if bytes < LEAST_BYTES || crate::task::is_running() {
-        return;
+    if bytes < LEAST_BYTES {
+        return Ok(());
     }
     let began = boottime();
     while began.as_millis() as u64 >= PAUSED_UNTIL_MS.load(Relaxed) && !is_done() {
         // The node may need this very core.
         thread::yield_now();
+        task::pause(Duration::ZERO, &mut || true)?;
         let spent = boottime() - began;
         if spent > LONGEST_SPIN {
             let until = began + spent.min(10 * LONGEST_SPIN) * PAUSE_PER_TIME_WASTED;
             PAUSED_UNTIL_MS.store(until.as_millis() as u64, Relaxed);
         } else if spent > BRIEF_SPIN && bytes > MOST_AWAITED_BYTES {
-            return;
+            break;
         }
     }
+    Ok(())
 }

@@ -200,13 +200,13 @@ impl Trial {
         if kind == Kind::CutFromPeers && now > began + EXPELLED_WITHIN + self.time_to_repair() {
             ensure!(!view.members.keys().any(is_victim), SilentExpelled, "{victim} is a member");
         }
-        let is_alone_with_it = |group: &Group| group.keepers.iter().all(is_victim);
-        let is_replaceable = kind.silences_the_victim()
-            && fit >= copies
-            && !view.groups.values().any(is_alone_with_it);
+        let groups = || view.groups.iter().filter(|(id, _)| !self.cluster.is_forgotten(**id));
+        let is_alone_with_it = |(_, group): (_, &Group)| group.keepers.iter().all(is_victim);
+        let is_replaceable =
+            kind.silences_the_victim() && fit >= copies && !groups().any(is_alone_with_it);
 
         let limit = REPAIRED_WITHIN + self.time_to_repair();
-        let needs_it = view.groups.iter().find(|(_, group)| group.keepers.iter().any(is_victim));
+        let needs_it = groups().find(|(_, group)| group.keepers.iter().any(is_victim));
         if let Some((id, group)) = needs_it.filter(|_| is_replaceable) {
             self.report.slowest_repair = self.report.slowest_repair.max(now - began);
             ensure!(now < began + limit, Progress, "{id:?} still needs {victim}: {group:?}");

@@ -14,6 +14,8 @@ pub struct WordOfDamage {
     heard_synced: FxHashMap<(NodeId, GroupId), (NodeId, u64)>,
     /// Every time, since a later word must not hide an earlier one.
     heard_lacks: FxHashMap<(NodeId, ValueId), Vec<Time>>,
+    /// The view in which each backup last agreed to pull a value no more.
+    forgone_in: FxHashMap<(NodeId, ValueId), u64>,
     /// When a promotion in each epoch of a group last left its owner.
     promoted: FxHashMap<(GroupId, u64), Time>,
 }
@@ -28,6 +30,7 @@ impl WordOfDamage {
             Some(Message::Synced(group)) => {
                 _ = self.heard_synced.insert((from, group), (to, frame.sent))
             }
+            Some(Message::Forgone(value)) => _ = self.forgone_in.insert((from, value), frame.view),
             Some(Message::Lacks(value)) => {
                 self.heard_lacks.entry((from, value)).or_default().push(now)
             }
@@ -41,6 +44,11 @@ impl WordOfDamage {
                 self.promoted.insert((group, epoch), now);
             }
         }
+    }
+
+    /// Any copy that it has got since then is one that a worker there has fetched.
+    pub fn has_forgone(&self, node: NodeId, id: ValueId, epoch: u64) -> bool {
+        self.forgone_in.get(&(node, id)).is_some_and(|view| *view >= epoch)
     }
 
     /// Whether a follower found its copy bad only after it had sent its `Synced`, and word of that

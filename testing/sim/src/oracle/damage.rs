@@ -91,13 +91,13 @@ impl Oracle {
             let [old, new] = [before, &cluster.log.view]
                 .map(|view| view.group_of(id).map_or(&[][..], |group| &group.keepers));
             let had = old.iter().filter(is_alive).filter(|k| cluster.can_read(machine(k), id));
-            let is_news = |k| {
-                cluster.word_of_damage.was_on_its_way(
-                    (k, machine(&k)),
-                    id,
-                    before.group_of(id).map_or(0, |group| group.epoch),
-                )
+            let epoch = before.group_of(id).map_or(0, |group| group.epoch);
+            let has_only_a_spare = |k: &NodeId| {
+                cluster.word_of_damage.has_forgone(*k, id, epoch)
+                    && cluster.node(machine(k)).is_some_and(|node| node.spares().contains(&id))
             };
+            let had = had.filter(|k| !has_only_a_spare(k));
+            let is_news = |k| cluster.word_of_damage.was_on_its_way((k, machine(&k)), id, epoch);
             let has = new.iter().filter(|k| match self.is_dead(cluster, **k) {
                 true => !old.contains(k) && self.values[&id].ever_stored_on & 1 << machine(k) != 0,
                 false => cluster.offers(machine(k), id) || !old.contains(k) && is_news(**k),

@@ -193,8 +193,7 @@ impl Worker {
             };
             if let Some(number) = number {
                 if !inbox.numbers.note(sender, number) {
-                    session
-                        .request(|outbox| handles.iter().try_for_each(|it| outbox.let_go(*it)))?;
+                    // The node counts the handles of a datagram and its copy once.
                     continue;
                 }
                 if body[0] & COPY != 0 {

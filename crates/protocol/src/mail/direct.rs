@@ -157,13 +157,12 @@ impl Direct {
         self.peers.get(&peer).is_none_or(|peer| cx.now() < peer.hurried_until)
     }
 
-    pub fn note_taken(&mut self, cx: &mut Context, letter @ (sender, ..): Letter) {
-        if self.unmatched.insert(letter, Word::Taken).is_some() {
-            self.strike_off(letter);
-        }
+    /// Returns whether its copy has been delivered.
+    pub fn note_taken(&mut self, cx: &mut Context, letter @ (sender, ..): Letter) -> bool {
         if self.peers.entry(sender.node).or_default().heard_at.replace(cx.now()).is_none() {
             cx.tell(sender.node, Message::Doors(DoorNews::Heard(true)));
         }
+        self.unmatched.insert(letter, Word::Taken).is_some() && self.strike_off(letter)
     }
 
     /// Returns whether it was noted.

@@ -64,16 +64,18 @@ impl Node {
         if !self.cx.is_member(sender.node) {
             return Ok(false);
         }
-        for &handle in handles {
-            self.acquire(handle, Holder::Worker(receiver.index), HoldKind::Handle);
+        // A copy that came first has brought them. The receiver may never read that.
+        if !self.direct.note_taken(&mut self.cx, (sender, receiver.index, number)) {
+            for &handle in handles {
+                self.acquire(handle, Holder::Worker(receiver.index), HoldKind::Handle);
+            }
         }
-        self.direct.note_taken(&mut self.cx, (sender, receiver.index, number));
         self.route_signals();
         Ok(true)
     }
 
-    /// The receiver has read a [copy](crate::COPY) whose datagram it had not taken. If it had, it only drops
-    /// the copy's handles.
+    /// The receiver has read a [copy](crate::COPY) whose datagram it had not taken. If it had, it ignores
+    /// the copy and its handles.
     pub fn read_copy(&mut self, receiver: WorkerId, (sender, number): (WorkerId, u64)) {
         self.direct.strike_off((sender, receiver.index, number));
     }

@@ -154,10 +154,10 @@ impl Cluster {
         self.notices.push_back(Notice::ForWorker(delivery, None));
     }
 
-    /// Whether this delivers what its receiver has taken already. It then lets go of that.
+    /// Whether this delivers what its receiver has taken already.
     /// Otherwise the body is left as the oracle knows it.
     pub(super) fn is_repeat(&mut self, machine: usize, event: &mut Event) -> bool {
-        let &mut Event::Deliver { receiver, sender, ref handles, ref mut body } = event else {
+        let &mut Event::Deliver { receiver, sender, ref mut body, .. } = event else {
             return false;
         };
         let Some((number, rest)) = split(body).filter(|_| self.is_direct) else { return false };
@@ -173,10 +173,6 @@ impl Cluster {
             }
             return false;
         }
-        let handles = handles.clone();
-        self.write_lazily(machine, move |node| {
-            handles.iter().try_for_each(|handle| node.drop_handle(receiver, *handle))
-        });
         true
     }
 }

@@ -41,14 +41,14 @@ def open_way(sender, receiver):
 
 
 @contextlib.contextmanager
-def sent_past(node, sender, receiver, body):
+def sent_past(node, sender, receiver, body, receive=lambda worker: worker.recv(timeout=0.5)):
     """Gives what arrives while the sender's node is paused. A node may stop with its doors shut."""
     for _ in range(20):
         open_way(sender, receiver)
         with paused(node.pid):
             sender.send(receiver, body)
             try:
-                message = receiver.recv(timeout=0.5)
+                message = receive(receiver)
             except moorings.Timeout:
                 pass
             else:
@@ -102,6 +102,20 @@ def test_a_flush_is_content_with_a_receiver_that_took_the_message_and_left(clust
     with sent_past(cluster.nodes[0], a, b, "stop"):
         b.close()
     a.flush(timeout=PATIENCE)
+
+
+def test_a_receiver_whose_mailbox_is_never_empty_still_takes_datagrams(cluster, a, b):
+    def receive(worker):
+        for _ in range(100):
+            worker.send(worker, None)
+            worker.flush()
+            time.sleep(NO_FLOOD)
+            if (message := worker.recv()).body:
+                return message
+        raise moorings.Timeout("only its own messages came")
+
+    with sent_past(cluster.nodes[0], a, b, "remote", receive) as body:
+        assert body == "remote"
 
 
 ECHO = """
@@ -230,3 +244,21 @@ def test_a_network_that_loses_datagrams_or_passes_none_loses_no_message(tmp_path
         shell("nft delete table inet lossy")
         open_way(a, b)
         await_empty(a)
+
+
+@isolated
+def test_a_firewall_that_lets_only_answers_in_passes_no_datagram(tmp_path):
+    """If it passed those of some pairs, the messages of all other pairs would wait."""
+    need("nft")
+    shell("""
+        nft add table inet wall
+        nft add chain inet wall in '{ type filter hook input priority 0; }'
+        nft add rule inet wall in 'ct state established accept'
+        nft add rule inet wall in 'meta l4proto udp drop'
+    """)
+    with moorings.LocalCluster(2) as cluster:
+        a, b = (moorings.connect(node.address) for node in cluster.nodes)
+        for _ in range(40):
+            pass_on(a, b, 10)
+            pass_on(b, a, 10)
+        assert own_ports() and taken(a) == 0

@@ -143,7 +143,8 @@ impl Worker {
         };
         let (mut has_read, mut datagrams_left) = (false, MOST_DATAGRAMS_OF_A_LOOK);
         loop {
-            if !has_read && !inbox.reader.is_ready() {
+            if !has_read && !inbox.reader.is_ready() && !inbox.arrivals.has_clear() {
+                inbox.arrivals.line_up(&inbox.inlet, session);
                 inbox.inlet.read(inbox.reader.buffer()).map_err(|_| garbled())?;
                 has_read = true;
             }
@@ -166,6 +167,7 @@ impl Worker {
                         })
                     }
                     Taking::Unsure => return Ok(Look::Fetching),
+                    Taking::Nothing if !has_read || inbox.reader.is_ready() => continue,
                     Taking::Nothing => None,
                 }
             };

@@ -1,7 +1,7 @@
 //! What a worker and its node say to each other.
 //!
 //! A worker connects to the node's Unix socket, sends a [`Hello`] and gets a [`Welcome`], with
-//! eight descriptors: its session, the file of marks, the two of its door, the node's arena, the two of its
+//! nine descriptors: its session, the file of marks, the three of its door, the node's arena, the two of its
 //! doorbell, and its directory of doors. From then on both sides use the session's three rings: [`Request`]s one way, [`Delivery`]s and [`Notice`]s
 //! the other.
 //! Everything is postcard behind a little-endian `u32` length.

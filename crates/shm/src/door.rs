@@ -28,15 +28,18 @@ const BUFFER_BYTES: usize = 512 << 10;
 /// If the program has put other files under these numbers, no knock ends the sleep.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
-/// The socket, and the eventfd that is knocked on.
-pub(crate) fn make(ip: IpAddr) -> io::Result<[OwnedFd; 2]> {
+/// The socket that receives, one that sends, and the eventfd that is knocked on. With one for both, a
+/// firewall that lets answers in would pass the datagrams of some pairs of workers, and not of others.
+pub(crate) fn make(ip: IpAddr) -> io::Result<[OwnedFd; 3]> {
     let family = if ip.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
     let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
-    let socket = net::socket_with(family, SocketType::DGRAM, flags, None)?;
+    let new = || net::socket_with(family, SocketType::DGRAM, flags, None);
+    let (socket, sender) = (new()?, new()?);
+    net::sockopt::set_socket_recv_buffer_size(&sender, 0)?;
     net::sockopt::set_socket_recv_buffer_size(&socket, BUFFER_BYTES)?;
-    let both = [socket, eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?];
-    both.iter().try_for_each(|it| brand(it.as_fd()))?;
-    Ok(both)
+    let all = [socket, sender, eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?];
+    all.iter().try_for_each(|it| brand(it.as_fd()))?;
+    Ok(all)
 }
 
 pub(crate) fn knock(event: BorrowedFd) {
@@ -50,6 +53,7 @@ fn intact(opened: &Opened) -> Option<BorrowedFd<'_>> {
 
 pub struct Door {
     socket: Opened,
+    sender: Opened,
     knocks: Opened,
     /// An epoll of just the socket. A socket wakes its sleeper as if the sender were about to sleep, which
     /// draws it to the sender's core and away from its cache. Polling this instead loses that hint.
@@ -59,13 +63,14 @@ pub struct Door {
 }
 
 impl Door {
-    pub(crate) fn open([socket, knocks]: [OwnedFd; 2]) -> io::Result<Self> {
+    pub(crate) fn open([socket, sender, knocks]: [OwnedFd; 3]) -> io::Result<Self> {
         let [watch] = clear_of_streams(|| Ok([epoll::create(epoll::CreateFlags::CLOEXEC)?]))?;
         epoll::add(&watch, &socket, epoll::EventData::new_u64(0), epoll::EventFlags::IN)?;
         Ok(Self {
             watch: Opened::new(watch)?,
             is_watched: std::env::var_os("MOORINGS_TRIAL_BARE").is_none(),
             socket: Opened::new(socket)?,
+            sender: Opened::new(sender)?,
             knocks: Opened::new(knocks)?,
             port: OnceLock::new(),
         })
@@ -75,14 +80,15 @@ impl Door {
     pub fn port(&self, ip: impl FnOnce() -> Option<IpAddr>) -> Option<u16> {
         *self.port.get_or_init(|| {
             let socket = self.socket.fd().ok()?;
-            net::bind(socket, &SocketAddr::new(ip()?, 0)).ok()?;
+            let any_port = SocketAddr::new(ip()?, 0);
+            net::bind(socket, &any_port).and(net::bind(self.sender.fd().ok()?, &any_port)).ok()?;
             Some(SocketAddr::try_from(net::getsockname(socket).ok()?).ok()?.port())
         })
     }
 
     /// Says whether it has left.
     pub fn send(&self, datagram: &[u8], to: SocketAddr) -> bool {
-        intact(&self.socket)
+        intact(&self.sender)
             .is_some_and(|it| net::sendto(it, datagram, SendFlags::empty(), &to).is_ok())
     }
 

@@ -136,9 +136,9 @@ impl NodeSession {
     }
 
     /// Gives the descriptors for [`WorkerSession::open_door`].
-    pub fn make_door(&mut self, ip: IpAddr) -> io::Result<[OwnedFd; 2]> {
+    pub fn make_door(&mut self, ip: IpAddr) -> io::Result<[OwnedFd; 3]> {
         let descriptors = door::make(ip)?;
-        self.knocks = Some(Arc::new(descriptors[1].try_clone()?));
+        self.knocks = Some(Arc::new(descriptors[2].try_clone()?));
         Ok(descriptors)
     }
 
@@ -326,7 +326,7 @@ impl WorkerSession {
         })
     }
 
-    pub fn open_door(&self, descriptors: [OwnedFd; 2]) -> io::Result<()> {
+    pub fn open_door(&self, descriptors: [OwnedFd; 3]) -> io::Result<()> {
         Door::open(descriptors).map(|door| _ = self.door.set(door))
     }
 
@@ -492,6 +492,11 @@ impl Inlet {
     pub fn has_more(&self) -> bool {
         let writer = &self.session.shared.to_worker[self.which].writer;
         writer.stalled.load(Acquire) != 0 || writer.written.load(Acquire) != self.read
+    }
+
+    /// Whether the node has more that did not fit.
+    pub fn is_stalled(&self) -> bool {
+        self.session.shared.to_worker[self.which].writer.stalled.load(Acquire) != 0
     }
 
     /// Appends what the node has written, which may end in the middle of a frame.

@@ -4,10 +4,10 @@
 //! taken only if it is the next from its sender, and only once the node is sure to count its handles.
 //! A copy whose number is no higher than the last from its sender is a repeat.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use moorings_ipc::{Direct, Request};
-use moorings_shm::Inlet;
+use moorings_shm::{Inlet, boottime};
 use moorings_types::{CallId, Handles, NodeId, WorkerId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -22,6 +22,10 @@ const MOST_EARLY: usize = 64;
 
 /// A socket that had fewer than this in it was not full.
 const LEAST_WHEN_FULL: usize = 16;
+
+/// A worker whose ring keeps it from sleeping reads its socket this often, up to so many.
+const BUSY_INTERVAL: Duration = Duration::from_millis(1);
+const MOST_FRESH: usize = 256;
 
 /// The last number from each sender.
 #[derive(Default)]
@@ -55,6 +59,8 @@ pub(crate) struct Arrival {
     pub body: SmallVec<[u8; 96]>,
     number: u64,
     view: u64,
+    /// All that had been delivered when this was read has left the ring.
+    is_clear: bool,
 }
 
 pub(crate) enum Taking {
@@ -72,11 +78,36 @@ pub(crate) struct Arrivals {
     /// How many have been read since the socket was last empty.
     run: usize,
     drops: u32,
+    next_busy_read: Duration,
 }
 
 impl Arrivals {
     pub fn is_unsure(&self) -> bool {
         self.unsure.is_some()
+    }
+
+    /// Whether one should be taken before the ring is read again.
+    pub fn has_clear(&self) -> bool {
+        self.fresh.front().is_some_and(|arrival| arrival.is_clear)
+    }
+
+    /// Call it just before the ring is read. What has come by now then waits for that read alone.
+    #[inline]
+    pub fn line_up(&mut self, ring: &Inlet, session: &Session) {
+        if !session.doorway.is_open() || !ring.has_more() {
+            return;
+        }
+        let now = boottime();
+        if self.next_busy_read <= now {
+            self.next_busy_read = now + BUSY_INTERVAL;
+            session.doorway.set_readable();
+        }
+        while self.fresh.len() < MOST_FRESH && session.doorway.take_readable() {
+            self.read(session);
+        }
+        if !ring.is_stalled() {
+            self.fresh.iter_mut().for_each(|arrival| arrival.is_clear = true);
+        }
     }
 
     pub fn take(&mut self, numbers: &Numbers, ring: &Inlet, session: &Session) -> Taking {
@@ -96,7 +127,7 @@ impl Arrivals {
                 continue;
             }
             // What is there may have been flushed before this was sent.
-            if ring.has_more() {
+            if !arrival.is_clear && ring.has_more() {
                 self.fresh.push_front(arrival);
                 break;
             }
@@ -140,7 +171,14 @@ impl Arrivals {
                 && to == session.welcome.worker
             {
                 let body = SmallVec::from_slice(body);
-                self.fresh.push_back(Arrival { sender, handles, body, number, view });
+                self.fresh.push_back(Arrival {
+                    sender,
+                    handles,
+                    body,
+                    number,
+                    view,
+                    is_clear: false,
+                });
             }
         });
         if has_more {

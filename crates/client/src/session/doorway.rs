@@ -1,10 +1,11 @@
 //! Waiting for mail at the door as well as at the ring.
 //!
 //! A worker opens its door when it first sleeps for mail while its node has a directory. One thread at a
-//! time sleeps there, and the others on their signals. Invariant: when that one wakes, or anyone finds a
+//! time sleeps there, and the others on their signals. Invariant: when that one leaves, or anyone finds a
 //! datagram, all that are waiting for mail look again.
 
 use std::{
+    cell::Cell,
     sync::atomic::{
         AtomicBool, AtomicU8, AtomicU64, AtomicUsize,
         Ordering::{Relaxed, SeqCst},
@@ -37,6 +38,10 @@ impl Doorway {
         self.sleeps.load(Relaxed)
     }
 
+    pub fn is_open(&self) -> bool {
+        self.state.load(Relaxed) == OPEN
+    }
+
     pub fn set_readable(&self) {
         self.is_readable.store(true, SeqCst);
     }
@@ -47,12 +52,15 @@ impl Doorway {
 }
 
 /// A thread that is waiting for mail.
-pub(crate) struct Waiter<'a>(&'a Session);
+pub(crate) struct Waiter<'a> {
+    session: &'a Session,
+    has_dozed: Cell<bool>,
+}
 
 impl Session {
     pub fn wait_at_door(&self) -> Waiter<'_> {
         self.doorway.waiters.fetch_add(1, SeqCst);
-        Waiter(self)
+        Waiter { session: self, has_dozed: Cell::new(false) }
     }
 
     /// It is for good. What is sent meanwhile comes through the node.
@@ -76,7 +84,7 @@ impl Session {
 impl Waiter<'_> {
     /// Like [`Signal::wait`].
     pub fn sleep(&self, signal: &Signal, key: u32, timeout: Duration) {
-        let (session, doorway) = (self.0, &self.0.doorway);
+        let (session, doorway) = (self.session, &self.session.doorway);
         doorway.sleeps.fetch_add(1, Relaxed);
         if doorway.state.load(Relaxed) == UNOPENED && session.directory.number().is_some() {
             session.set_door(session.port());
@@ -84,20 +92,21 @@ impl Waiter<'_> {
         if doorway.state.load(SeqCst) != OPEN || doorway.has_sleeper.swap(true, SeqCst) {
             return signal.wait(key, timeout);
         }
-        match session.shared.doze(signal, key, timeout) {
+        self.has_dozed.set(true);
+        let outcome = session.shared.doze(signal, key, timeout);
+        doorway.has_sleeper.store(false, SeqCst);
+        match outcome {
             Some(true) => doorway.set_readable(),
-            Some(false) => {}
+            Some(false) => return,
             None => session.shut_door(),
         }
-        doorway.has_sleeper.store(false, SeqCst);
         self.wake_others();
     }
 
     /// For one that has had no time to sleep. Says whether another look is worth making.
     pub fn glance(&self) -> bool {
-        let session = self.0;
-        let has_one =
-            session.doorway.state.load(Relaxed) == OPEN && session.shared.door().has_datagram();
+        let session = self.session;
+        let has_one = session.doorway.is_open() && session.shared.door().has_datagram();
         if has_one {
             session.doorway.set_readable();
             self.wake_others();
@@ -106,14 +115,17 @@ impl Waiter<'_> {
     }
 
     fn wake_others(&self) {
-        if self.0.doorway.waiters.load(SeqCst) > 1 {
-            self.0.shared.wake_all();
+        if self.session.doorway.waiters.load(SeqCst) > 1 {
+            self.session.shared.wake_all();
         }
     }
 }
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
-        self.0.doorway.waiters.fetch_sub(1, SeqCst);
+        if self.has_dozed.get() && !self.session.doorway.has_sleeper.load(SeqCst) {
+            self.wake_others();
+        }
+        self.session.doorway.waiters.fetch_sub(1, SeqCst);
     }
 }

@@ -106,11 +106,12 @@ impl Session {
     pub fn open(
         welcome: Welcome,
         connection: Arc<Connection>,
-        [session, marks, door, knocks, arena, bell_event, bell_state, directory]: [OwnedFd; 8],
+        [session, marks, door, sender, knocks, arena, bell_event, bell_state, directory]: [OwnedFd;
+            9],
     ) -> io::Result<Arc<Self>> {
         let bell = Bellpull::open([bell_event, bell_state])?;
         let ends = WorkerSession::open(session.as_fd(), bell)?;
-        ends.session.open_door([door, knocks])?;
+        ends.session.open_door([door, sender, knocks])?;
         let directory = Directory::open(directory.as_fd())?;
         let arena = Arena::open(arena)?;
         let session = fork::watched(|| {

@@ -67,7 +67,7 @@ pub struct Newcomer {
     pub worker: WorkerId,
     pub marks: Range<u64>,
     /// Its session, the file of marks, and its door.
-    pub descriptors: [OwnedFd; 4],
+    pub descriptors: [OwnedFd; 5],
 }
 
 pub struct Workers {
@@ -134,7 +134,7 @@ impl Workers {
         node: &mut Node,
     ) -> Attached {
         let (mut shared, file) = NodeSession::create()?;
-        let [door, knocks] = shared.make_door(self.doors.ip)?;
+        let [door, sender, knocks] = shared.make_door(self.doors.ip)?;
         shared.set_lease(self.lease);
         shared.set_name_lease(self.name_lease);
         shared.set_long_pause(self.settings.expel_after);
@@ -147,7 +147,8 @@ impl Workers {
         if self.log_trouble.is_some() {
             self.notify(worker, &Notice::LogTrouble(self.log_trouble.clone()));
         }
-        let (cluster, descriptors) = (node.view().cluster, [file, marks_file, door, knocks]);
+        let (cluster, descriptors) =
+            (node.view().cluster, [file, marks_file, door, sender, knocks]);
         Ok(Some(Newcomer { cluster, worker, marks, descriptors }))
     }
 

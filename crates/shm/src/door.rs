@@ -58,7 +58,6 @@ pub struct Door {
     /// An epoll of just the socket. A socket wakes its sleeper as if the sender were about to sleep, which
     /// draws it to the sender's core and away from its cache. Polling this instead loses that hint.
     watch: Opened,
-    is_watched: bool,
     port: OnceLock<Option<u16>>,
 }
 
@@ -68,7 +67,6 @@ impl Door {
         epoll::add(&watch, &socket, epoll::EventData::new_u64(0), epoll::EventFlags::IN)?;
         Ok(Self {
             watch: Opened::new(watch)?,
-            is_watched: std::env::var_os("MOORINGS_TRIAL_BARE").is_none(),
             socket: Opened::new(socket)?,
             sender: Opened::new(sender)?,
             knocks: Opened::new(knocks)?,
@@ -139,7 +137,7 @@ impl Door {
 
     /// Says whether a datagram has come, or nothing if the door is broken. It may return early.
     pub(crate) fn sleep(&self, timeout: Duration) -> Option<bool> {
-        let mut asked = [if self.is_watched { &self.watch } else { &self.socket }, &self.knocks]
+        let mut asked = [&self.watch, &self.knocks]
             .map(|it| PollFd::from_borrowed_fd(it.unchecked_fd(), PollFlags::IN));
         let _ = poll(&mut asked, Timespec::try_from(timeout.min(LONGEST_SLEEP)).ok().as_ref());
         let [socket, knocks] = asked.map(|it| it.revents());

@@ -155,7 +155,7 @@ def test_a_host_whose_answer_does_not_come_is_late_while_it_lives_and_then_silen
         asked.worker.workers(timeout=3)
 
     owner.node.kill()
-    listed = json.loads(asked.ask("ls", "--json"))
+    listed = json.loads(asked.ask("ls", "--json", "--limit=1000"))
     assert (listed["late_hosts"], listed["unavailable"]) == (others[1:], [])
     assert {v["id"] for v in listed["values"]} | {*listed["undescribed"]} == {h.id for h in handles}
     for value in listed["values"]:

@@ -97,6 +97,8 @@ fn recover_brings_back_every_value_that_has_a_live_keeper() {
     let once_failed = [30, 129, 4001822, 4001216, 4001568, 4002037];
     let total = all_pass((0..30).chain(once_failed).map(|seed| (seed, options)).collect());
     assert!(total.recoveries > 5, "{total:?}");
+    let ambushed = |seed| (seed, Options { ambush: true, ..options });
+    all_pass([6401623, 6407017, 6407215, 6407311].map(ambushed).into());
 }
 
 #[test]

@@ -11,7 +11,7 @@ use std::{
 use moorings_control::{Command, Config, Control, Outcome, Output, Refusal, Route};
 use moorings_protocol::{
     ClusterId, GroupId, NodeId, Opening, Profile, Settings, Time, View,
-    table::{Entry, FromLog, Request, Table, ToLog},
+    table::{Entry, FromLog, Request, Table, ToLog, roster},
 };
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -62,6 +62,7 @@ struct Place {
     control: Option<Control>,
     /// Counts boots and crashes.
     life: u32,
+    first_commanded_in: Option<u32>,
     clock_ahead: Duration,
     poll_at: Time,
     /// When its host gets the last thing that it has been given.
@@ -207,7 +208,15 @@ impl Cluster {
         Some(dead.into_values().collect())
     }
 
+    /// Whether a process that once ran a command there has ended. It may have sealed others, and be in no table.
+    pub fn has_commander_died_at(&self, place: usize) -> bool {
+        let Place { life, first_commanded_in, .. } = &self.log.places[place];
+        first_commanded_in.is_some_and(|then| then < *life)
+    }
+
     pub fn command(&mut self, place: usize, command: Command) {
+        let it = &mut self.log.places[place];
+        it.first_commanded_in.get_or_insert(it.life);
         if let Place { control: Some(control), clock_ahead, .. } = &mut self.log.places[place] {
             control.command(self.now + *clock_ahead, 0, command);
             self.poll_control_at(place, self.now);
@@ -396,7 +405,11 @@ impl Cluster {
             FromLog::Upcoming(_) | FromLog::Read(_) | FromLog::Leader => return,
         };
         let differs = log.digests.get(&index).is_some_and(|it| *it != digest(entry));
-        if differs && **entry == (Entry::Recovered { is_whole: false }) {
+        // If only the dead had applied a recovery, the next may begin with the same entry.
+        let lossy = Entry::Recovered { is_whole: false };
+        let is_second = matches!(**entry, Entry::Roster(roster::Change::Begin { .. }))
+            && log.digests.get(&(index - 1)) == Some(&digest(&lossy));
+        if differs && (**entry == lossy || is_second) {
             log.forget_from(index);
         }
         let table = log.table.as_mut().expect("a snapshot comes first");

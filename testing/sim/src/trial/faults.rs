@@ -220,6 +220,15 @@ impl Trial {
         }
     }
 
+    /// A record or a recovery can bring back a node that has been struck.
+    pub(super) fn note_deaths_to_tell_again(&mut self, before: &moorings_protocol::View) {
+        let known = self.cluster.log.view.known().map(|(node, _)| node);
+        let back =
+            known.filter(|node| before.knows_node(*node) && before.profile_of(*node).is_none());
+        let dead = back.filter(|node| !self.cluster.is_alive(*node));
+        self.untold_deaths.extend(dead.map(|node| (self.cluster.now, node)));
+    }
+
     fn fail_the_leader(&mut self, until: Time) {
         let Some(leader) = self.cluster.leader() else { return };
         let is_killed = self.rng.bool() && self.cluster.can_spare(leader);

@@ -539,6 +539,9 @@ impl Trial {
     fn judge(&mut self) -> Verdict {
         let (mut receivers, mut unpackings) = (Vec::new(), Vec::new());
         while let Some(notice) = self.cluster.notices.pop_front() {
+            if let Notice::ViewAfter(before) | Notice::WentBack { from: before, .. } = &notice {
+                self.note_deaths_to_tell_again(before);
+            }
             match &notice {
                 Notice::Renewed(_) | Notice::Leased { .. } => {}
                 Notice::ViewAfter(before) => {
@@ -552,11 +555,6 @@ impl Trial {
                     self.report.owners_changed += moved.count() as u64;
                     let opened = view.groups.iter().filter(|(id, _)| !before.knows_group(**id));
                     self.report.aimed_groups += opened.filter_map(|(_, g)| g.aim).count() as u64;
-                    // A record can name a keeper that has been struck, so the operator must say so again.
-                    let back =
-                        view.absent.keys().filter(|node| before.profile_of(**node).is_none());
-                    let dead = back.filter(|node| !self.cluster.is_alive(**node));
-                    self.untold_deaths.extend(dead.map(|node| (self.cluster.now, *node)));
                     self.log(format_args!("{view:?}"));
                     self.check_steady_change(before)?;
                     self.lay_ambush();

@@ -21,6 +21,8 @@ pub(super) struct Operator {
     busy_until: Time,
     /// Each try is made on the next node.
     tries: usize,
+    /// The addresses that the last refusal named, and whose processes have ended.
+    also_dead: Vec<String>,
 }
 
 impl Trial {
@@ -30,6 +32,13 @@ impl Trial {
             self.log(format_args!("the operator is told {outcome:?}"));
             self.operator.busy_until = now;
             self.report.recoveries += u64::from(matches!(outcome, Ok(Outcome::Recovered { .. })));
+            let has_ended = |name: &&String| {
+                name.parse().is_ok_and(|place| self.cluster.has_commander_died_at(place))
+            };
+            self.operator.also_dead = match &outcome {
+                Err(Refusal::Silent(names)) => names.iter().filter(has_ended).cloned().collect(),
+                _ => Vec::new(),
+            };
             let is_wrong = outcome == Err(Refusal::NoSurvivor) && self.cluster.has_survivor();
             ensure!(!is_wrong, Saved, "recover gives up a cluster that has a survivor");
         }
@@ -50,7 +59,8 @@ impl Trial {
         if self.operator.busy_until <= now {
             self.operator.tries += 1;
             let place = self.operator.tries % self.cluster.arbiters().end;
-            if let Some(without) = self.cluster.dead_as_named_at(place) {
+            if let Some(mut without) = self.cluster.dead_as_named_at(place) {
+                without.extend(self.operator.also_dead.clone());
                 let command =
                     if is_needed { Command::Recover { without } } else { Command::Accept };
                 self.log(format_args!("the operator runs {command:?} on {place}"));

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use moorings_protocol::{CallId, Event, Handle, Outcome, Settings, Time, ValueId, WorkerId};
-use moorings_sim::cluster::{Cluster, Notice, Tag};
+use moorings_sim::cluster::{Cluster, Notice, Tag, Voters};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -87,8 +87,22 @@ impl Ring {
     }
 }
 
+fn started_together(hosts: usize) -> Cluster {
+    let mut cluster = Cluster::new(0, hosts, Settings::default(), Voters::Arbiters(1));
+    (0..hosts).for_each(|machine| cluster.boot_at(machine, Time::ZERO));
+    while !(0..hosts).all(|machine| cluster.is_serving(machine)) {
+        let until = cluster.now + SECOND / 2;
+        assert!(until < SECOND * 25, "only {} have joined", cluster.log.view.members.len());
+        while cluster.step(until) {
+            cluster.notices.clear();
+        }
+    }
+    println!("{hosts} hosts have started after {:.1?}", cluster.now);
+    cluster
+}
+
 fn a_tenth_fail(hosts: usize) {
-    let mut cluster = Cluster::started(0, hosts, Settings::default());
+    let mut cluster = started_together(hosts);
     let mut workers = Vec::from_iter((0..hosts).map(|it| (it, cluster.add_worker(it))));
     fastrand::Rng::with_seed(0).shuffle(&mut workers);
     let doomed = workers.split_off(hosts - hosts / 10);

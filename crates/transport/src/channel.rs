@@ -288,6 +288,10 @@ impl Channel {
         Ok(true)
     }
 
+    pub fn has_room_to_queue(&self) -> bool {
+        self.queued.len() < RUN_BYTES
+    }
+
     pub fn has_next_frame(&self) -> bool {
         self.early.len() >= FRAME_BYTES
     }

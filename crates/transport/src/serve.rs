@@ -13,7 +13,7 @@ use tokio::{sync::watch, time::timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Shared,
+    Published, Shared,
     ahead::Guess,
     channel::{Channel, Cover, MOST_PIECE_BYTES},
     line::{self, Turn},
@@ -25,6 +25,8 @@ use crate::{
     spilled, stripe_at,
     wire::{CHUNK_BYTES, Next, Piece, Reply, Request, Route},
 };
+
+const TINY_BYTES: u64 = 4 << 10;
 
 const STILL_WAITING_EVERY: Duration = Duration::from_millis(50);
 
@@ -49,6 +51,27 @@ pub async fn send_ahead(
 ) -> io::Result<()> {
     let len = here.borrow().whole_len();
     send_reply(shared, channel, &Reply::Ahead(value, len), here, 0..len as usize, None).await
+}
+
+/// Queues the whole answer to a bundle's request for a tiny value, and says whether it was that. Being
+/// ready to wait would cost several times as much as sending it.
+pub fn answer_at_once(shared: &Shared, channel: &mut Channel, request: &Request) -> bool {
+    if !(matches!(request.route, Route::Direct) && request.offset == 0 && request.len <= TINY_BYTES)
+    {
+        return false;
+    }
+    let Some(Published::Whole(blob)) = lock(&shared.published).get(&request.value).cloned() else {
+        return false;
+    };
+    if blob.len() != request.len {
+        return false;
+    }
+    let piece = describe(shared, &blob.prefix(blob.len()), 0, blob.as_slice());
+    channel.queue(&Reply::Sending);
+    channel.queue(&Next::Piece(Piece { cover: Cover::Encrypted, ..piece }));
+    channel.queue_piece(blob.as_slice());
+    shared.sent_bytes.fetch_add(blob.len(), Ordering::Relaxed);
+    true
 }
 
 pub async fn answer(

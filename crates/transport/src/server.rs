@@ -74,6 +74,14 @@ impl Server {
                 Some(request) => Work::Asked(request),
                 None => self.next_work().await?,
             };
+            if let Work::Asked(request) = &work
+                && self.channel.has_next_frame()
+                && self.channel.has_room_to_queue()
+                && serve::answer_at_once(&self.shared, &mut self.channel, request)
+            {
+                // It goes with the answer to a later request, which checks that the membership lasts.
+                continue;
+            }
             let job = self.shared.crew(self.lane).take_on(work.len(), seat);
             if job.seat != seat {
                 return Ok((work, job));
@@ -84,6 +92,9 @@ impl Server {
 
     async fn next_work(&mut self) -> io::Result<Work> {
         self.channel.reads_ahead = true;
+        if self.channel.has_next_frame() {
+            return self.channel.receive().await.map(Work::Asked);
+        }
         let next_guess = || lock(&self.pool.ahead).next_guess();
         tokio::select! {
             biased;

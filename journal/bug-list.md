@@ -491,3 +491,5 @@ A page ends where its bug stood before [the log and the client's rules](README.m
 | [1810](bugs/1810-a-cut-beside-a-paused-peer.md) | A cut of under 27 s can expel a host whose only peer was paused | fixed |
 | [1900](bugs/1900-puts-with-no-leader.md) | With no leader, a put can't go round three dead backups | fixed |
 | [2000](rare-failures.md#bug-2000-a-drain-that-nobody-could-undo) | A drain that an expulsion cut short lasted for good, and could stop ticket calls | fixed |
+| [2300](bugs/2300-a-wrong-mtu-stopped-a-link.md#2300) | A wrong MTU stopped a link that carried short puts | fixed |
+| [2301](bugs/2300-a-wrong-mtu-stopped-a-link.md#2301) | A fetch that joined a bundled repair could wait 1.5 s | fixed |

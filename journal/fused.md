@@ -31,8 +31,8 @@ It now goes through the ring like a blocking put, and the node keeps it in the l
 
 A fetch of bytes that were already on its host cost a round trip to the node, only to learn where they were.
 
-**This is not in the code.** "Deliver a handle with a pin, if its bytes are on that host" has it, and "Take the shelf out until it has been read and timed under load" follows.
-It lends memory by a new route that no simulator sees, so it first needs a second reading, and a figure for the full load.
+It was taken out once, for want of a second reading, since it lends memory by a route that no simulator sees. A model that had not written it then read it for early frees, leaks,
+expulsion and a node's death, and found no fault. It is back, and [saves about 50 µs](cold-hops.md). A message that comes straight from another worker has no pin.
 
 | option | verdict |
 | --- | --- |

@@ -1,5 +1,7 @@
 # Stripes from 4 MiB, and a thread for each
 
+*Values of over 64 MiB now have [eight stripes](page-tables.md), and arrays [one sum](one-sum.md).*
+
 ## The problem
 
 An exchange of 16 MB took three to four times one socket's transfer. It went in one stream, which moves 256 KiB in about 80 µs (28 for the tag and 48 in `writev`), or 3.3 GB/s.

@@ -16,7 +16,7 @@ We traced every system call by core (`perf record -C`), and read the median exch
 | 150 | reading them |
 
 **A wake-up costs 25 µs, and what follows it 50 to 100.** A turn that takes 12 µs in a polling node takes 80 to 110 in one that has slept, and the same Python takes 25 or 100. A profile of such turns is flat, and even one-line functions show in it.
-So the cost is in coming back to a core that has halted. The prototype pays little of it, since it has little code.
+So the cost is in coming back to a core that has halted. With a profiler's timer waking every core each 50 µs, a fused 4 KB took 163 µs and not 550. The prototype pays little of it, since it has little code.
 
 ## What each change gave
 
@@ -39,6 +39,24 @@ A switch that did nothing on the AMD machine gave 1180, 1570 and 1655 for the fu
 **The vigil** is `--poll` for the length of one transfer of 256 KiB to 4 MiB, and at most 2 ms. It nearly doubles the nodes' CPU for such an exchange, so it is kept only while the machine's running threads would fill at most half of the node's cores.
 A worker's spin backs off once it has been wasted. For a loop that is too late: one yield to a simulation costs its core for 3 ms, and every message of the host waits. So the loop counts first.
 On a host whose cores all have a rank it never spins, and gains nothing. Nor did it spin in any of the Intel figures. What it costs at full load was not timed alone.
+
+## All together
+
+`ratios.py` on the Intel cores, with [one sum](one-sum.md) and [the changes for long values](page-tables.md) too. Three runs in turn, in ms. Each ratio is of the medians.
+
+| | 4 KB | 1 MB | 16 MB | 128 MB |
+| --- | --- | --- | --- | --- |
+| one socket | 0.018, 0.017, 0.023 | 0.27, 0.30, 0.31 | 4.7, 4.7, 4.8 | 47, 49, 41 |
+| MPI over TCP | 0.011, 0.012, 0.011 | 0.28, 0.29, 0.25 | 3.9, 4.7, 3.8 | 43, 41, 45 |
+| plain, before | 0.81, 1.09, 1.00 | 2.19, 2.12, 1.94 | 7.9, 7.3, 7.9 | 55, 50, 54 |
+| plain, after | 0.97, 1.06, 0.95 | 1.84, 1.90, 1.85 | 7.3, 7.3, 7.2 | 50, 48, 45 |
+| over the socket (target) | 54 (17) | 6.2 (3.5) | 1.5 (1.1) | 1.02 (0.9) |
+| fused, before | 0.64, 0.70, 0.57 | 1.43, 1.43, 1.45 | 6.0, 6.0, 5.4 | 42, 44, 34 |
+| fused, after | 0.71, 0.62, 0.68 | 1.35, 1.33, 1.32 | 6.1, 5.6, 5.3 | 38, 36, 36 |
+| over the socket (target) | 38 (9) | 4.4 (2.2) | 1.2 (0.6) | 0.78 (0.55) |
+
+**Every ratio is missed there,** where a socket is two to four times as quick at small sizes as on the AMD machine. The fused exchange beats MPI at 128 MB, and not at 16.
+In one run each, plain took 0.34, 0.38, 0.50 and 0.45 of Ray's time at 1 MB, 16 MB, 128 MB and 2 GB.
 
 ## Each interface
 

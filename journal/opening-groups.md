@@ -45,7 +45,7 @@ Our own first test with real nodes failed ten times in ten. It killed four of se
 
 ## Limits
 
-- While no member has heard of a group, a ticket that names it raises `Unavailable`, and `moorings cancel` misses it. If all who had heard are dead, that is for good, where a recorded group would give `ValueLost`.
+- While no member has heard of a group, a load of a ticket that names it [waits](reading-groups-and-sums.md) and then raises `Unavailable`, and `moorings cancel` misses it. If all who had heard are dead, that is for good, where a recorded group would give `ValueLost`.
 - The view forgets whether a host died or was only expelled. So a record names it as absent, which is the safe guess, and a repair then replaces it.
 - A membership has 32 ids, and the first 129,000 joins get some.
 - No group is repaired without a leader, as before.

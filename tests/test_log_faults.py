@@ -96,6 +96,31 @@ def test_a_value_that_was_saved_without_the_log_outlives_its_owner(start, connec
     eventually(lambda: all(node.running for node in keepers(loaded, cluster)), 60)
 
 
+def test_a_load_waits_for_the_record_of_a_group_whose_opener_has_gone(start, connect, tmp_path):
+    with three_arbiters(tmp_path) as arbiters, contextlib.ExitStack() as pause:
+        cluster = start(9, join=",".join(it.listen for it in arbiters))
+        workers = {node.id: connect(node) for node in cluster.nodes}
+        owner, data = cluster.nodes[0], noise(MB)
+        opener, writer = owner.id, workers[owner.id]
+        saved, leading = writer.put(data), eventually(lambda: writer.stats()["leader"])
+        # A leader that was only paused would find the request for the record when it woke.
+        with paused(*(it.pid for it in arbiters if it.id != leading)):
+            eventually(lambda: writer.stats()["leader"] is None)
+            for _ in range(3):
+                keepers(saved, cluster)[1].kill()
+                saved = writer.put(data, timeout=20)
+            kept_by, ticket = keepers(saved, cluster), writer.dumps(saved)
+            pause.enter_context(paused(kept_by[1].pid))
+            owner.kill()
+        loader = next(workers[it.id] for it in cluster.nodes if it.running and it not in kept_by)
+        owner.restart(repaired=False)
+        eventually(lambda: opener not in loader.stats()["hosts"], 30)
+        with takes(0.9, 30), pytest.raises((moorings.Timeout, moorings.Unavailable)):
+            loader.loads(ticket, timeout=1)
+        pause.close()
+        assert bytes(loader.loads(ticket, timeout=60).fetch(timeout=20)) == bytes(data)
+
+
 def test_the_arbiter_may_be_away_for_a_minute_and_come_back(start, connect):
     cluster = start(3)
     a, b = connect(cluster.nodes[0], "a"), connect(cluster.nodes[2], "b")

@@ -91,3 +91,20 @@ fn a_successor_says_so_if_there_are_too_few_hosts() {
     assert_eq!(verdict(&mut hosts, new, seconds(2)), Some(Err(Unrepaired::NoHost(1))));
     assert_eq!(copies(&hosts, v), 2);
 }
+
+/// Bug 2901.
+#[test]
+#[should_panic = "ready with one copy"]
+fn the_paused_last_keeper_of_an_unrecorded_group_is_awaited() {
+    let mut hosts = Hosts::new(7);
+    let view = hosts.all[0].node_mut().view().clone();
+    hosts.paused.extend(view.open_groups_of(node(0)).map(|(_, it)| index(it.keepers[1])));
+    hosts.log.is_down = true;
+    hosts.run(seconds(1));
+    let v = hosts.put(0);
+    let backup = hosts.all[0].node_mut().view().group_of(v.value).unwrap().keepers[1];
+    hosts.paused = [index(backup)].into();
+    let new = restart(&mut hosts, 0, 0);
+    hosts.elect(STEP);
+    assert_ne!(verdict(&mut hosts, new, seconds(10)), Some(Ok(())), "ready with one copy");
+}

@@ -80,3 +80,25 @@ fn a_host_that_is_cut_off_from_everyone_opens_no_group() {
     hosts.run(seconds(10));
     assert_eq!(hosts.all[0].node_mut().view(), &before);
 }
+
+/// Bug 2902.
+#[test]
+#[should_panic = "saved on a drained host"]
+fn an_owner_that_missed_a_drain_saves_nothing_on_the_drained_host() {
+    let mut hosts = Hosts::new(5);
+    let groups = || hosts.view().open_groups_of(node(0));
+    let drained = (1..5).find(|it| groups().all(|(_, g)| g.keepers[1] != node(*it))).unwrap();
+    hosts.cut_off(0);
+    hosts.all[drained].host.order(Change::Drain(node(drained)));
+    hosts.run(seconds(6));
+    assert!(hosts.view().groups.values().all(|it| !it.keepers.contains(&node(drained))));
+
+    hosts.all[0].node_mut().put(worker(0), CallId(0), 1000).unwrap();
+    hosts.run(seconds(1));
+    hosts.stalled.retain(|&(from, to)| from != drained && to != drained);
+    hosts.run(seconds(1));
+    hosts.cut_from_log.clear();
+    hosts.run_watching(seconds(2), |hosts| {
+        assert!(!matches!(hosts.take_result(0), Some(Ok(_))), "saved on a drained host");
+    });
+}

@@ -38,3 +38,8 @@ Binding shows a cost of loopback: in traces the kernel often wakes a stripe's re
 
 On the Intel cores 128 MB now arrive in about 21 ms, as in the prototype, and the consumer's sum takes 16. With no integrity at all the prototype took 19.5.
 The target for 16 MB, 0.6 of one socket's 4.7 ms, would leave 1.2 ms beside that sum. The prototype's best took 5.1 ms in all there, and we take 5.3 to 6.1.
+
+## Under a filter of system calls
+
+[A second reading](reading-groups-and-sums.md) showed that a seccomp filter can kill the worker that asks for a key. A process can't read its filter, so under any it now asks for none, and uses `mprotect`.
+That gives up the gain in most containers, but a program that ran before still runs.

@@ -156,6 +156,10 @@ def forget_advice_after_linux_4():
         (answer, 0, 0, allow),
         (answer, 0, 0, invalid),
     ]
+    filter_system_calls(program)
+
+
+def filter_system_calls(program):
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *it) for it in program))
     header = struct.pack("HP", len(program), ctypes.addressof(code))
     prctl, no_new_privileges, set_seccomp = ctypes.CDLL(None).prctl, 38, 22
@@ -174,3 +178,16 @@ def test_the_reserve_is_brought_in_before_linux_5_14():
     if platform.machine() not in ("x86_64", "aarch64"):
         leave_out("needs the number of madvise on this machine")
     run_child(use_a_reserve_on_linux_4)
+
+
+def put_where_asking_for_a_protection_key_kills():
+    load, equals, answer, allow, kill, pkey_alloc = 0x20, 0x15, 6, 0x7FFF_0000, 0x8000_0000, 330
+    checks = [(load, 0, 0, 0), (equals, 0, 1, pkey_alloc)]
+    filter_system_calls([*checks, (answer, 0, 0, kill), (answer, 0, 0, allow)])
+    with moorings.LocalCluster(2) as cluster:
+        value = bytes(range(256)) * 40_000
+        assert moorings.connect(cluster.nodes[0].address).put(value).fetch() == value
+
+
+def test_a_worker_runs_under_a_filter_that_kills_for_a_protection_key():
+    run_child(put_where_asking_for_a_protection_key_kills)

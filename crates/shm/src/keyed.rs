@@ -61,6 +61,11 @@ fn key() -> Option<u32> {
     // No lock, which a fork could leave taken.
     static KEY: AtomicU32 = AtomicU32::new(0);
     if KEY.load(Relaxed) == 0 {
+        // A filter of system calls may kill whoever asks, as systemd's usual one does.
+        // SAFETY: it only reads a setting.
+        if unsafe { libc::prctl(libc::PR_GET_SECCOMP) } > 0 {
+            return None;
+        }
         // SAFETY: no memory has the new key.
         let new = unsafe { libc::syscall(libc::SYS_pkey_alloc, 0usize, PKEY_DISABLE_ACCESS) };
         if KEY.compare_exchange(0, u32::try_from(new).ok()?, Relaxed, Relaxed).is_err() {

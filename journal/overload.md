@@ -14,7 +14,7 @@ and every limit of one or two seconds runs out meanwhile. Counting the dials by 
 | --- | --- | --- |
 | A node that found a peer slow warned every member. | A paused host is slow, and then so is everyone. Among 192 hosts, 43 verdicts made about 8,000 of 20,000 dials. | It warns nobody. It compares the suspect with a peer that it is connected to, and saves up two trials, not eight. |
 | 16 members tried each suspect, and 8 more for each doubter. | In an overload all are suspects, and those that try one come to doubt it. So the sample grew to all, for all. | Its neighbours try it. A node turns to two strangers a second, and to none while it and many others are in doubt of their peers. |
-| A link that was quiet for 2 s was dialled again. | The peer was only busy, and now had a handshake too. | If the peer's kernel has acknowledged every byte, such redials get one in 4 s between them. |
+| A link that was quiet for 2 s was dialled again. | The peer was only busy, and now had a handshake too. | Unless TCP is sending a packet again, such redials get one in 4 s between them. |
 | Each change of opinion sent a renewal at once. A follower that missed the leader asked eight times a second, and dialled a member each second. | The leader has one share of the cores, and everyone's work. | Opinions wait for the next renewal. Searches slow down with the size of the cluster. |
 | Each look at the peers, each of the window's turns, and the chores went through all members or groups. | Chores ran 50 times a second while any link waited. | They go through the links, and a link that only waits is looked at four times a second. |
 
@@ -33,6 +33,22 @@ A tenth of 256 pause for 5 s and die. The figures are for the 10 s from the paus
 
 With no fault, 10 s take about 18 s of CPU. An earlier run with every rule had a worst wait of 1.7 s, so only the counts tell the smaller changes apart.
 The rules for suspects and the cheaper turns were not timed apart.
+
+## On 512 hosts
+
+With these rules and [cheaper views](opening-groups.md), on 32 quiet cores. *Before* is the one run of [many hosts](many-hosts.md), on another such machine, so the two did not run in turn.
+
+| | before | now, in three runs | target |
+| --- | --- | --- | --- |
+| a tenth pause and die: the others' worst wait, s | 24 | 0.66, 0.22, 0.33 | 1 |
+| their CPU in the next 40 s, over that with no fault | 4.3 | 1.08, 1.14, 1.08 | 3 |
+| stalled links | 9,778 | none | |
+| `connect`, ms | 13.8 | 3.7, 3.4, 3.2 | 5 |
+| `publish` | 4.6 | 4.0, 3.9, 3.7 | 5 |
+| `lookup` | 5.3 | 4.4, 4.2, 3.9 | 5 |
+
+In the `overload` row the same failure meets nodes that have four cores between them. Values then waited for up to 41 s, and there were 103 views in place of 13. Nobody live was expelled, and the cluster was at rest 3 s after it had its cores back.
+192 nodes on one core took 5 s. A mesh of 60 that had a third of a core for 36 s took about as long.
 
 ## Slack
 
@@ -56,6 +72,8 @@ It costs others up to 250 ms in hearing of an entry.
 | all at once | 2.1, 30 | 2.0, 26 | 2.6, 14 |
 | in a round | 2.3, 33 | 2.9, 7 | 3.1, 7 |
 
+So at that size it helps only the worst calls, and the medians are no better. At 512 it was not timed by itself.
+
 ## Damaged copies
 
 A joiner beyond a mesh asks nobody before its ready line, unless the view shows that somebody has left. No view shows a damaged copy. So renewals now carry one bit for that, and a joiner that has seen it asks everyone.
@@ -63,7 +81,11 @@ Asking only those that set it would be cheaper, but a group can change hands bet
 
 ## The check
 
-`moorings check` had addresses for 253 hosts, three racks, and started its nodes one by one. With 256 hosts in ten racks, and one rack killed for 40 s, every promise held.
+`moorings check` had addresses for 253 hosts, three racks, and started its nodes one by one. With 256 hosts in ten racks, and one rack killed for 40 s, every promise held: once with an arbiter, and once with five voters, of which the leader was in that rack.
+
+But with the voters, 27,000 links stalled after the load, when all its thousand processes ended at once. Each worker's going was told on about 150 links. The rule for busy peers then asked whether the socket's queue was empty,
+and a starved loop asks just after it has written its own acknowledgements, which the peer's kernel has 40 ms to answer. It now asks whether TCP has timed out. RERUN
+Among 70 hosts, with packets really dropped, a detour still took 1.3 s, and a message came 0.1 s after a cut of 7 s had healed.
 
 ## What is left
 

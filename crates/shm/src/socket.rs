@@ -103,9 +103,14 @@ pub fn peer(socket: impl AsFd) -> io::Result<Peer> {
     }
 }
 
-/// Whether the kernel at the other end of a TCP connection has acknowledged all that was written to it.
-pub fn has_delivered_all(stream: &std::net::TcpStream) -> bool {
-    let (descriptor, mut bytes): (_, libc::c_int) = (std::os::fd::AsRawFd::as_raw_fd(stream), 0);
-    // SAFETY: the descriptor is open, and this request writes one integer.
-    unsafe { libc::ioctl(descriptor, libc::TIOCOUTQ, &raw mut bytes) == 0 && bytes == 0 }
+/// Whether a TCP connection has a packet that the kernel at the other end has not acknowledged in time.
+pub fn is_retransmitting(stream: &std::net::TcpStream) -> bool {
+    // The start of `tcp_info`.
+    let (mut info, mut len) = ([0_u8; 4], 4);
+    let (descriptor, into) = (std::os::fd::AsRawFd::as_raw_fd(stream), info.as_mut_ptr().cast());
+    // SAFETY: the descriptor is open, and the kernel writes at most `len` bytes.
+    let failed =
+        unsafe { libc::getsockopt(descriptor, libc::SOL_TCP, libc::TCP_INFO, into, &raw mut len) };
+    let [_state, _congestion, retransmits, unanswered_probes] = info;
+    failed != 0 || retransmits > 0 || unanswered_probes > 0
 }

@@ -76,6 +76,8 @@ class Cluster:
             with contextlib.ExitStack() as self.cleanup:
                 self.start()
                 yield
+                for node in self.nodes.values():  # or the last would try to repair all the others
+                    node.kill()
 
     def ip(self, host: int) -> str:
         block, place = (

@@ -312,12 +312,12 @@ impl Links {
                 due = due.max(now + BETWEEN_LOOKS);
             }
             self.mend_at = Some(self.mend_at.map_or(due, |at| at.min(due)));
-            // Its kernel has all the bytes, so the peer is probably busy or paused, and no new connection or path
+            // Its kernel answers, so the peer is probably busy or paused, and no new connection or path
             // would help. But something in between may have taken them, so those are only put off.
             let connection = route.current.and_then(|id| self.connections.get(&id));
             let is_busy = !is_mesh
                 && quiet_for > DOUBT_AFTER
-                && connection.is_some_and(|it| socket::has_delivered_all(it.stream.socket()));
+                && connection.is_some_and(|it| !socket::is_retransmitting(it.stream.socket()));
             if quiet_for > if is_busy { route.stall_limit() } else { DOUBT_AFTER } {
                 self.transport.doubt_path(peer);
             }

@@ -83,8 +83,8 @@ Asking only those that set it would be cheaper, but a group can change hands bet
 
 `moorings check` had addresses for 253 hosts, three racks, and started its nodes one by one. With 256 hosts in ten racks, and one rack killed for 40 s, every promise held: once with an arbiter, and once with five voters, of which the leader was in that rack.
 
-But with the voters, 27,000 links stalled after the load, when all its thousand processes ended at once. Each worker's going was told on about 150 links. The rule for busy peers then asked whether the socket's queue was empty,
-and a starved loop asks just after it has written its own acknowledgements, which the peer's kernel has 40 ms to answer. It now asks whether TCP has timed out. RERUN
+With the voters, 27,000 links stalled after the load had ended. The first guess was the workers' goings, and a weakness in the rule for busy peers. That asked whether the socket's queue was empty,
+which it may not be for 40 ms after any write. It now asks whether TCP has timed out, but the storm stayed. Counting dials showed 70,000 in three seconds: the check itself had come to run `status` on every host at its end. Now eight do.
 Among 70 hosts, with packets really dropped, a detour still took 1.3 s, and a message came 0.1 s after a cut of 7 s had healed.
 
 ## What is left
@@ -92,4 +92,4 @@ Among 70 hosts, with packets really dropped, a detour still took 1.3 s, and a me
 - In a mesh nothing of this applies. A proxy that takes bytes and passes none looks like a busy peer, and [going by that once broke the 3 s of a detour](bugs/155-sixty-nodes-on-four-cores-congest.md). Beyond a mesh, a detour round such a proxy now begins 1.25 s later.
 - Beyond a mesh a search tries two thirds, and vain ones come every 6 s. So a third that few members could be is found slowly.
 - Beyond a mesh, each host finds a slow one for itself, and a broadcast is not warned of it.
-- `status`, a rejoin and a shut-off host's notice still go from one to all, and no link is closed for being idle.
+- `status`, a rejoin and a shut-off host's notice still go from one to all, so `stats()` on every host at once takes a handshake for each pair. No link is closed for being idle.

@@ -18,6 +18,7 @@ SAMPLE_EVERY_S = 1.0
 RESPAWN_AFTER_S = 2.0
 HUNG_AFTER_S = 20
 DRAIN_WITHIN_S = 60
+STATUS_ASKERS = 8
 
 Keepers = dict[str, list[str]]  # values' ids, by their owner and backups
 
@@ -60,7 +61,8 @@ class Host:
             os.kill(pid, signal.SIGABRT)  # it prints where it was
         for pid in watchers:
             os.kill(pid, signal.SIGKILL)
-        if status := self.ask("status"):
+        # Its node asks every other, so among many hosts only a few do.
+        if self.index < STATUS_ASKERS and (status := self.ask("status")):
             self.log("direct", status["direct_messages"])
         self.log("done")
 

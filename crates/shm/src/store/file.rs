@@ -37,9 +37,13 @@ pub(super) struct Allowance {
 }
 
 impl Allowance {
+    pub fn has_some_left(&self) -> bool {
+        self.spent_until <= boottime() + LONGEST_SAVING
+    }
+
     fn spend_on(&mut self, work: impl FnOnce()) {
         let (now, before) = (boottime(), cpu_time());
-        if self.spent_until <= now + LONGEST_SAVING {
+        if self.has_some_left() {
             work();
             self.spent_until = self.spent_until.max(now) + (cpu_time() - before) * SHARES_OF_A_CORE;
         }
@@ -131,8 +135,12 @@ impl MappedFile {
 
     /// Brings in one huge page's worth that nobody waits for yet.
     pub fn warm(&self, pages: &Range<u64>, allowance: &mut Allowance) {
-        allowance.spend_on(|| _ = self.mapping.make_huge_page(pages.start as usize));
+        self.make_huge(pages, allowance);
         let _ = self.mapping.populate_small(pages.start as usize..pages.end as usize);
+    }
+
+    pub fn make_huge(&self, pages: &Range<u64>, allowance: &mut Allowance) {
+        allowance.spend_on(|| _ = self.mapping.make_huge_page(pages.start as usize));
     }
 
     /// Takes the page faults of a coming write in one go. Only a hint.

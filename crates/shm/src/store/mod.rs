@@ -10,6 +10,7 @@ mod ceilings;
 mod file;
 #[cfg(test)]
 mod fragmentation;
+mod promotion;
 mod space_map;
 mod stretches;
 
@@ -207,7 +208,11 @@ impl Shared {
 
     /// A draft's room that was never written must not pass for warm.
     fn release_draft(&self, offset: u64, len: u64) {
-        let pages = self.lock().space_map.own_pages(offset, len);
+        // No promotion begins in pages that are in use.
+        let pages = {
+            let space_map = &self.lock().space_map;
+            space_map.own_pages(offset, len).filter(|pages| !space_map.promotion.may_fill(pages))
+        };
         let Some(pages) = pages.filter(|pages| !self.file.has_memory_in(pages)) else {
             return self.release(offset, len);
         };
@@ -251,7 +256,7 @@ impl Shared {
     fn reclaim(&self, is_memory_short: &dyn Fn() -> bool) {
         let mut state = self.lock();
         let (mut next_sweep, mut allowance) = (Instant::now(), Allowance::default());
-        let mut next_look = next_sweep;
+        let (mut next_look, mut for_promotion) = (next_sweep, Allowance::default());
         while !state.stopped {
             let now = Instant::now();
             if next_sweep <= now {
@@ -285,6 +290,13 @@ impl Shared {
                 }
                 announce_room(state);
                 state = self.lock();
+            } else if for_promotion.has_some_left()
+                && let Some(pages) = state.space_map.begin_promotion()
+            {
+                drop(state);
+                self.file.make_huge(&pages, &mut for_promotion);
+                state = self.lock();
+                state.space_map.promotion.finish();
             } else if state.space_map.needs_sweeping() {
                 let until = if is_worth_a_look { next_sweep.min(next_look) } else { next_sweep };
                 state = self.wake_reclaimer.wait_timeout(state, until - now).expect(POISONED).0;

@@ -3,7 +3,9 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use super::{Budget, Room, Usage, ages::Ages, ceilings::Ceilings, stretches::Stretches};
+use super::{
+    Budget, Room, Usage, ages::Ages, ceilings::Ceilings, promotion::Promotion, stretches::Stretches,
+};
 
 /// Values of at most half a page share pages, cut into slots of 64, 128 ... 2048 bytes.
 const SLOT_SIZES: usize = 6;
@@ -36,6 +38,7 @@ pub(super) struct SpaceMap {
     set_aside: u64,
     /// A small value has left the pool without a whole huge page.
     wants_warming: bool,
+    pub promotion: Promotion,
     /// For each slot size, the pages that have room, each with a bit for every vacant slot.
     vacancies: [BTreeMap<u64, u64>; SLOT_SIZES],
 }
@@ -57,6 +60,7 @@ impl SpaceMap {
             stuck: Stretches::default(),
             set_aside: 0,
             wants_warming: false,
+            promotion: Promotion::default(),
             vacancies: Default::default(),
         }
     }
@@ -123,16 +127,20 @@ impl SpaceMap {
         let cold = (room == Room::Cold).then(|| self.cold_place(bytes)).flatten();
         let start = cold.or_else(|| self.place(bytes))?;
         let pages = start..start + bytes;
-        if room == Room::Warm && self.warm.overlap(&pages) < bytes / 2 {
+        let warm_bytes = self.warm.overlap(&pages);
+        if room == Room::Warm && warm_bytes < bytes / 2 {
             return None;
         }
         // Freeing can outrun punching, and then only waiting keeps the bound on resident memory.
-        let resident = self.budget.used() + self.usage().warm + bytes - self.warm.overlap(&pages);
+        let resident = self.budget.used() + self.usage().warm + bytes - warm_bytes;
         if resident > self.budget.overdraft_limit() + self.budget.capacity() {
             return None;
         }
         self.remove_from_free(&pages);
         self.budget.take(bytes, room);
+        if warm_bytes == bytes {
+            self.promotion.note_reuse(&pages);
+        }
         self.wants_warming |= (self.page_bytes + 1..=HUGE_PAGE_BYTES).contains(&bytes)
             && self.budget.capacity() >= LEAST_CAPACITY_TO_WARM
             && self.warm.shortest_of_at_least(HUGE_PAGE_BYTES).is_none();
@@ -183,6 +191,7 @@ impl SpaceMap {
 
     /// The second half. They may have been written to in between, so they count as warm.
     pub fn reopen(&mut self, pages: Range<u64>) {
+        self.promotion.note_freed(&pages);
         self.free.insert(pages.clone());
         self.add_to_pool(pages, 0);
     }
@@ -254,6 +263,7 @@ impl SpaceMap {
     }
 
     pub fn finish_punch(&mut self, pages: Range<u64>) {
+        self.promotion.note_punched(&pages);
         self.set_aside -= pages.end - pages.start;
         self.free.insert(pages);
     }
@@ -283,8 +293,15 @@ impl SpaceMap {
 
     pub fn finish_warming(&mut self, pages: Range<u64>) {
         self.finish_punch(pages.clone());
+        self.promotion.note_huge(&pages);
         self.add_to_pool(pages, 0);
         self.wants_warming = false;
+    }
+
+    /// See [`Promotion::begin`].
+    pub fn begin_promotion(&mut self) -> Option<Range<u64>> {
+        let can_afford = self.budget.capacity() >= LEAST_CAPACITY_TO_WARM && !self.is_memory_short;
+        can_afford.then(|| self.promotion.begin(&self.warm))?
     }
 
     fn set_aside(&mut self, pages: Range<u64>) -> Range<u64> {

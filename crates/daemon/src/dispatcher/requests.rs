@@ -51,6 +51,7 @@ impl Dispatcher {
         self.host.node_mut().into_iter().for_each(|node| node.set_puts_together(true));
         Share::spend(|| self.serve_next() && self.calls.count() < most_open);
         self.host.node_mut().into_iter().for_each(|node| node.set_puts_together(false));
+        self.workers.waker.is_loop_behind = !self.ready.is_empty();
     }
 
     fn serve_next(&mut self) -> bool {

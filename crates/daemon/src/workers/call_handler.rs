@@ -444,7 +444,8 @@ impl CallHandler<'_> {
         if let Some(Waiting::Room { then: UseOfRoom::Fill(Call::PutBytes { bytes, .. }), .. }) =
             self.calls.waiting(key)
         {
-            room.as_mut_slice().copy_from_slice(bytes);
+            // Any second try is made from the store.
+            room.as_mut_slice().copy_from_slice(&std::mem::replace(bytes, Vec::new().into()));
             self.save(key, Arc::new(room.freeze()), since + ROOM_WAIT);
         } else if let Some(pin) = self.workers.pin(key.0, Arc::new(room.lend()), purpose) {
             self.answer(key, Ok(Outcome::Pinned(pin)));

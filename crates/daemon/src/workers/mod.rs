@@ -77,7 +77,7 @@ pub struct Workers {
     pub doors: Doors,
     settings: Settings,
     poller: Poller,
-    waker: Waker,
+    pub waker: Waker,
     mailbox_body_bytes: u64,
     sessions: FxHashMap<WorkerId, Session>,
     shelves: Shelves,

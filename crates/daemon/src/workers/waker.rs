@@ -31,6 +31,8 @@ pub struct Waker {
     threads: Vec<Thread>,
     /// When the loop will have made up for the wake-ups that it has made itself.
     rested_at: Instant,
+    /// Workers are waiting for it, so it has time for none.
+    pub is_loop_behind: bool,
 }
 
 struct Thread {
@@ -63,6 +65,7 @@ impl Waker {
             sleepers: Vec::new(),
             threads: vec![Thread::start()?],
             rested_at: Instant::now(),
+            is_loop_behind: false,
         })
     }
 
@@ -71,7 +74,8 @@ impl Waker {
     }
 
     pub fn wake_all(&mut self) {
-        if self.sleepers.len() < LEAST_HANDED_OVER || self.takes_time_for_them() {
+        let is_few = self.sleepers.len() < LEAST_HANDED_OVER;
+        if !self.is_loop_behind && (is_few || self.takes_time_for_them()) {
             return self.sleepers.clear();
         }
         while !self.sleepers.is_empty() {

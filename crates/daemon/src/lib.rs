@@ -72,3 +72,4 @@ pub struct Config {
     pub rack: Option<String>,
     pub settings: Settings,
 }
+pub(crate) use moorings_shm::knob;

@@ -47,11 +47,11 @@ impl Dispatcher {
         if self.ready.is_empty() {
             self.ready.extend(self.workers.with_work());
         }
-        let most_open = self.calls.count() + MOST_CALLS_OF_A_TURN;
-        self.host.node_mut().into_iter().for_each(|node| node.set_puts_together(true));
+        let most_open = self.calls.count() + crate::knob!("CALLS", MOST_CALLS_OF_A_TURN);
+        self.host.node_mut().into_iter().for_each(|node| node.set_puts_together(crate::knob!("TOGETHER", 1) == 1));
         Share::spend(|| self.serve_next() && self.calls.count() < most_open);
         self.host.node_mut().into_iter().for_each(|node| node.set_puts_together(false));
-        self.workers.waker.is_loop_behind = !self.ready.is_empty();
+        self.workers.waker.is_loop_behind = crate::knob!("BEHIND", 1) == 1 && !self.ready.is_empty();
     }
 
     fn serve_next(&mut self) -> bool {

@@ -72,4 +72,3 @@ pub struct Config {
     pub rack: Option<String>,
     pub settings: Settings,
 }
-pub(crate) use moorings_shm::knob;

@@ -66,7 +66,7 @@ pub fn ask_for_short_turns() {
         if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut wishes, size, 0) == 0
             && wishes.sched_policy == libc::SCHED_OTHER as u32
         {
-            wishes.sched_runtime = knob!("TURN", SHORT_TURN.as_nanos() as usize) as u64;
+            wishes.sched_runtime = SHORT_TURN.as_nanos() as u64;
             libc::syscall(libc::SYS_sched_setattr, 0, &raw const wishes, 0);
         }
     }
@@ -104,12 +104,4 @@ fn boottime_offset_ns() -> io::Result<i64> {
         Some(numbers.next()?.ok()? * 1_000_000_000 + numbers.next()?.ok()?)
     };
     Ok(offsets.lines().find_map(parse).unwrap_or(0))
-}
-
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static V: std::sync::OnceLock<Option<usize>> = std::sync::OnceLock::new();
-        V.get_or_init(|| std::env::var(concat!("K_", $name)).ok()?.parse().ok()).unwrap_or($default)
-    }};
 }

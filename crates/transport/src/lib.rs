@@ -250,7 +250,7 @@ impl Transport {
         // Enough to send one value's stripes while another's arrive. Idle threads only sleep.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let most = cores.clamp(2, 8);
-        let crews = [Crew::start("transport", moorings_shm::knob!("THREADS", most))?, Crew::start("transport-long", most)?];
+        let crews = [Crew::start("transport", most)?, Crew::start("transport-long", most)?];
         let long = Threads::start("transport-rest", cores.clamp(2, 4))?;
         let control = Threads::start("transport-log", 1)?;
         let listener = {

@@ -80,7 +80,7 @@ impl Membership {
         let new = || {
             Arc::new(Pool {
                 closed: self.ended.child_token(),
-                turns: [moorings_shm::knob!("PULLS", SHORT_PULLS_AT_ONCE), LONG_STRIPES_AT_ONCE]
+                turns: [SHORT_PULLS_AT_ONCE, LONG_STRIPES_AT_ONCE]
                     .map(|n| Semaphore::new(n).into()),
                 reversals: Default::default(),
                 path: Arc::default(),

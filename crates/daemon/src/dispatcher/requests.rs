@@ -9,7 +9,7 @@ use crate::{pacing::Share, workers::session::Staged};
 
 /// Once so many calls have begun, their messages should leave. Otherwise all the workers move as one
 /// convoy, and this node, its peers and the workers take turns to stand idle.
-const MOST_CALLS_OF_A_TURN: usize = 16;
+const MOST_CALLS_OF_A_TURN: usize = 32;
 
 impl Dispatcher {
     pub(super) fn on_worker_socket(&mut self, worker: WorkerId) {
@@ -47,11 +47,11 @@ impl Dispatcher {
         if self.ready.is_empty() {
             self.ready.extend(self.workers.with_work());
         }
-        let most_open = self.calls.count() + crate::knob!("CALLS", MOST_CALLS_OF_A_TURN);
-        self.host.node_mut().into_iter().for_each(|node| node.set_puts_together(crate::knob!("TOGETHER", 1) == 1));
+        let most_open = self.calls.count() + MOST_CALLS_OF_A_TURN;
+        self.host.node_mut().into_iter().for_each(|node| node.set_puts_together(true));
         Share::spend(|| self.serve_next() && self.calls.count() < most_open);
         self.host.node_mut().into_iter().for_each(|node| node.set_puts_together(false));
-        self.workers.waker.is_loop_behind = crate::knob!("BEHIND", 1) == 1 && !self.ready.is_empty();
+        self.workers.waker.is_loop_behind = !self.ready.is_empty();
     }
 
     fn serve_next(&mut self) -> bool {

@@ -47,7 +47,7 @@ impl LinkPulls {
     ) -> Result<(), BlobMut> {
         let len = room.len();
         let choice = self.transport.prompt_source(sources, len);
-        let Some((source, patience)) = choice.filter(|it| len > 0 && crate::knob!("LINK", 1) == 1 && fits_on_link(len, it.0, host))
+        let Some((source, patience)) = choice.filter(|it| len > 0 && fits_on_link(len, it.0, host))
         else {
             return Err(room);
         };

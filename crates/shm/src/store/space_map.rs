@@ -300,7 +300,7 @@ impl SpaceMap {
 
     /// See [`Promotion::begin`].
     pub fn begin_promotion(&mut self) -> Option<Range<u64>> {
-        let can_afford = crate::knob!("HUGE", 1) == 1 && self.budget.capacity() >= LEAST_CAPACITY_TO_WARM && !self.is_memory_short;
+        let can_afford = self.budget.capacity() >= LEAST_CAPACITY_TO_WARM && !self.is_memory_short;
         can_afford.then(|| self.promotion.begin(&self.warm))?
     }
 

@@ -348,3 +348,21 @@ fn a_draft_leaves_the_warm_pages_until_its_seal_and_its_own_never_pass_for_warm(
     drop(cold);
     assert_eq!((store.usage().used, store.usage().warm), (len, 0));
 }
+
+#[test]
+fn pages_that_are_reused_in_steps_keep_their_bytes_and_all_go_back() {
+    let warmth = Warmth { lasts: Duration::from_secs(2), ..Warmth::default() };
+    let store = Store::with_warmth(512 * MIB, warmth).unwrap();
+    let mut kept = Vec::new();
+    for step in 1..=8 {
+        let fill = |_| filled(&store, MIB + 20_000, Room::Saved, step).unwrap();
+        let mut blobs = Vec::from_iter((0..24).map(fill));
+        assert!(blobs.iter().all(|blob| blob.as_slice().iter().all(|byte| *byte == step)));
+        kept.push((step, blobs.swap_remove(step.into())));
+        drop(blobs);
+        // So that some steps begin while pages are being made huge.
+        thread::sleep(Duration::from_millis(70));
+    }
+    assert!(kept.drain(..).all(|(step, blob)| blob.as_slice().iter().all(|byte| *byte == step)));
+    within(30, || resident(&store) <= 4 * MIB);
+}

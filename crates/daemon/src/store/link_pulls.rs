@@ -14,6 +14,9 @@ use rustc_hash::FxHashMap;
 
 use crate::peers::short_values::fits_on_link;
 
+/// The transport's threads move more than this at once sooner than the two loops do.
+const MOST_BYTES_AT_ONCE: u64 = 512 << 10;
+
 pub struct LinkPulls {
     transport: Arc<Transport>,
     open: FxHashMap<ValueId, LinkPull>,
@@ -46,9 +49,11 @@ impl LinkPulls {
         host: &mut Host,
     ) -> Result<(), BlobMut> {
         let len = room.len();
+        if !(1..=MOST_BYTES_AT_ONCE / (self.open.len() as u64 + 1)).contains(&len) {
+            return Err(room);
+        }
         let choice = self.transport.prompt_source(sources, len);
-        let Some((source, patience)) = choice.filter(|it| len > 0 && fits_on_link(len, it.0, host))
-        else {
+        let Some((source, patience)) = choice.filter(|it| fits_on_link(len, it.0, host)) else {
             return Err(room);
         };
         self.last_token += 1;

@@ -45,6 +45,20 @@ The plan was to lease each worker room, so that a put needs no round trip for it
 that is idle, paused or dead. From 256 KB the round trip already overlaps the backup's getting ready, and a prototype without it took 725 µs for 741 at 1 MB, and gained nothing at 16 MB.
 And 128 idle leases of a megabyte would be eight times the memory that an idle node may keep. What is left without a remedy is 32 to 256 KB.
 
+## A second attempt
+
+The loop is still the limit. Thousands a second on eight cores of a very busy machine, three runs in turn:
+
+| | |
+| --- | --- |
+| both changes, and 16 calls a turn | 49, 45, 46 |
+| without the first: a turn's short puts share a backup, and so one write | 38, 44, 40 |
+| without the second: a loop that has workers waiting makes no wake-up itself | 44, 38, 39 |
+| **both, and 32 calls** | 51, 47, 47 |
+
+When the machine was quieter that build made 60, 67 and 60, in turn with 51, 64 and 46 for the old one. A later build made 49 to 66 in six runs, and the old one 43 to 64.
+On 32 cores only the first change has been timed: 39, 54 and 57, against 27, 33 and 46, on a host that starved the early runs. **So 60,000 is near, and not shown.**
+
 ## A test that failed on the way
 
 With a load average of 110, `test_a_fetch_does_not_queue_behind_a_repair_whose_sources_have_changed` saw no repair. Its thousand aimed puts had taken under 2 s, and a backup that is 100 ms late once is avoided for 3 s.

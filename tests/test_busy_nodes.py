@@ -29,6 +29,10 @@ def cost(node, work):
     return loop_seconds(node) - before
 
 
+def cost_of_a_pass(node):
+    return cost(node, lambda: command("ls", "--limit=1", node=node))
+
+
 def many_values(worker, count):
     batches = ([worker.put_async(bytes(8)) for _ in range(1000)] for _ in range(count // 1000))
     return [put.result() for batch in batches for put in batch]
@@ -38,7 +42,7 @@ def test_those_who_ask_for_stats_together_share_one_look(start, connect):
     (node,) = start(1, copies=1, memory="256MiB").nodes
     worker = connect(node)
     held = many_values(worker, 100_000)
-    one = cost(node, worker.stats)
+    one = cost_of_a_pass(node)
 
     def ask_together():
         with ThreadPoolExecutor(100) as pool:
@@ -65,7 +69,7 @@ def test_workers_that_leave_together_share_one_pass_over_the_holds(start, connec
     (node,) = start(1, copies=1, memory="256MiB").nodes
     keeper = connect(node)
     held = many_values(keeper, 100_000)
-    one_pass = cost(node, keeper.stats)
+    one_pass = cost_of_a_pass(node)
 
     def leave_together():
         with paused(node.pid):

@@ -12,11 +12,11 @@ use std::{
 };
 
 use rustix::{
-    event::{EventfdFlags, PollFd, PollFlags, Timespec, epoll, eventfd, poll},
+    event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll},
     net::{self, AddressFamily, SendFlags, SocketFlags, SocketType},
 };
 
-use crate::descriptors::{Opened, brand, clear_of_streams, is_branded};
+use crate::descriptors::{Opened, brand, is_branded};
 
 /// It fits in one packet on any network that carries IPv6.
 pub const DATAGRAM_BYTES: usize = 1200;
@@ -55,18 +55,12 @@ pub struct Door {
     socket: Opened,
     sender: Opened,
     knocks: Opened,
-    /// An epoll of just the socket. A socket wakes its sleeper as if the sender were about to sleep, which
-    /// draws it to the sender's core and away from its cache. Polling this instead loses that hint.
-    watch: Opened,
     port: OnceLock<Option<u16>>,
 }
 
 impl Door {
     pub(crate) fn open([socket, sender, knocks]: [OwnedFd; 3]) -> io::Result<Self> {
-        let [watch] = clear_of_streams(|| Ok([epoll::create(epoll::CreateFlags::CLOEXEC)?]))?;
-        epoll::add(&watch, &socket, epoll::EventData::new_u64(0), epoll::EventFlags::IN)?;
         Ok(Self {
-            watch: Opened::new(watch)?,
             socket: Opened::new(socket)?,
             sender: Opened::new(sender)?,
             knocks: Opened::new(knocks)?,
@@ -137,7 +131,7 @@ impl Door {
 
     /// Says whether a datagram has come, or nothing if the door is broken. It may return early.
     pub(crate) fn sleep(&self, timeout: Duration) -> Option<bool> {
-        let mut asked = [&self.watch, &self.knocks]
+        let mut asked = [&self.socket, &self.knocks]
             .map(|it| PollFd::from_borrowed_fd(it.unchecked_fd(), PollFlags::IN));
         let _ = poll(&mut asked, Timespec::try_from(timeout.min(LONGEST_SLEEP)).ok().as_ref());
         let [socket, knocks] = asked.map(|it| it.revents());

@@ -37,6 +37,41 @@ On 8 cores of a Xeon whose other 24 were busy, built without LTO, with `--no-dir
 | `handoffs`: thousands a second | 207 | 278 |
 | µs for each: the node, the other nodes, the workers | 5.1, 7.3, 15.8 | 2.3, 2.1, 21.5 |
 
+## At full load
+
+"Leave floods to the same receivers to the nodes", in turn with f7ed91f on a 32-core AMD machine that ran nothing else: 15 s on 60 nodes, and 10 s on 4. Every run held the rate and passed the gate, with no error.
+
+| `counts` | the exchange's p50, ms | its p99 | any handoff's p99 | the nodes' cores | the workers' |
+| --- | --- | --- | --- | --- | --- |
+| 60 nodes, f7ed91f | 26, 15, 13 | 67, 42, 38 | 30, 19, 15 | 13.3, 13.9, 14.4 | 13.8, 14.2, 14.7 |
+| **60 nodes** | 16, 8.4, 7.9 | 58, 27, 25 | 10, 3.6, 3.1 | 6.0, 5.8, 5.6 | 21.6, 21.9, 21.8 |
+| 4 nodes, f7ed91f | 5.6, 4.8, 4.3 | 13, 9.7, 7.6 | 4.9, 3.0, 2.2 | 6.6, 6.8, 6.7 | 15.9, 16.0, 15.5 |
+| **4 nodes** | 10, 8.1, 11 | 24, 20, 22 | 3.8, 3.1, 4.1 | 3.3, 3.4, 3.4 | 23.7, 23.6, 23.6 |
+
+`handoffs` made 565,000, 613,000 and 540,000 a second, at 1.8 µs of the node's for each.
+
+**On 60 nodes the p99 is 0.64 of f7ed91f's, on 28 cores. The targets, a third and 21, are missed.** We had expected 23 cores, from the Xeon. But here the workers took on nearly all that the nodes gave up.
+A handoff costs 138 µs, where Python processes that only exchange [plain datagrams](node-loop.md#where-a-handoffs-microseconds-go) took 74.
+
+## On few nodes it lost
+
+We guessed that a socket's wake-up draws the receiver to the sender's core, and away from its cache. Sleeping on an epoll of the socket drops that hint
+("Try sleeping on an epoll of the door, behind a switch", removed in "Sleep on the bare socket again"). One build, on such a machine, for 10 s on 60 nodes and 8 s on 4:
+
+| | 60 nodes: p50, p99 | cores | 4 nodes: p50 | p99 | cores |
+| --- | --- | --- | --- | --- | --- |
+| `--no-direct` | 17, 40 | 29.3 | 5.6, 6.8 | 11, 14 | 22.9, 23.3 |
+| direct | 7.6, 24 | 28.1 | 8.5, 7.8 | 22, 18 | 27.1, 26.9 |
+| direct, with the epoll | 17, 79 | 29.0 | 11, 11 | 38, 32 | 27.9, 26.8 |
+
+**The guess was wrong.** On 4 nodes the interpreter had 26 to 27% of the machine in all three, and threads moved between cores no more often with datagrams. The kernel's share in the workers went from 13% to 29%, and in the nodes fell by 9.
+A packet for each message simply costs more than a node that has a dozen messages for each of its packets.
+
+So a node now carries its workers' messages itself while they send 25,000 to 100,000 handles a second. **Those two edges are estimates.** We have only three points: datagrams win at 3,300 for each node, lose at 50,000, and win
+where the loop is full, at about 175,000.
+
+Left to try: a connected socket for busy pairs, one system call for the sleep and the read, and a cipher that is not set up for each datagram.
+
 ## What went wrong
 
 | | how we knew | the rule now |
@@ -44,6 +79,8 @@ On 8 cores of a Xeon whose other 24 were busy, built without LTO, with `--no-dir
 | **Floods got slower.** Python's `relay` fell to 459,000 a second, from 705,000. The first rule sent a worker's messages through the nodes only beyond 50,000 a second, and a worker that sends datagrams never gets there. | Timing it | A second message to one receiver, with no sleep or gap of 1 ms between, counts twelve times. `relay` then made 788,000, which is the same within the noise. |
 | **A flush raised `PeerGone` for a message that had been received.** Its receiver took "stop" and left, and the copy bounced. | Reading, and then a test that failed | What was taken stays noted after its receiver has gone. To know that a copy is still to come, the node notes the copies that come first too. |
 | **A datagram overtook another sender's flushed message,** which was waiting behind a full ring. No promise forbids that, but programs can rely on it. | `test_choosing.py` | No datagram is taken while the mailbox has anything. |
+| **A receiver whose ring was never empty** got every remote message 255 ms late. | A probe with a busy coordinator | It reads its socket each millisecond, and a datagram waits only for what was in the ring by then. 12 ms, as through the nodes. |
+| **A stateful firewall** passed the datagrams of pairs that talk both ways, so every one-way message waited a window. | A probe with such a rule | Datagrams leave from another port, so none looks like an answer. |
 
 ## How it is checked
 

@@ -8,10 +8,20 @@ use std::{
 /// The queue may have this many gaps, beyond three for each entry.
 const GAPS_ALLOWED: usize = 16;
 
+/// To move or free a longer one would hold the node up.
+const LONGEST_QUEUE: usize = 1 << 16;
+
+#[derive(Clone, Debug)]
+pub(super) struct Numbered<V> {
+    /// Those whose queues became that long. None is empty.
+    earlier: Vec<Run<V>>,
+    latest: Run<V>,
+}
+
 /// A queue, so that neighbours share cache lines. An entry that stays long after those behind it have
 /// left moves aside, or it would keep all their places.
 #[derive(Clone, Debug)]
-pub(super) struct Numbered<V> {
+struct Run<V> {
     last_number: u64,
     /// Ends at `last_number`.
     queue: VecDeque<Option<V>>,
@@ -21,15 +31,48 @@ pub(super) struct Numbered<V> {
 
 impl<V> Numbered<V> {
     pub fn len(&self) -> usize {
-        self.in_queue + self.stragglers.len()
+        self.earlier.iter().chain([&self.latest]).map(Run::len).sum()
     }
 
     pub fn last_number(&self) -> u64 {
-        self.last_number
+        self.latest.last_number
     }
 
     /// Gives the entry the next number.
     pub fn push(&mut self, entry: V) {
+        if self.latest.queue.len() == LONGEST_QUEUE {
+            let next = Run::after(self.last_number());
+            self.earlier.push(std::mem::replace(&mut self.latest, next));
+        }
+        self.latest.push(entry);
+    }
+
+    pub fn remove(&mut self, number: u64) -> Option<V> {
+        let index = self.earlier.partition_point(|run| run.last_number < number);
+        let Some(run) = self.earlier.get_mut(index) else { return self.latest.remove(number) };
+        let entry = run.remove(number);
+        if run.len() == 0 {
+            self.earlier.remove(index);
+        }
+        entry
+    }
+
+    /// In the order of their numbers.
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &V)> {
+        self.earlier.iter().chain([&self.latest]).flat_map(Run::iter)
+    }
+}
+
+impl<V> Run<V> {
+    fn after(last_number: u64) -> Self {
+        Self { last_number, queue: VecDeque::new(), in_queue: 0, stragglers: BTreeMap::new() }
+    }
+
+    fn len(&self) -> usize {
+        self.in_queue + self.stragglers.len()
+    }
+
+    fn push(&mut self, entry: V) {
         if self.queue.len() == self.queue.capacity() {
             self.queue.reserve_exact(self.queue.len() / 4 + 4);
         }
@@ -38,7 +81,7 @@ impl<V> Numbered<V> {
         self.in_queue += 1;
     }
 
-    pub fn remove(&mut self, number: u64) -> Option<V> {
+    fn remove(&mut self, number: u64) -> Option<V> {
         let Some(place) = self.place(number) else { return self.stragglers.remove(&number) };
         let entry = self.queue.get_mut(place)?.take()?;
         self.in_queue -= 1;
@@ -57,8 +100,7 @@ impl<V> Numbered<V> {
         Some(entry)
     }
 
-    /// In the order of their numbers.
-    pub fn iter(&self) -> impl Iterator<Item = (u64, &V)> {
+    fn iter(&self) -> impl Iterator<Item = (u64, &V)> {
         let queued = (self.first_number()..).zip(&self.queue);
         let queued = queued.filter_map(|(number, entry)| Some((number, entry.as_ref()?)));
         self.stragglers.iter().map(|(number, entry)| (*number, entry)).chain(queued)
@@ -75,13 +117,13 @@ impl<V> Numbered<V> {
 
 impl<V> Default for Numbered<V> {
     fn default() -> Self {
-        Self { last_number: 0, queue: VecDeque::new(), in_queue: 0, stragglers: BTreeMap::new() }
+        Self { earlier: Vec::new(), latest: Run::after(0) }
     }
 }
 
 impl<V: Hash> Hash for Numbered<V> {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (self.last_number, self.len()).hash(state);
+        (self.last_number(), self.len()).hash(state);
         self.iter().for_each(|entry| entry.hash(state));
     }
 }
@@ -89,6 +131,20 @@ impl<V: Hash> Hash for Numbered<V> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_long_backlog_is_in_short_queues_that_go_as_they_empty() {
+        let (mut table, count) = (Numbered::default(), 3 * LONGEST_QUEUE as u64 + 5);
+        (1..=count).for_each(|number| table.push(number));
+        assert_eq!((table.earlier.len(), table.last_number()), (3, count));
+        let stay = || (1..=count).filter(|number| number % 1000 == 0);
+        for number in (1..=count).rev().filter(|number| number % 1000 > 0) {
+            assert_eq!([table.remove(number), table.remove(number)], [Some(number), None]);
+        }
+        assert!(table.iter().map(|(number, _)| number).eq(stay()));
+        assert!(stay().all(|number| table.remove(number) == Some(number)));
+        assert_eq!((table.len(), table.earlier.len(), table.remove(1)), (0, 0, None));
+    }
 
     #[test]
     fn agrees_with_a_plain_map_and_stays_short_behind_stragglers() {
@@ -105,7 +161,7 @@ mod tests {
                 }
             }
             assert_eq!(table.len(), plain.len());
-            assert!(table.queue.capacity() < 300);
+            assert!(table.latest.queue.capacity() < 300);
         }
         assert!(plain.len() > 1000);
         assert!(table.iter().eq(plain.iter().map(|(number, entry)| (*number, entry))));

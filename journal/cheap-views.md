@@ -31,6 +31,18 @@ If one answers and has room, the put waits 2 s before it asks for a group. It ca
 
 Two more changes apply only to large clusters, and were not timed. Owners that repair at once no longer all choose the least loaded member: each prefers a fellow keeper, and then has an order of its own. And the leader rests 0.5 ms for each member between views.
 
+## Two thousand simulated hosts
+
+In `testing/sim/tests/many_hosts.rs` a tenth pause for 5 s and then die, while each other host sends the next a value a second. No live host was expelled, every fetch had the right bytes,
+every value with a live keeper had two again, and all memory came back. It has its own checks, since the trials' oracle holds only 64 machines. The simulator charges nothing for CPU, so it says nothing of overload.
+
+| hosts, in two runs | start together, s | worst wait, s | views for the failure | a host's bookkeeping messages a second, before; during |
+| --- | --- | --- | --- | --- |
+| 200 | 1.5 | 0.11, 0.21 | 15 | 15, 18; 15, 17 |
+| 2,000 | 13 | 0.91, **1.24** | 6 | 16, 17; 16, 17 |
+
+The leader of 2,000 rests a second between views, which is probably what the worst put waited for. That run takes 15 to 25 minutes and 13 GB, so it needs `--ignored`.
+
 ## What is left
 
 The rest of the 2.3 times has not been taken apart. Each pair of 120 hosts exchanges only three values each way, over 20 s, and each pair of 12 within one window. So the larger run sends bookkeeping for nearly every value, and has 240 processes on eight cores.

@@ -69,7 +69,7 @@ With every change, on 32 quiet cores, in one run each:
 - [Since mended](overload.md): a failure among 512 still feeds on itself: that run had 9,778 stalled links between live hosts, and each node lost the leader about ten times. It was not profiled. Stalled links' redials and the log's
   searches have no budget yet, and each take-over is a view and a barrier. The run on busy cores has not been repeated since the collapse.
 - Most nodes warn that there is no leader while 512 start.
-- An all-to-all costs a node 1.1 ms a value at 12 hosts and 4.2 ms at 120, where it made 241 views. Twins, and puts that have tried every group on busy cores, are the suspects. Neither was touched.
+- An all-to-all cost a node 1.1 ms a value at 12 hosts and 4.2 ms at 120, where it made 241 views. That has [its own page](cheap-views.md).
 - No link is closed for being idle, so the first 64 hosts keep their mesh.
 - `status`, a rejoin, a shut-off host's notice and `expel --dead` still go from one to all, or all to one.
 - Every node applies every beat and copies every view, and both grow with the members.

@@ -1,7 +1,7 @@
 # Many values and handles
 
 A node stood still for 8.6 s when the holders of 30 million handles died, and a million small values took 46 s to repair. The targets were 0.05 s and 10 s.
-**Neither is quite met.** Stalls fell about a hundredfold, and the repair takes 16 s.
+The repair now takes 8 s. **The stall is not met:** it is 0.13 to 0.21 s [with a thousand holders](#a-thousand-holders).
 
 ## The loads
 
@@ -43,11 +43,36 @@ What the B-tree and the indexes cost a single put was not measured.
 
 An index of each worker's handles would need no pass at all. It was not built, since it would add memory and a write to every handoff.
 
+## A thousand holders
+
+`moorings bench scale --row release` has 30,000 values with 1,000 holders each, where the loads above had 30. It and `--row repair` ran on eight cores that builds also used, without LTO.
+
+| release | time, s | stall, s |
+| --- | --- | --- |
+| before | 7.1, 5.8 | 0.36, 0.31 |
+| A batch ends at 8,192 holders. It had 512 values, and so half a million. The owner also removes neighbours from a list together. | 4.6 | 0.19 |
+| Workers that have hung up get a share of each turn. | 4.0, 4.8, 4.4, 3.8 | 0.14, 0.07, 0.16, 0.16 |
+| Uncovered handoffs are in queues of at most 65,536. | 5.0, 3.8 | 0.17, 0.13 |
+
+These stalls are partly the machine's: while a thousand processes die, a node that does nothing shows up to 0.12 s. So we also read each loop's CPU time across each probe.
+The holders' node took at most 24 to 50 ms. One owner took 92 to 140 ms, as it ended the 15 million handoffs of the set-up. Limiting how many entries one removal moves did not mend that, and was not kept.
+With short queues it took 85 ms, in one run, and at another moment. We guess that this is one message that covers millions of handoffs, which has no limit yet.
+
+| repair | time, s |
+| --- | --- |
+| before | 20.8, and 16 earlier on quiet cores |
+| A bundle's requests and replies are read and written 8 KiB at a time. Each value had cost five system calls. | 14.5, 13.2 |
+| The source answers for a whole value of up to 4 KiB with no future, timer or watch. Those were most of its 7 µs. | 8.6, 7.5, 8.0 |
+
+Its stall was 0.015 s. The newcomer's loop and the two transports still take turns, so a second bundle in flight should gain more.
+
+`status` now adds up a count for each size, in place of each value, and `ls` keeps only the largest as it goes. Neither was timed.
+
 ## What still grows with the load
 
-- `status` and `stats` add up each group's sizes, to say whether it could be repaired. That is about 40 ms for a million values that one node owns. `ls` also looks at each.
+- `ls` looks at each value.
+- One message covers all the handoffs that are due.
 - A view that opens, retires or moves a group takes one light pass over the holds. It is within the fifth load's 39 ms.
 - An expelled node sorts its whole store. It has no workers by then.
 - A barrier, or a ticket's load, sends all the changes that have piled up for an owner in one batch.
 - A follower with no room takes the whole inventory, so that the owner can hear which values it lacks.
-- In a repair, 78% of the nodes' CPU is now the transport's, at about 11 µs a value. Short values could travel inside the pages.

@@ -159,7 +159,7 @@ fn a_tenth_of_two_hundred_hosts_fail_and_the_rest_go_on() {
 }
 
 #[test]
-#[ignore = "takes minutes, and over 10 GB"]
+#[ignore = "takes 20 minutes, and 13 GB"]
 fn a_tenth_of_two_thousand_hosts_fail_and_the_rest_go_on() {
     a_tenth_fail(2000);
 }

@@ -92,4 +92,4 @@ Among 70 hosts, with packets really dropped, a detour still took 1.3 s, and a me
 - In a mesh nothing of this applies. A proxy that takes bytes and passes none looks like a busy peer, and [going by that once broke the 3 s of a detour](bugs/155-sixty-nodes-on-four-cores-congest.md). Beyond a mesh, a detour round such a proxy now begins 1.25 s later.
 - Beyond a mesh a search tries two thirds, and vain ones come every 6 s. So a third that few members could be is found slowly.
 - Beyond a mesh, each host finds a slow one for itself, and a broadcast is not warned of it.
-- `status`, a rejoin and a shut-off host's notice still go from one to all, so `stats()` on every host at once takes a handshake for each pair. No link is closed for being idle.
+- `status`, a rejoin and a shut-off host's notice still go from one to all, so `stats()` on every host at once takes a handshake for each pair, and a link for each late answer. 256 nodes on eight cores then needed 48 s to come to rest, and expelled nobody. No link is closed for being idle.

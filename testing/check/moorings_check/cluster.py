@@ -47,7 +47,7 @@ class Cluster:
     memory_bytes: int
     proxies: bool
     flaw: str | None
-    no_direct: bool
+    no_direct: bool = False
 
     def run(self) -> None:
         with self.running():

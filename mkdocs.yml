@@ -20,37 +20,40 @@ not_in_nav: |
 nav:
   - Home: README.md
   - Guide:
-      - docs/start.md
-      - docs/checkpoints.md
-      - docs/mpi.md
-      - docs/global-arrays.md
-      - docs/c-and-fortran.md
-      - docs/asyncio.md
-      - docs/dask.md
-      - docs/process-pools.md
-      - docs/xarray.md
-      - docs/other-arrays.md
-      - docs/notebooks.md
+      - docs/guide/start.md
+      - docs/guide/checkpoints.md
+      - docs/guide/mpi.md
+      - docs/guide/global-arrays.md
+      - docs/guide/c-and-fortran.md
+      - docs/guide/asyncio.md
+      - docs/guide/dask.md
+      - docs/guide/process-pools.md
+      - docs/guide/xarray.md
+      - docs/guide/other-arrays.md
+      - docs/guide/notebooks.md
       - examples/ensemble/README.md
-      - docs/comparison.md
   - Reference:
-      - docs/api.md
-      - docs/reference.md
-      - docs/save-format.md
-      - docs/promises.md
-      - docs/limits.md
-      - docs/known-issues.md
-      - docs/performance.md
-      - docs/glossary.md
+      - docs/reference/api.md
+      - docs/reference/signatures.md
+      - docs/reference/c-and-fortran-calls.md
+      - docs/reference/promises.md
+      - docs/reference/limits.md
+      - docs/reference/known-issues.md
+      - docs/reference/performance.md
+      - docs/reference/comparison.md
       - CHANGELOG.md
   - Operations:
-      - docs/cluster.md
-      - docs/watching.md
-      - docs/errors.md
-      - docs/security.md
+      - docs/operations/cluster.md
+      - docs/operations/watching.md
+      - docs/operations/errors.md
+      - docs/operations/security.md
   - Internals:
-      - docs/architecture.md
-      - docs/protocol.md
+      - docs/internals/architecture.md
+      - docs/internals/protocol.md
+      - docs/internals/fine-print.md
+      - docs/internals/save-format.md
+      - docs/internals/glossary.md
+      - testing/check/README.md
       - bench/README.md
       - CONTRIBUTING.md
       - journal/README.md

@@ -2,7 +2,7 @@
 
 One page for each design decision: the problem, the options with their numbers, the choice, and the wrong
 guesses. Each page's figures are from when it was written, mostly on a busy machine.
-[Performance](../docs/performance.md) has the present ones.
+[Performance](../docs/reference/performance.md) has the present ones.
 
 ## The replicated log
 

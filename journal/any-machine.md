@@ -124,7 +124,7 @@ None of the four came from having two cores. Two came from being another user, a
 
 ### What a reader stumbled on
 
-- Two samples in [Five minutes](../docs/start.md) were syntax errors at the prompt to which that page sends the reader, since there a blank line ends a block and nothing else does.
+- Two samples in [Five minutes](../docs/guide/start.md) were syntax errors at the prompt to which that page sends the reader, since there a blank line ends a block and nothing else does.
   They had only been tested as scripts. A test now pastes them.
 - That page did not say where to run `moorings ls`, or what to give `why`. Nothing said how long the silent `pip install` takes.
 - `make dist` printed 400 KB of the compiler's command lines. It now prints 9 KB.

@@ -27,7 +27,7 @@ The names are the judge's.
 | nothing is freed early | While a worker, a message, a ticket or a container holds a value that is too large to be carried, it is in every listing that is made between faults. And its last holder fetches it. |
 | once and in order; messages arrive | A message is missing only if its receiver has gone, or its sender's host went before a flush. |
 | the silent are expelled; no revival | After 33 s of silence, or after the first `Expelled`, no call of that worker succeeds, and no new worker can use its handles. |
-| errors have causes; waits have causes; calls end | [The table of explanations](../docs/promises.md#what-counts-as-an-explanation). It covers expulsions before 29 s, `HandleExpired` after a load that failed, and `Unavailable` for a value that is known to be lost. |
+| errors have causes; waits have causes; calls end | [The table of explanations](../testing/check/README.md#what-counts-as-an-explanation). It covers expulsions before 29 s, `HandleExpired` after a load that failed, and `Unavailable` for a value that is known to be lost. |
 | repaired on time | No value is short of a copy once its repair is due, unless all its keepers are silent. |
 | freed on time | No listing shows a value 15 s after its last hold ended, or after a silent host that had to do with it returned or was expelled. |
 | lookups are fresh | A `lookup` gives what some call published, or `NotFound`, and nothing had surely been written over that. A name holds its values like any other holder. |

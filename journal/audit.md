@@ -60,7 +60,7 @@ tests that were then in `tests/test_audit*.py` (since renamed for their subjects
 | An expelled worker that is still paused loses the room of its unfinished calls | `test_paused_workers`, also for a fetch that another thread overtook. Stories with threads, drafts and forks. The audit did not try the limit of 8,000 arrays. |
 | Fetching and sending ahead change no answer, and a wrong guess is freed | The check, up to 1 MB, without counting them. Streams. Probe: unread bytes whose sender dies or whose receiver is expelled. Their limits, and a guess beside a live value: the Rust tests. |
 | Room goes to the oldest put that fits; idle connections close | The client's and the transport's tests. The audit did not repeat these. |
-| A wait with no timeout ends when [the reference](../docs/api.md) says, and answers Ctrl-C | The check leaves the timeout off some calls. `test_waits`, `test_limits`, `test_processes`. |
+| A wait with no timeout ends when [the reference](../docs/reference/api.md) says, and answers Ctrl-C | The check leaves the timeout off some calls. `test_waits`, `test_limits`, `test_processes`. |
 | A node stays under 2.25 times `--memory` | By hand only: 16 threads overfilled four small stores, and the most was 1.8 times. |
 | etcd's history is compacted unless told not to; a node with other settings can't join | By hand. |
 | Every error has a cause | The check. `test_limits` has each error's class. |
@@ -68,7 +68,7 @@ tests that were then in `tests/test_audit*.py` (since renamed for their subjects
 | MPI, Dask, xarray and process pools | `test_mpi`, `test_dask`, `test_xarray`, `test_pools`. The audit did not repeat these. |
 | The commands, and the documents' examples | `test_commands`, `test_watching`, `test_run`, `test_demo`, `test_docs`, `test_guides`. |
 | Secrets, other users, etcd with TLS, garbage | `test_security` and [the attacks](garbage.md). The audit did not repeat these. |
-| The figures | [The benchmark](../docs/performance.md) and, for 600 hosts, [the simulator](simulation.md). The audit repeated neither. |
+| The figures | [The benchmark](../docs/reference/performance.md) and, for 600 hosts, [the simulator](simulation.md). The audit repeated neither. |
 
 ## Findings
 
@@ -232,7 +232,7 @@ But for one row, the table is for `cd2211b`. All of those but the last had run o
 | `moorings cancel` while one or two hosts fail over | 32 stories, 670 cancels | None of the 476 that it confirmed came back, and every ticket that was left alone loaded. It could not confirm 194, of which 2 had to be repeated. |
 | Streams on 8 separate machines, with the real 30 s | 22,079 puts, 8 faults | No wrong byte or unexplained error. It did flag values that stayed: all were under open tickets that the check had left, and went when those were cancelled. |
 
-In an earlier story, `moorings cancel` said that no host had a ticket which was listed again afterwards. That fits [what is not promised](../docs/protocol.md#what-is-not-promised), and a second cancel ended it.
+In an earlier story, `moorings cancel` said that no host had a ticket which was listed again afterwards. That fits [what is not promised](../docs/internals/protocol.md#what-is-not-promised), and a second cancel ended it.
 
 **Does anything get sent ahead in these?** A frozen node asks for nothing, so we froze nodes for 0.2 s and looked at their sockets. Over 60 kB arrived on an empty one
 121 times in 117 pauses under streams, and 19 times in 118 under a small check.
@@ -270,7 +270,7 @@ None failed. An earlier version had forgotten to cancel the tickets of lost cont
 
 #### Verdicts of broken
 
-- **Seed 91: two loads of ended tickets timed out** while their values' two new keepers were cut off from each other. [A ticket may wait for that](../docs/limits.md#waiting), and [the judge was mended](test-changes.md#two-new-keepers-that-were-cut-off-from-each-other).
+- **Seed 91: two loads of ended tickets timed out** while their values' two new keepers were cut off from each other. [A ticket may wait for that](../docs/internals/fine-print.md#waiting), and [the judge was mended](test-changes.md#two-new-keepers-that-were-cut-off-from-each-other).
 - **Seed 93: a value that had been freed was listed again.** Its owner was cut off and expelled, and its ticket was then spent. The other keeper and a third host were killed just before the owner returned with that ticket.
   [Settling](settling.md) mends that, and the judge [now sees it at once](test-changes.md#an-ended-ticket-that-holds-its-value-again).
 - **Seed 92: a cancel timed out** while the backup of a copy that the judge did not know was cut off. [The judge was mended](test-changes.md#the-ticket-of-a-carried-value).
@@ -281,13 +281,13 @@ None failed. An earlier version had forgotten to cancel the tickets of lost cont
 
 #### The verdicts that stand
 
-These three are of `8f04e34`. Each fits [a limit](../docs/limits.md) that was already written, and for which the judge has no excuse. We changed neither the system nor the judge, and repeated no run.
+These three are of `8f04e34`. Each fits [a limit](../docs/reference/limits.md) that was already written, and for which the judge has no excuse. We changed neither the system nor the judge, and repeated no run.
 
 - **Seed 201: the load of a cancelled ticket timed out.** Its value had been freed, and its owner had just been replaced. The new owner was cut off from one host that was no keeper, so the failover could not end. After that cut the load raised `HandleExpired`.
 - **Seed 202: the load of a container's open ticket timed out.** Its new owner was cut off from one other host, which we take for its witness. The load went through 50 ms after that cut ended.
   Here and above, the judge looks for silence only from the caller and the first owner, and between the keepers.
 - **Seed 206: a nested value was lost.** A healthy worker held a container, with a container inside, with the value inside that. Within 8 s, the host that owned all three was killed and both their backups were cut off.
-  The value's backup returned 7 s before the inner container's. Both containers were then read, and the value raised `ValueLost`. That is [not promised](../docs/protocol.md#what-is-not-promised) if the inner container's witness was lost as well, which the record can't show.
+  The value's backup returned 7 s before the inner container's. Both containers were then read, and the value raised `ValueLost`. That is [not promised](../docs/internals/protocol.md#what-is-not-promised) if the inner container's witness was lost as well, which the record can't show.
   Staged in that order on seven nodes, the value was lost in 2 tries of 46, and in 1 of 14 on `afe53c6`. We asked `moorings why` in 32 of them: a fourth host held the value in all that kept it, and nobody did in the one that lost it.
 
 Seed 205's fix also leaves a wait. A container that has come back is not fetched while the owner of its contents is silent too, as we saw in 2 tries of 2.
@@ -308,7 +308,7 @@ An ended ticket must never be listed again. If no host died, every other must lo
 | the same | off | 40 | **In 10, ended tickets said `ValueLost`** after every host was back. |
 | `7ff14d1`, with no excuse for a container's own ticket | on | 60 | **4 broken**: a container's ticket was lost, or gave the wrong error. |
 | the same | off | 40 | **One said `ValueLost`** in that way. We did not find why, and nine replays on the next commit passed. |
-| `46b13f8` | on | 120 | Clean. Of 61 with nests and no death, 4 lost some contents, which [is not promised](../docs/protocol.md#what-is-not-promised). |
+| `46b13f8` | on | 120 | Clean. Of 61 with nests and no death, 4 lost some contents, which [is not promised](../docs/internals/protocol.md#what-is-not-promised). |
 | the same | off | 128 | Clean. |
 | `4acb36b`, after more changes to the protocol | on, and off | 100, and 50 | Clean. |
 | `8f04e34` | on | 96 | Clean. |
@@ -364,7 +364,7 @@ The memory came back in time in all 14 cases with large values. One failed at fi
 ## As a new user
 
 On `a10a458`, an ordinary user with an empty home, no caches and Debian's Python followed the README on 8 cores. `make demo` took 68 s and
-`pip install .` 80 s, and the first example and [Five minutes](../docs/start.md) ran as written. `make test` passed in 18 minutes and 7.2 GB,
+`pip install .` 80 s, and the first example and [Five minutes](../docs/guide/start.md) ran as written. `make test` passed in 18 minutes and 7.2 GB,
 leaving out two tests that need root. The machine already had Rust, and the system packages of `.ci/run`.
 All but `make test` and that page was repeated on `015a1f0`, which builds jemalloc: `make demo` took 133 s on 8 busy cores, and both the first example and `pip install .` worked.
 
@@ -396,15 +396,15 @@ One was left: `numpy.asarray(handle)`, with `fetch` forgotten, gives an array of
 - **C and Fortran** when both of a value's hosts are lost, and their open tickets under faults.
 - **The judge is stricter than the documents** in [three places](#the-verdicts-that-stand), so a run with overlapping faults can be broken by a known limit.
 - **The judge is lenient in known places.** Any silent host excuses the wait of a container's open ticket, and the late free of a value that was relayed, in the crowd, never listed, or on a host that had had a fault.
-  [The promises](../docs/promises.md#what-the-check-cant-see) say what else it can't see.
+  [The promises](../testing/check/README.md#what-the-check-cant-see) say what else it can't see.
 
 These are known to fall short of a promise or a target, and are documented and not mended:
 
-- A killed node's memory [stays](../docs/limits.md#memory) while a worker there is paused, or only forked children are left. So does the room of a fetch whose worker is paused, [if that has over 8,000 arrays](paused-workers.md#what-stays).
-- The [rare cases](../docs/protocol.md#what-is-not-promised) after both keepers are lost. Most need a third loss, but not all.
+- A killed node's memory [stays](../docs/internals/fine-print.md#memory) while a worker there is paused, or only forked children are left. So does the room of a fetch whose worker is paused, [if that has over 8,000 arrays](paused-workers.md#what-stays).
+- The [rare cases](../docs/internals/protocol.md#what-is-not-promised) after both keepers are lost. Most need a third loss, but not all.
 - A put of 1 GB or more that loses its backup [takes over 1 s](long-puts.md), since it sends the whole value again.
-- Where nodes share a machine, a freed value [can stay](../docs/limits.md#memory) while the kernel has a packet of it.
-- A node's memory for each handle is within its target, and [flat over an hour only to within 1%](../docs/performance.md).
+- Where nodes share a machine, a freed value [can stay](../docs/internals/fine-print.md#memory) while the kernel has a packet of it.
+- A node's memory for each handle is within its target, and [flat over an hour only to within 1%](../docs/reference/performance.md).
 - Ids after a restored registry are unlikely to recur, and not certain not to.
 
 Two events were never explained for certain. `test_every_promise_holds[two-at-once]` once saw a late free on `ec0b311`, before the witness was mended, and its

@@ -4,7 +4,7 @@
 until `silence.rs` kept three counts for each peer and `membership.rs` had 791 lines. Four bugs were still open: [59](bugs/059-stranded-worker-keeps-its-handles.md), [109](bugs/109-pause-of-over-30-seconds.md),
 [863](bugs/863-a-pause-that-begins-with-a-long-outage.md) and [1571](bugs/1571-a-suspension-just-after-a-cut.md). All came from one lack: no clock that everybody shares, and that stands still when the job does.
 
-**The choice.** The leader appends a beat twice a second, with the renewals that it has heard and a cluster time. [The protocol](../docs/protocol.md#membership) has the rules. The old scenes were ported first, and these are their figures,
+**The choice.** The leader appends a beat twice a second, with the renewals that it has heard and a cluster time. [The protocol](../docs/internals/protocol.md#membership) has the rules. The old scenes were ported first, and these are their figures,
 with five real hosts, a real table and sequencer, steps of 25 ms and 20 phases of the beat:
 
 | fault | survived up to | expelled from |

@@ -1,7 +1,7 @@
 # The numbered bugs
 
 Reviews of f7ed91f found the first 111. The rest were found in mending those, by testers or by the audit, and their numbers have gaps.
-Each page says how the bug showed, its cause, the fix, its cost and its test. [The list of known issues](../docs/known-issues.md) describes what is open.
+Each page says how the bug showed, its cause, the fix, its cost and its test. [The list of known issues](../docs/reference/known-issues.md) describes what is open.
 A page ends where its bug stood before [the log and the client's rules](README.md). The state here is the present one.
 
 | bug | what went wrong | state |

@@ -77,7 +77,7 @@ and the listings show that copy on just those two hosts. The judge looks up only
 ### Unflushed messages
 
 553 messages for which no `flush` had returned were lost when their senders' hosts died or were expelled. None left a gap. The judge counts them against P3 and P40 (W3 and W4).
-The project's ruling is that only `flush` confirms a message, as [the reference](../docs/api.md#messages) says.
+The project's ruling is that only `flush` confirms a message, as [the reference](../docs/reference/api.md#messages) says.
 
 ## The repeat
 

@@ -3,7 +3,7 @@
 The figure that matters most is its p99, against twice the loaded floor's and three times the idle floor's.
 All runs here are `moorings bench counts --duration 15` on an otherwise idle 32-core AMD virtual machine, so each
 p99 is of only 600 direct exchanges. Each pair of rows ran alternately on one machine. Pairs ran on different
-machines, so compare them through the floor. [Performance](../docs/performance.md) has the final figures.
+machines, so compare them through the floor. [Performance](../docs/reference/performance.md) has the final figures.
 
 | build | p50, ms | p99, ms | loaded floor's p99 | cores busy |
 | --- | --- | --- | --- | --- |
@@ -149,7 +149,7 @@ One build had timestamps and a switch for each, and was not kept. It had the thi
 
 Stolen time moves these more than any switch does, so the timestamps say more than the totals. With steps, the backup's first bytes left 0.1 ms after it asked, and without, 0.3 ms.
 The first quarter was copied in 0.12 ms through a huge page, and in 0.19 without. Staying awake took about 0.1 ms from each of its three waits.
-[Performance](../docs/performance.md) has the whole against its parent, with no timestamps.
+[Performance](../docs/reference/performance.md) has the whole against its parent, with no timestamps.
 
 **Spinning lost once, and is now kept.** We had judged each gain of 0.2 ms alone, against noise that was larger. A spin that does not end within 2 ms now
 stops that process's spinning for a hundred times as long, which answers the fear of a crowded core or a slow network.

@@ -1,6 +1,6 @@
 # The first round's figures
 
-This was the page on performance at 84e6679, with [slack](slack.md) and the first round's targets. [The present figures](../docs/performance.md).
+This was the page on performance at 84e6679, with [slack](slack.md) and the first round's targets. [The present figures](../docs/reference/performance.md).
 
 Moorings holds the full load, and passes handles over 300 times as fast as Ray. At full load, the p99 wait of a 1 MB exchange was 13.5, 16.9 and 16.9 ms in three runs, against the baseline's 28 to 46.
 **That wait meets none of its three targets in every run.** It is 1.88 to 2.01 times that of plain sockets under the same load, where the target is 2. It is 3.8 to 14 times that of idle sockets, and not 3. Beside Ray it is 1/4.7 to 1/6.5 of Ray's, where the target is 1/5.

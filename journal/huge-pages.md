@@ -22,7 +22,7 @@ To see the gain through the noise, half the nodes of one run at full load gave u
 | from its start until the backup has it, by the backup | 0.97 | 0.91 |
 | from the handle's arrival to the last byte read, by the consumer | 1.28 | 1.17 |
 
-Together that is a tenth of the exchange. This machine's fresh memory is unusually slow, so the rule may have struck less often where [the published figures](../docs/performance.md) were taken.
+Together that is a tenth of the exchange. This machine's fresh memory is unusually slow, so the rule may have struck less often where [the published figures](../docs/reference/performance.md) were taken.
 
 ## Sparing the gaps lost
 

@@ -18,7 +18,7 @@ Only the last was built.
 | Ids that the view gives to an owner, whose keepers only the keepers know | A holder could fetch only from the owner. If that died, nobody could ever call the group lost. |
 | **The owner opens it, word of it goes ahead of each handle, and anyone has it recorded** | Chosen. It costs nothing until it is used, and works for any number of dead hosts and of copies. |
 
-[The protocol](../docs/protocol.md#without-the-log) has the rules. A node adds such a group to its own copy of the view, so no other part has a second form for it.
+[The protocol](../docs/internals/protocol.md#without-the-log) has the rules. A node adds such a group to its own copy of the view, so no other part has a second form for it.
 
 With a leader a put still asks the log, since a group that the view has from the start has none of the limits below.
 

@@ -7,7 +7,7 @@ Under each promise is its latest verdict, by a tester that wrote none of the sto
 
 | verdict | meaning |
 | --- | --- |
-| **Held** | Nothing was seen against it in [the runs that it names](#how-it-was-checked), and no [known issue](../docs/known-issues.md) contradicts it. |
+| **Held** | Nothing was seen against it in [the runs that it names](#how-it-was-checked), and no [known issue](../docs/reference/known-issues.md) contradicts it. |
 | **Held but for a limit** | The documents except a case that these words do not, and the judges pass over that case. |
 | **Broken** | An open bug contradicts it. A *known case* rests on that bug's test, and was not run here. |
 | **Not checked** | Only the project's own tests cover it, if any do. |

@@ -4,7 +4,7 @@
 
 An ensemble that restarted its members had to keep its checkpoints in one worker, whose death ended the run. An open ticket outlives every worker, but one load
 spends it, and nobody can find it. So a name needs two things that can't change in one step: a record in the registry, and a hold at the keepers.
-[The protocol](../docs/protocol.md#under-a-published-name) has the steps. The options below were weighed on paper, and only the chosen ones were built: they differ in what can go wrong.
+[The protocol](../docs/internals/protocol.md#under-a-published-name) has the steps. The options below were weighed on paper, and only the chosen ones were built: they differ in what can go wrong.
 
 ## Where the object lies
 
@@ -54,7 +54,7 @@ It found four things that the tests on real processes had not, all around a rest
 
 1. A publisher whose attempt had been finished by a sweep ended its own ticket, if that was no longer current. But its successor might not be confirmed yet, and a restore then found no edition at all.
 2. Our first mend, to leave any ticket that the record mentions, leaked: a restore had seen half of the ticket. The rule that covers both is that an edition is ended by its successor alone, and any other ticket by anybody.
-3. A ticket that is saved across a restore is known only to its own node. If that dies too, it stays until a second restore. We left this, and it is in [the limits](../docs/limits.md#published-names).
+3. A ticket that is saved across a restore is known only to its own node. If that dies too, it stays until a second restore. We left this, and it is in [the limits](../docs/internals/fine-print.md#published-names).
    It takes a keeper that answers the restore and not the publisher, and then a death. The check demands that the second restore frees it.
 4. A restored record could equal one that had been lost, so that an intent which etcd had left unanswered landed long after its call. A restore now leaps over the lost revisions.
    The same can happen to a record that is absent, made and removed again. That intent holds nothing, is never committed, and goes when its node does.

@@ -1,7 +1,7 @@
 # The second round's earlier figures
 
 These are [series P and Q](../bench/results/one-machine/README.md), from before the last audit. *Now* is 4a47295 for the sizes and 096cccf under load, and *before* is 84e6679.
-Runs under load lasted 15 s. [Performance](../docs/performance.md) has the release's own series.
+Runs under load lasted 15 s. [Performance](../docs/reference/performance.md) has the release's own series.
 
 ## From 1 MB to 2 GB
 

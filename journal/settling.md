@@ -41,7 +41,7 @@ Its scripts are [now](test-changes-recovery.md#the-model-and-the-scripted-races)
 | Simulator seed 549, an older bug that the new views happened to reach | A container's witness left while its ticket was being made. The maker was told that it was saved before the next witness had it. | The making waits for the replacement. |
 | A second reader | A witness heard of a ticket before the next owner did. Correcting it counted as an end, and the view recorded a live ticket as spent. | A correction concerns that witness alone. |
 | The same | A host that had handed its tickets to a lone owner, and forgotten them, could still close a later gap with what was left. | An offer that has forgotten a ticket closes none. |
-| The same | A group whose keepers both died is never settled, so cancels there use up the view's 16,384 records. | None. [It is a stated limit](../docs/protocol.md#what-is-not-promised). |
+| The same | A group whose keepers both died is never settled, so cancels there use up the view's 16,384 records. | None. [It is a stated limit](../docs/internals/protocol.md#what-is-not-promised). |
 
 ## The same mistake with witnesses
 

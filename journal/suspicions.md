@@ -24,7 +24,7 @@ Pauses alone could leave one: [bug 480](bugs/480-a-withdrawal-is-forgotten.md). 
 
 It can, and that is no bug. With a send that waited for its receiver to connect, the flush returned first. But a flush vouches for what *was sent*, and a send that has not returned may yet fail or be cancelled, having sent nothing.
 Two threads fare the same. A flush that waited for such sends would hang on a name that nobody has, or on a slow receiver, with no host silent. Once the send had returned, a flush covered it, and the message outlived its sender's host.
-[The guide](../docs/asyncio.md) now says to await the send first.
+[The guide](../docs/guide/asyncio.md) now says to await the send first.
 
 ## Two cases of `tests/test_paused_workers.py` failed under overload
 
@@ -66,13 +66,13 @@ True of `dumps`, and not of `loads`: [bug 180](bugs/180-closed-in-dumps.md), whi
 
 ## `lookup` and `watch` outlast their `timeout` beside a paused node
 
-True, and as [the reference](../docs/api.md) has always said. Their `timeout` is only how long to wait for a name that nobody has. It is 0 by default, so it could not limit the whole call.
+True, and as [the reference](../docs/reference/api.md) has always said. Their `timeout` is only how long to wait for a name that nobody has. It is 0 by default, so it could not limit the whole call.
 With their own node paused for 8 s and a `timeout` of 0.3 s, each took 8 s, and then gave the right answer. To raise `NotFound` or `PeerGone` sooner would be a guess.
 With another node paused, an unknown name took 0.3 s, and a known one's `lookup` 2.2 s, until its other keeper had taken over.
 
 ## An outer handle that fails to load may spend the tickets of inner pickles
 
-It does if the pickle is damaged, or if its own code closes the worker. That is no bug: only a load that is interrupted, times out or raises `Unavailable` [can be tried again](../docs/api.md#tickets), and any other failure may have spent what it had reached.
+It does if the pickle is damaged, or if its own code closes the worker. That is no bug: only a load that is interrupted, times out or raises `Unavailable` [can be tried again](../docs/reference/api.md#tickets), and any other failure may have spent what it had reached.
 A restart of the node in the middle spends nothing, as `test_a_pickle_whose_node_restarts_has_not_spent_the_tickets_of_those_inside_it` shows.
 
 ## `send(timeout=0)` with 6,000 handles in inner pickles raises `Timeout` on a healthy cluster
@@ -107,7 +107,7 @@ Only the first call after the loss took longer, 1.8 s at most. More names than f
 
 ## The items of a Dask queue raise `Expelled` after the scheduler's node restarts
 
-They do, and that is no bug. The scheduler holds them as any worker holds its handles, through its node, and the error is the promised one. [The guide](../docs/dask.md#limits) said so of datasets, and now names queues, variables and metadata too.
+They do, and that is no bug. The scheduler holds them as any worker holds its handles, through its node, and the error is the promised one. [The guide](../docs/guide/dask.md#limits) said so of datasets, and now names queues, variables and metadata too.
 
 ## A passing error makes a lasting `LostHandle`
 
@@ -139,8 +139,8 @@ It does, and that is no bug: statement 4 of `oracle/damage.rs` is too strict. `m
 The owner has heard the same as if nothing had been damaged, and then it must replace n8. Asking again would not help, since a copy can go bad behind the last answer too.
 The oracle excuses damage that nobody has read, but not damage whose news is on its way. So it would pass this step if n11 had not read its copy, which is worse, or if the copy had gone bad just after the step.
 
-No value is lost and no answer is wrong. The owner's copy stays good, and the one that is missing was taken by the disk, as any keeper's may be until it is mended ([limits](../docs/limits.md)).
-[The promise](../docs/promises.md) that a keeper loses its place "only to a replacement that has everything" holds as of the replacement's `Synced`. It does not at the instant of the step, and no protocol could make it.
+No value is lost and no answer is wrong. The owner's copy stays good, and the one that is missing was taken by the disk, as any keeper's may be until it is mended ([limits](../docs/reference/limits.md)).
+[The promise](../docs/reference/promises.md) that a keeper loses its place "only to a replacement that has everything" holds as of the replacement's `Synced`. It does not at the instant of the step, and no protocol could make it.
 In a throwaway build where this one check only printed, it printed once. n11 had a good copy again at 59.946, 110 ms after the step, a later fetch gave the right bytes, and the seed passed every other check.
 
 The oracle is unchanged, so this seed still fails, also in the `--damage` run of [CONTRIBUTING.md](../CONTRIBUTING.md), and is not in `failed_seeds.txt`.

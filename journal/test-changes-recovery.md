@@ -45,7 +45,7 @@ Such groups can collide again at their next turn, and nothing staggers them. Bey
 | The paused owner's long put has `repair_after` at 10 s. | With the default it is replaced. The old pause runs under both settings, and each counts its attempts exactly. |
 | The judge counts a loader that is cut off during its load as a holder. | Promise 5. It was added after a red run, whose cause is inferred and not seen. A cut that began before the load, or on another host, excuses nothing, and the 15 s are tested to the second. |
 | Under `delay`, the judge adds a round trip for every four values to the time to copy. | The target is 5 s *plus the time to copy*. It was added after a red run, of a load that took 7.4 s, which the judge of `84e6679` would have passed. It counts only a delay on a host that copies. **The four is not derived from anything, and is loose enough to pass that very record**, so the check would not notice repairs going back from six at a time to two. |
-| In the simulator, a load or a ticket's making may time out when neither a keeper nor any other member has room. | Rules 5 and 7: a keeper confirms only bytes that it has, and a member is dropped only for a replacement. So it is a true limit, which [users are told](../docs/limits.md). The excuse was wider than that, and is narrowed above. |
+| In the simulator, a load or a ticket's making may time out when neither a keeper nor any other member has room. | Rules 5 and 7: a keeper confirms only bytes that it has, and a member is dropped only for a replacement. So it is a true limit, which [users are told](../docs/reference/limits.md). The excuse was wider than that, and is narrowed above. |
 | In `test_audit_ahead.py`, the put is aimed, and is made during the pause. | Bytes now go ahead only to a backup, at the put. So the unread bytes are those of an attempt that is gone round, and no longer of the saved value. The three fates, the limits and the check that bytes lie unread are the same. |
 | A registry that goes back stalls the nodes, where they exited. | Whoever can write there must not be able to end them. All six cases remain, and now must recover too. |
 | A store keeps freed pages for 9 s, so one limit in `store.rs` went from 5 s to 10. | The promise is 15 s. The judge's, the benchmark's and the Python tests' gates did not change. |

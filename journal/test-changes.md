@@ -217,10 +217,10 @@ but overran its second once, and that limit was left as it is.
 
 - It held that a ticket is spent once a worker on a member has begun to load it. But a load that finds a value lost spends nothing, and a worker that has exited never
   hears so. Such a ticket may now remain, only if one of its values was lost.
-- It demanded two copies of a value that a late load had found after a drained owner freed it. [The protocol](../docs/protocol.md#what-is-not-promised) has
+- It demanded two copies of a value that a late load had found after a drained owner freed it. [The protocol](../docs/internals/protocol.md#what-is-not-promised) has
   always said that there may be one, until the inventory is acted on. That value now counts as having lost a keeper, only if nothing else held it and its owner has changed.
 
-**A second reader, against [the promises](../docs/promises.md).** The first is as strict as they allow. Nothing is promised of a load whose worker has gone, and the
+**A second reader, against [the promises](../docs/reference/promises.md).** The first is as strict as they allow. Nothing is promised of a load whose worker has gone, and the
 ticket must still be spent if none of its values was ever lost. The second was **weaker than it need be, and is repaired**: it also excused a value whose new owner had already acted on its inventory,
 where the limit ends. It is still a little kind, since it can't tell a value that was freed from one that was merely in a message or in a ticket that two were loading.
 
@@ -424,7 +424,7 @@ The author's first versions of two new scripts passed with the rule taken out, w
 
 ## Two new keepers that were cut off from each other
 
-With seed 91 of [the harsher mix](audit.md#three-series-of-faults-at-once), two loads timed out and the judge found no cause. [A ticket may wait](../docs/limits.md#waiting) until its value's two hosts
+With seed 91 of [the harsher mix](audit.md#three-series-of-faults-at-once), two loads timed out and the judge found no cause. [A ticket may wait](../docs/internals/fine-print.md#waiting) until its value's two hosts
 reach each other, but the judge looked only from the caller's host and from the value's *first* owner. Both values had failed over.
 
 | the wait | the keepers then | the cut between them |
@@ -448,7 +448,7 @@ The record now has the values that each listing shows under an open ticket. Once
 ## The ticket of a carried value
 
 With seed 92 of the harsher mix, a cancel timed out while both of its value's listed keepers were well. The maker had fetched that value of 11 kB, so it was carried, and the ticket
-[saved it again under a new id](../docs/protocol.md#carried). The listings show the very next id under an open ticket, on the same owner, and with a backup that was cut off throughout the wait.
+[saved it again under a new id](../docs/internals/protocol.md#carried). The listings show the very next id under an open ticket, on the same owner, and with a backup that was cut off throughout the wait.
 
 The record does not have that id. As a rule the first one is freed before any listing sees it, and the judge then allows any of the owner's backups. This time a listing had caught it.
 Such a ticket may now wait for the backups that its maker's host had then, if the maker had just fetched a value of at most 16 KiB, and it is not addressed. That changes the rule for 3 of the record's 1,643 tickets.
@@ -487,7 +487,7 @@ The new checks and the plot `--losses` failed in these seeds. The first row and 
 | 117819 | A drain ended on the word of a keeper that had died, and the other died too. | That first death counts. |
 | 47700 | An offered copy was discarded on the word of keepers that had taken it, and had just been replaced. | An older check. Their copies are relied on instead, and must last. |
 | 207576 | Both new keepers died after a repair. The oracle had missed that repair, since the owner had not yet seen the view that settled the group. | An older check. It compares only which keepers the owner knows of, and so notes more repairs. |
-| 7898 | With backups off, a lone host put a value that was already lost into a container, and was lost too. | **An older check, now wider. The test was right, and this is [a limit of the protocol](../docs/limits.md)** that we have stated and not fixed: such a container does not keep those contents. |
+| 7898 | With backups off, a lone host put a value that was already lost into a container, and was lost too. | **An older check, now wider. The test was right, and this is [a limit of the protocol](../docs/reference/limits.md)** that we have stated and not fixed: such a container does not keep those contents. |
 
 The simulator must now catch `EndNotRecorded` as a revival, where it used to wait for the leak.
 

@@ -1,7 +1,7 @@
 # TLS from one secret, and what it cost
 
 Workers unpickle what arrives, and after the handwritten handshake nothing on a connection was authenticated. So anyone on the path
-could run code in every worker. [The threat model](../docs/security.md) says what holds now.
+could run code in every worker. [The threat model](../docs/operations/security.md) says what holds now.
 
 ## The pieces
 
@@ -48,7 +48,7 @@ The last column flatters the old code, whose one cluster did not take turns with
 
 `moorings bench counts` at full load: 60 nodes, 1,000 workers, 200,000 handoffs a second. Runs alternated, for 20 s each in the first three rows
 and 12 s in the last three, on two such virtual machines. Their hosts were busy, and both builds were far slower than
-[our usual figures](../docs/performance.md). The wait is of the direct 1 MB exchange, in ms.
+[our usual figures](../docs/reference/performance.md). The wait is of the direct 1 MB exchange, in ms.
 
 | p50: before | after | p99: before | after | p99 over the loaded floor's: before | after | nodes' cores: before | after |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -11,7 +11,7 @@ Without an answer, a fetch waits for ever, and a newcomer never has everything, 
 | The view lists lost values | Final for nothing, and everyone learns. But a failed disk with `--copies 1` loses every value on it, at some 10 bytes each in a record that etcd limits to 1.5 MB. It would also need the registry, and a second step to forget each. |
 | **The owner asks its followers, and keeps a record without bytes** | Chosen. Five messages. The others were only reasoned about. |
 
-[The protocol](../docs/protocol.md#a-copy-that-cant-be-read) has the rules. The one trick is that a follower which answers "me too" throws away
+[The protocol](../docs/internals/protocol.md#a-copy-that-cant-be-read) has the rules. The one trick is that a follower which answers "me too" throws away
 whatever is in flight and pulls only from the owner. Its answer then can't go stale in that epoch while the owner still lacks the value. Several followers are asked twice, since one may have left the epoch ([bug 271](bugs/271-mended-copy-given-up.md)).
 
 ## What the simulator found

@@ -6,7 +6,7 @@ from pathlib import Path
 from mkdocs.structure.files import File, Files
 
 ROOT = Path(__file__).resolve().parents[1]
-FOLDERS = ["bench", "docs", "examples", "journal"]
+FOLDERS = ["bench", "docs", "examples", "journal", "testing/check"]
 ON_THE_SITE = (".css", ".md", ".png", ".svg")
 RELATIVE_LINK = re.compile(r"\[([^\[\]]+)\]\(([^):#]+)\)")
 

@@ -1,4 +1,4 @@
-"""Runs the Python samples in README.md and docs/*.md against a real cluster, and follows the links.
+"""Runs the Python samples in README.md and docs/ against a real cluster, and follows the links.
 
 A page's ```python blocks are joined, in order, into one script. It runs in an empty directory, with
 MOORINGS_NODE naming a node of a new cluster of three hosts, and must exit with 0. A comment on the
@@ -94,7 +94,7 @@ def test_sample(sample, start, tmp_path, python):
 
 def test_the_first_samples_can_be_pasted_at_pythons_prompt(cluster, python):
     """There a blank line ends a block, and nothing else does."""
-    page = (ROOT / "docs" / "start.md").read_text(encoding="utf-8")
+    page = (ROOT / "docs/guide/start.md").read_text(encoding="utf-8")
     pasted = "".join(block["code"] + "\n" for block in BLOCK.finditer(page))
     environment = os.environ | {"MOORINGS_NODE": cluster.nodes[0].address}
     options = {"capture_output": True, "text": True, "timeout": SECONDS}
@@ -159,7 +159,7 @@ def test_the_reference_has_every_public_name_and_no_other(cluster, a):
     for word, example in examples.items():
         names = (name for name in dir(example) if not name.startswith("_"))
         public |= {as_documented(f"{word}.{name}", getattr(example, name)) for name in names}
-    documented = set(re.findall(r"`([^`\n]+)`", prose(ROOT / "docs" / "api.md")))
+    documented = set(re.findall(r"`([^`\n]+)`", prose(ROOT / "docs/reference/api.md")))
     assert not public - documented
     assert not {code for code in documented - public if code.partition(".")[0] in examples}
 
@@ -170,6 +170,6 @@ def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():
     rust = "".join(file.read_text() for file in files)
     marked = re.findall(r'xfail\([^)]*reason="bug (\d+)"', python)
     marked += re.findall(r"/// .*[Bb]ug (\d+).*\n(?:///.*\n)*#\[test]\n#\[should_panic", rust)
-    page = (ROOT / "docs/known-issues.md").read_text()
-    listed = re.findall(r"(?m)^\| \[(\d+)]\(\.\./journal/bugs/", page)
+    page = (ROOT / "docs/reference/known-issues.md").read_text()
+    listed = re.findall(r"(?m)^\| \[(\d+)]\(\.\./\.\./journal/bugs/", page)
     assert set(listed) == set(marked)

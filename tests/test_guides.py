@@ -21,7 +21,7 @@ TOOLS = {
 @pytest.mark.parametrize("page", TOOLS)
 def test_guide(page, tools, cluster, a, tmp_path):
     need(*TOOLS[page])
-    text = (ROOT / "docs" / page).read_text(encoding="utf-8")
+    text = (ROOT / "docs/guide" / page).read_text(encoding="utf-8")
     outputs = []
     for language, code in re.findall(r"^```(\w+)\n(.*?)^```", text, re.MULTILINE | re.DOTALL):
         if language == "sh":

@@ -107,7 +107,7 @@ def with_compilers(run, folder, script):
 @pytest.mark.parametrize("way", BUILDS)
 def test_the_guides_fortran_program_needs_only_the_wheel(run, tmp_path, way):
     need("gfortran", "mpifort", "cmake")
-    guide = (ROOT / "docs" / "c-and-fortran.md").read_text()
+    guide = (ROOT / "docs/guide/c-and-fortran.md").read_text()
     for name in "model.f90", "analysis.py":
         (tmp_path / name).write_text(re.search(rf"(?s)\n([!#] {name}\n.*?)```", guide)[1])
     (tmp_path / "CMakeLists.txt").write_text(CMAKE_PROJECT)

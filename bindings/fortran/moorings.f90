@@ -1,4 +1,4 @@
-!> Share large arrays between processes by handle. Fortran 2018; see docs/c-and-fortran.md.
+!> Share large arrays between processes by handle. Fortran 2018; see docs/guide/c-and-fortran.md.
 !>
 !> As with `allocate`, a call that fails sets `stat` if that is given, and otherwise stops the
 !> program with a message. Each `timeout` is in seconds, and there is none by default.

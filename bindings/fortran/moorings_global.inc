@@ -1,4 +1,4 @@
-! Arrays that span hosts. See docs/global-arrays.md.
+! Arrays that span hosts. See docs/guide/global-arrays.md.
 
   !> Makes a team of the workers with these ids, by rank. moorings_mpi_connect does this itself.
   subroutine moorings_team_up(worker, ids, team, stat)

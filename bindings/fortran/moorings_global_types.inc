@@ -1,4 +1,4 @@
-! The declarations for arrays that span hosts. See docs/global-arrays.md.
+! The declarations for arrays that span hosts. See docs/guide/global-arrays.md.
 
 public :: moorings_team_up, moorings_put_global, moorings_read, moorings_global_shape
 public :: moorings_plan, moorings_run, moorings_free_plan

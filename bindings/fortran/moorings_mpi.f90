@@ -1,5 +1,5 @@
 !> Handles in MPI messages. Each call matches its namesake in Python's `moorings.mpi`, so one
-!> communicator can have ranks in both languages. See docs/mpi.md.
+!> communicator can have ranks in both languages. See docs/guide/mpi.md.
 module moorings_mpi
   use, intrinsic :: iso_c_binding, only: c_int8_t
   use mpi_f08

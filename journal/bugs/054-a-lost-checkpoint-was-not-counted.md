@@ -16,7 +16,7 @@ The number of values is a lower bound. `why` still does not name the name, and a
 **Given up.** A value that only an open ticket holds is counted neither as unavailable nor as lost once its keepers are gone. `test_what_only_an_open_ticket_holds_is_counted_when_unavailable` shows it, and is expected to fail.
 No count can be right. Cut both keepers off from all else, the registry included. In their first seconds a worker on one of them loads the ticket and drops the value, or it does not. Then both die.
 The other hosts have seen the same in each case, and the right counts are 0 and 1. That holds too if the maker's node remembers its tickets, or the owner reports its counts: they would then call a value lost that had been finished with.
-The histories differ only if each `dumps`, load and cancel waits for the registry, whose short outages [are promised](../../docs/promises.md) to fail no such call.
+The histories differ only if each `dumps`, load and cancel waits for the registry, whose short outages [are promised](../../docs/reference/promises.md) to fail no such call.
 
 So `status` no longer lets 0 pass for "none". It has the new field `unavailable_groups`, and while that is not 0 it says that more may be unavailable, and why. `test_status_says_when_open_tickets_may_hold_more_than_it_counts` tests that.
 Once such a group is lost, only `expel --dead` has said so, and the load raises `ValueLost`.

@@ -11,7 +11,7 @@ The third host had fetched arrays in its memory; or the values were of 4,200 byt
 A disk is no room while what can't be spilled has taken more than the memory. An array that a host has of the group's own values is not counted twice.
 
 **Cost.** A host's status has more numbers, in wire version 33, and takes another pass over its copies. The warning can come and go with a host's arrays, drafts and fetches.
-A group's small values are told by the `--carry-limit` of the host that describes it, so the hosts must have the same, as [the limits](../../docs/limits.md) ask.
+A group's small values are told by the `--carry-limit` of the host that describes it, so the hosts must have the same, as [the limits](../../docs/reference/limits.md) ask.
 At first carried values counted twice, which could raise a false warning ([1300](1300-carried-values-raise-a-false-warning.md)).
 
 A look holds up a node for longer, in proportion to its spares and its copies that could spill. No error, false silence or loss came of that.

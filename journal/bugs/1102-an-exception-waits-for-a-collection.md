@@ -6,7 +6,7 @@
 
 **Cause.** The client's own process still had both handles, in the exceptions. Dask rebuilds a traceback from frames whose callers have the exception as a variable, which is a cycle. None of its objects is ours but the handle. One `gc.collect()` in the client freed both values, and no Dask worker had a handle.
 
-**Why it is no bug.** A handle holds until it is dropped or collected, and these were neither. Any other object in such an exception lasts as long. [The guide](../../docs/dask.md#limits) now says so.
+**Why it is no bug.** A handle holds until it is dropped or collected, and these were neither. Any other object in such an exception lasts as long. [The guide](../../docs/guide/dask.md#limits) now says so.
 
 **Test.** That of bug 960 now collects, and demands an empty store with Dask still up.
 

@@ -8,7 +8,7 @@
 To refuse would break that promise, and a container with one lost value anywhere in its nest could never be published again, though all the rest was sound.
 Nothing wrong is read: that value raises `ValueLost`, and the others are whole. The old object ends because its name was given to another.
 
-A handle that is in the published object itself, at any depth of lists, dicts and attributes, is checked. That is how [the guide](../../docs/checkpoints.md) publishes a checkpoint, and it now says why that matters.
+A handle that is in the published object itself, at any depth of lists, dicts and attributes, is checked. That is how [the guide](../../docs/guide/checkpoints.md) publishes a checkpoint, and it now says why that matters.
 
 **Test.** `test_a_lost_value_stops_a_publish_unless_it_is_in_a_container`, in `tests/test_lost_values.py`, shows both.
 

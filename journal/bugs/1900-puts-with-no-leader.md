@@ -4,7 +4,7 @@
 
 ## What happened
 
-With no leader, [puts are to go on](../../docs/cluster.md#voters-and-arbiters) until the lease ends. But a node has only three open groups, each with its
+With no leader, [puts are to go on](../../docs/operations/cluster.md#voters-and-arbiters) until the lease ends. But a node has only three open groups, each with its
 backup, and opening another takes an entry in the log. If those three backups are dead or silent, its puts raise `NotSaved` until the log is back,
 however many other hosts are well.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The scheduler tries each second to connect a new one, and then tells the workers. A worker that was not told asks when its message is refused. Either way it sends the handles of all its results.
 
-**Cost.** One message for each result with handles, after such a restart. The arguments and datasets that were held through the dead node still go with it, as [the guide](../../docs/dask.md#limits) says.
+**Cost.** One message for each result with handles, after such a restart. The arguments and datasets that were held through the dead node still go with it, as [the guide](../../docs/guide/dask.md#limits) says.
 
 **Test.** `test_the_scheduler_holds_results_again_after_its_node_restarts` in `tests/test_dask.py`.
 

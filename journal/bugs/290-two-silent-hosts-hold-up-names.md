@@ -11,7 +11,7 @@ With two of six hosts cut off, `published` and a `lookup` of an unknown name wai
 
 **Cost.** A call still waits up to about 2 s for a group's keepers, until they are known to be silent. A record that somebody deletes by hand, with the leases left as they were, is noticed only if a keeper of it answers.
 
-**Given up.** Without a quorum calls still raise `Unavailable`, until the silent hosts are back or expelled. Neither [the promises](../../docs/promises.md#what-counts-as-an-explanation) nor the judge excuse that.
+**Given up.** Without a quorum calls still raise `Unavailable`, until the silent hosts are back or expelled. Neither [the promises](../../testing/check/README.md#what-counts-as-an-explanation) nor the judge excuse that.
 But the registry may have gone back, and those who are asked can't see whether it has.
 
 Half of the hosts are silent, and one of them has the first address. Call them A, and the rest B.

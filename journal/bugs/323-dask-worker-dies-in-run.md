@@ -10,7 +10,7 @@
 
 At first the worker named itself by its address, which the scheduler may spell otherwise. One with a host name in `--contact-address` was never told to let go, which was bug 564. It now gives its id.
 
-A task that is killed as it submits or scatters handles is a client that is killed, which is among [the guide's limits](../../docs/dask.md#limits).
+A task that is killed as it submits or scatters handles is a client that is killed, which is among [the guide's limits](../../docs/guide/dask.md#limits).
 
 **Cost.** A worker that returns handles waits for the scheduler's node, for up to 10 s if that is silent, and gets one more request afterwards.
 

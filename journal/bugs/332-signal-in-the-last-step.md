@@ -25,7 +25,7 @@ If a message with a class in it is thrown away unread, its values stay until the
 With real alarms on Python 3.11, 3.12 and 3.13, 47,000 such calls of `recv` were stopped, and none lost a message. Before, 1,389 of 8,940 did. Of 52,000 sends that were stopped, none had sent, where a quarter had. That leaves out the case below.
 `test_a_signal_after_the_last_look_of_an_indirect_call_does_not_lose_the_message` and the tests after it show this.
 
-Every `send` and `recv` takes 1 to 2 µs more. An indirect `send` on the main thread takes 20 to 50 µs, and is traced as a plain pickle's load is, with [the same limits](../../docs/limits.md).
+Every `send` and `recv` takes 1 to 2 µs more. An indirect `send` on the main thread takes 20 to 50 µs, and is traced as a plain pickle's load is, with [the same limits](../../docs/reference/limits.md).
 If its caller is native code that goes on to wait or compute, a signal in the first 0.1 s is held until any Python runs, or a second one comes.
 
 **Three faults of that mend.**

@@ -7,7 +7,7 @@
 **Cause.** The refusal of [bug 1](001-dropped-keeper.md) counted members. One that is being drained never becomes a keeper.
 
 **Fix.** For each of the ticket's groups, it counts the members that keep it or are staying. One that is merely full counts: it is named as the newcomer, and fills when it has room.
-Until then the ticket has as many copies as its value, which is [the limit](../../docs/promises.md) on any repair.
+Until then the ticket has as many copies as its value, which is [the limit](../../docs/reference/promises.md) on any repair.
 
 **Cost.** Such a host raises `NotSaved` until another joins.
 

@@ -1,7 +1,7 @@
 # Bug 543: a repair throws away the last good bytes of a lost value
 
 **How it showed.** Both spilled copies of a value were damaged, and found so. A third host had fetched it earlier, and could still read it. A keeper was drained, and that host took its place.
-Its `fetch` and `publish` then raised `ValueLost`, though [the promises](../../docs/promises.md) say that no bytes are thrown away. An array that it had fetched stayed right.
+Its `fetch` and `publish` then raised `ValueLost`, though [the promises](../../docs/reference/promises.md) say that no bytes are thrown away. An array that it had fetched stayed right.
 
 **Found by.** A tester of the operator's tools.
 

@@ -6,7 +6,7 @@ from math import inf
 
 from .values import KB
 
-# All from docs/promises.md.
+# All from docs/reference/promises.md.
 GRACE = 5  # Calls may fail for this long after a fault.
 RECLAIM = 15
 NEVER_EXPELLED, SURELY_EXPELLED, LEASE = 29, 33, 25

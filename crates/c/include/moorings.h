@@ -1,4 +1,4 @@
-// Moorings: share large values between processes by handle. See docs/c-and-fortran.md.
+// Moorings: share large values between processes by handle. See docs/guide/c-and-fortran.md.
 //
 // Every function is thread-safe. One that can fail returns a moorings_status; it then zeroes its
 // result, and moorings_last_error() says what happened and what to do. The result is written last,

@@ -1,6 +1,6 @@
 //! The cluster's one log, as a state machine with no I/O, clock or threads.
 //!
-//! A few voters keep it with Raft, and every other node follows it. `docs/protocol.md` gives the
+//! A few voters keep it with Raft, and every other node follows it. `docs/internals/protocol.md` gives the
 //! rules. [`Control`] only routes. The rules are in its parts, which share a `Context`:
 //!
 //! | part | decides |

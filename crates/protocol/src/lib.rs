@@ -1,6 +1,6 @@
 //! Owner-side reference listing, as a state machine with no I/O, clock or threads.
 //!
-//! `docs/protocol.md` gives the rules, and says why they keep each promise. The code has two layers:
+//! `docs/internals/protocol.md` gives the rules, and says why they keep each promise. The code has two layers:
 //!
 //! - A [`Node`] is one membership. It takes its workers' calls, its peers' [`Message`]s and new
 //!   [`View`]s, and returns its effects as [`Event`]s. The model checks drive this layer.

@@ -1,4 +1,4 @@
-//! `manifest.json`, as `docs/save-format.md` specifies it.
+//! `manifest.json`, as `docs/internals/save-format.md` specifies it.
 //!
 //! Every later release must read what this one writes. So these types are the format's alone, and
 //! none of them is shared with the wire.

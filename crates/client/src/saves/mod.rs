@@ -1,4 +1,4 @@
-//! Saving published names to a shared disk, and loading them again. `docs/save-format.md` has the format.
+//! Saving published names to a shared disk, and loading them again. `docs/internals/save-format.md` has the format.
 //!
 //! Each save or load has a worker of its own, the **employer**, on a thread of the caller's process. It
 //! holds every value, and hands them to a **scribe** on each host, which is a worker too. So nodes need

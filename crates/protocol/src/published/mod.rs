@@ -3,7 +3,7 @@
 //! The table says which ticket the name means, and the ticket's keepers hold its values. The two
 //! can't change in one step, so a [`Transaction`] goes from one to the other in an order that leaves
 //! something true at every point. [`Publications`] drives a node's transactions.
-//! `docs/protocol.md` gives the rules.
+//! `docs/internals/protocol.md` gives the rules.
 
 mod lingering;
 mod progress;

@@ -47,6 +47,16 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Polling](polling.md): who spins with `--poll`, and what it gains.
 - [Sending a put](fused.md): how a put's future travels, delivery with a pin, and why delivery by the backup was not kept.
 - [Many values](many-values.md): every long pass in slices, and what still grows with the load.
+- [Direct delivery](direct-delivery.md): a message goes in one datagram, and its copy takes the old way. What that gains, and where it lost.
+- [Reading direct delivery](reading-direct-delivery.md): four faults that a second reading found, one of them a leak.
+- [Room ahead](room-ahead.md): why no room is leased, and reused pages are made huge instead.
+- [Cold hops](cold-hops.md): where one exchange's microseconds go, through each interface.
+- [Page tables](page-tables.md): a protection key in place of `mprotect`, huge pages, and eight stripes.
+- [One sum](one-sum.md): one keyed sum for a piece, which gained far less than we thought.
+- [Overload](overload.md): why a failure among hundreds of hosts fed on itself, and the rules that stop it.
+- [Opening groups](opening-groups.md): an owner opens a group with no leader, and the log records it later.
+- [Cheap views](cheap-views.md): what made views in an all-to-all, and 2,000 simulated hosts.
+- [Reading groups and sums](reading-groups-and-sums.md): a second reading of those, and three faults with one cause.
 - [Many hosts](many-hosts.md): what went from all to all, and how 512 nodes collapsed on busy cores.
 
 ## The protocol
@@ -104,6 +114,9 @@ It replaces the registry, and the pages on that, on membership and on restores.
 ## Languages and tools
 
 - [Real sites](real-sites.md): what a job's settings did to the nodes' step, and how a rank finds its node.
+- [Other libraries' arrays](other-arrays.md): private mappings, four ways to make a JAX array, NumPy 1, and the wheel's C library.
+- [Arrays that span hosts](arrays-that-span-hosts.md): why a plan sends one aimed value to each host, and the transpose beside `Alltoallv`.
+- [Saves](saves.md): who writes a save, how a load publishes all or none, and which signal reaches `moorings run`.
 - [Python messages](python-messages.md): four ways to find the handles in a body.
 - [Classes in a message](python-classes.md): dataclasses, named tuples and NumPy scalars without pickle, and with its results.
 - [C and Fortran](c-and-fortran.md): why a handle is a number and not a pointer.
@@ -118,6 +131,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 
 ## Knowing that it works
 
+- [Tests that fail now and then](rare-failures.md): running the suite on too few cores, and the bugs that it showed.
 - [Model checking](model-checking.md): every order of steps in small clusters, and what the bounds leave out.
 - [Random walks](random-walks.md): longer histories through the same model, which found what the simulator could not.
 - [The simulator](simulation.md): a whole cluster from a seed, and its oracle.

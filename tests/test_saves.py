@@ -148,6 +148,27 @@ def test_a_save_replaces_the_last_but_never_with_nothing(a, folder):
     assert a.load(folder / "save-000004") == ["day"] and a.lookup("day") == 2
 
 
+def test_a_save_of_one_prefix_removes_no_save_of_other_names(a, folder):
+    for day in 1, 2:
+        for model in "ocean/", "air/":
+            a.publish(f"{model}state", day)
+            a.save(folder, model)
+    assert entries(folder) == ["save-000003", "save-000004"]
+    assert a.load(folder / "save-000003") == ["ocean/state"]
+    a.save(folder)
+    assert entries(folder) == ["save-000005"]
+
+
+@pytest.mark.parametrize("own", ["notes.txt", "plots/0.npy", "n1/mean.npy", "manifest.json"])
+def test_a_save_removes_no_file_that_a_save_did_not_write(a, folder, own):
+    a.publish("state", a.put(np.ones(9)))
+    a.save(folder)
+    (file := folder / "save-000001" / own).parent.mkdir(exist_ok=True)
+    file.write_text("tide")
+    a.save(folder)
+    assert file.read_text() == "tide"
+
+
 def test_no_name_leads_outside_the_directory(a, b, tmp_path, monkeypatch):
     names = sorted(["..", "../../out", f"{tmp_path}/home/out", 'a"b\\', "ü/.", "x" * 240])
     for name in names:

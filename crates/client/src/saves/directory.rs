@@ -142,15 +142,19 @@ impl Unfinished {
         self.earlier.last().map(|(_, path)| &**path)
     }
 
-    /// Every file and inner folder must have been synced. So many of the earlier saves stay.
-    pub fn commit(self, keep: usize) -> Result<PathBuf> {
+    /// Every file and inner folder must have been synced. So many of the earlier saves stay, and so
+    /// does any that this one does not replace, or in which somebody has left a file.
+    pub fn commit(self, keep: usize, replaces: impl Fn(&Path) -> bool) -> Result<PathBuf> {
         let number = self.earlier.last().map_or(1, |(last, _)| last + 1);
         let whole = self.path.with_file_name(whole_name(number));
         sync_folder(&self.path)?;
         fs::rename(&self.path, &whole).map_err(|why| cannot_write(&whole, &why))?;
         sync_folder(&whole.with_file_name(""))?;
         for (_, old) in self.earlier.iter().rev().skip(keep) {
-            // One with no manifest may be anything, and one that is being loaded goes next time.
+            if !replaces(old) || !has_only_a_saves_files(old).unwrap_or(false) {
+                continue;
+            }
+            // One that is being loaded goes next time.
             let manifest = File::options().write(true).open(old.join(manifest::FILE)).ok();
             let how = FlockOperation::NonBlockingLockExclusive;
             if manifest.and_then(|file| Lock::take(file, how)).is_some() {
@@ -167,6 +171,23 @@ impl Drop for Unfinished {
         self.lock = None;
         remove(&self.path);
     }
+}
+
+fn has_only_a_saves_files(save: &Path) -> io::Result<bool> {
+    let names = |folder: &Path| -> io::Result<Vec<String>> {
+        fs::read_dir(folder)?.map(|it| Ok(it?.file_name().to_string_lossy().into())).collect()
+    };
+    let is_number = |text: &str| text.parse::<u64>().is_ok();
+    let is_value = |name: &String| matches!(name.split_once('.'), Some((place, "npy" | "masked.npy" | "bin")) if is_number(place));
+    for name in names(save)? {
+        let is_own = [manifest::FILE, manifest::OBJECTS_FILE].contains(&&*name)
+            || name.strip_prefix('n').is_some_and(is_number)
+                && names(&save.join(&name))?.iter().all(is_value);
+        if !is_own {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 fn make_durably(directory: &Path) -> Result<()> {

@@ -34,7 +34,7 @@ pub(super) fn save(
     // Before the names are read, so that a later save never has earlier names.
     let unfinished = Unfinished::begin(directory)?;
     let objects = hold_names(employer, prefix)?;
-    if objects.is_empty() && unfinished.previous().is_some_and(may_have_names) {
+    if objects.is_empty() && unfinished.previous().is_some_and(|it| !has_only(it, |_| false)) {
         let which = if prefix.is_empty() { String::new() } else { format!(" under {prefix:?}") };
         return Err(refused(format!(
             "nothing is published{which}, and that would replace the save in {}; remove it yourself if you mean to",
@@ -53,7 +53,8 @@ pub(super) fn save(
     let manifest = Manifest { names_crc32, names, values };
     files::write_synced(&path.join(manifest::FILE), &manifest.to_bytes())?;
     employer.check()?;
-    Ok(manifest.summary(&unfinished.commit(keep)?))
+    let replaces = |earlier: &Path| has_only(earlier, |it| it.name.starts_with(prefix));
+    Ok(manifest.summary(&unfinished.commit(keep, replaces)?))
 }
 
 pub(super) fn rehearse(employer: &Worker, directory: &Path) -> Result<()> {
@@ -62,9 +63,10 @@ pub(super) fn rehearse(employer: &Worker, directory: &Path) -> Result<()> {
     Crew::hire(employer)?.run_on_each(|| Task::Write { save: save.into(), values: Vec::new() })
 }
 
-fn may_have_names(save: &Path) -> bool {
+/// Whether all of a save's names are such. One whose manifest can't be read may be anything.
+fn has_only(save: &Path, such: impl Fn(&Name) -> bool) -> bool {
     let manifest = files::read(save, manifest::FILE).and_then(|it| Manifest::from_bytes(&it, save));
-    !manifest.is_ok_and(|it| it.names.is_empty())
+    manifest.is_ok_and(|it| it.names.iter().all(such))
 }
 
 /// The names as they are at one index of the log. If an edition is freed before it is held, they are

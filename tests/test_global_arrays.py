@@ -253,3 +253,8 @@ def test_asyncio_reads_the_same(a, b):
         assert_same(np.concatenate(parts), field[3])
 
     asyncio.run(main())
+
+
+def test_a_masked_fill_value_is_refused_and_not_read_as_zero(a):
+    with pytest.raises(moorings.Refused, match="can't be masked"):
+        moorings.GlobalArray(2, [(0, a.put(np.ones(1)))], fill_value=np.ma.masked)

@@ -218,6 +218,8 @@ def element(value: Any, dtype: Any) -> bytes | None:
 
     if value is None:
         return None
+    if numpy.ma.is_masked(value):
+        raise Refused("a gap can't be masked; give a fill_value such as NaN, and mask that")
     try:
         with numpy.errstate(all="raise"):
             held = numpy.array(value, dtype)

@@ -4,15 +4,16 @@ from __future__ import annotations
 
 import contextlib
 import operator
+import threading
 from typing import TYPE_CHECKING, Any, TypeAlias
 
 from . import _global_array, _native, _parts, _values
 from ._global_array import GlobalArray, lengths
 from ._worker import _site
-from .errors import BadIndex, Refused, Timeout, Unavailable
+from .errors import BadIndex, NotSaved, Refused, Timeout, Unavailable
 
 if TYPE_CHECKING:
-    from collections.abc import Callable, Coroutine, Iterable, Sequence
+    from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
 
     from numpy.typing import ArrayLike, NDArray
 
@@ -55,6 +56,17 @@ class _Members:
         self._native = _native.Team(worker, self.ids)
         self.rank: int = self.ids.index(worker.id)
         self.size: int = len(self.ids)
+        self._calling = threading.Lock()
+
+    @contextlib.contextmanager
+    def _turn(self) -> Iterator[None]:
+        """It covers a call's put too, since two puts may end in another order on each rank."""
+        if not self._calling.acquire(blocking=False):
+            raise Refused("another thread or task is in a call of this team; make them in turn")
+        try:
+            yield
+        finally:
+            self._calling.release()
 
     def _root(self, root: int) -> int:
         if not 0 <= root < self.size:
@@ -68,6 +80,7 @@ class Team(_Members):
     `moorings.mpi.connect` makes one of a communicator. If a rank's arguments are wrong, it raises
     its own error, and those who were waiting for it raise `Refused`. A call that raises `Timeout`
     or `Unavailable`, or is interrupted while it waits, is not over: repeat it to carry it on.
+    Every rank makes each team once. A new team hears nothing that was sent to an earlier one.
     """
 
     def __init__(self, worker: Worker, ids: Iterable[str]) -> None:
@@ -92,10 +105,15 @@ class Team(_Members):
 
         def put() -> Handle | None:
             packed = _packed(tile, site)
-            return packed and held.enter_context(self.worker._put(packed, timeout))
+            with _repeatable_after(deadline):
+                return packed and held.enter_context(self.worker._put(packed, timeout))
 
-        with contextlib.ExitStack() as held, _Share(_tile, put, offset, shape, fill_value) as given:
-            return _array(self._native.gather_tiles(given, root, deadline(), False))
+        with (
+            self._turn(),
+            contextlib.ExitStack() as held,
+            _Share(_tile, put, offset, shape, fill_value) as given,
+        ):
+            return _array(self._native.gather_tiles(given, root, deadline(), False), fill_value)
 
     def plan(
         self,
@@ -112,7 +130,7 @@ class Team(_Members):
         It is collective. `wanted` is a tuple of slices. A rank that has nothing, or wants nothing,
         gives `None` for that. The field ends where its last tiles do, unless `shape` is given.
         """
-        with _Share(_boxes, offset, tile_shape, wanted, shape, fill_value) as given:
+        with self._turn(), _Share(_boxes, offset, tile_shape, wanted, shape, fill_value) as given:
             return Plan(self._native.plan(given, timeout, False), given, fill_value)
 
 
@@ -140,16 +158,17 @@ class AsyncTeam(_Members):
             import asyncio
 
             deadline, put = _parts.Deadline(timeout), asyncio.Future[Any]()
-            with contextlib.ExitStack() as held:
+            with self._turn(), contextlib.ExitStack() as held:
                 try:
                     packed = _packed(tile, site)
                     saving = packed and run(self.worker._put(packed, timeout))
-                    put.set_result(saving and held.enter_context(await saving))
+                    with _repeatable_after(deadline):
+                        put.set_result(saving and held.enter_context(await saving))
                 except Exception as error:
                     put.set_exception(error)
                 with _Share(_tile, put.result, offset, shape, fill_value) as given:
                     gathering = self._native.gather_tiles(given, root, deadline(), True)
-                    return _array(await run(gathering))
+                    return _array(await run(gathering), fill_value)
 
         return put_global()
 
@@ -164,7 +183,7 @@ class AsyncTeam(_Members):
         timeout: float | None = None,
     ) -> AsyncPlan:
         """Works out how to move a field from the box that each rank has to the one it wants."""
-        with _Share(_boxes, offset, tile_shape, wanted, shape, fill_value) as given:
+        with self._turn(), _Share(_boxes, offset, tile_shape, wanted, shape, fill_value) as given:
             native = await self.worker._run(self._native.plan(given, timeout, True))
             return AsyncPlan(native, given, fill_value, self.worker)
 
@@ -241,6 +260,17 @@ class AsyncPlan(_Routes):
         return run()
 
 
+@contextlib.contextmanager
+def _repeatable_after(deadline: _parts.Deadline) -> Iterator[None]:
+    """A put that runs out of time has told no other rank, so its call can be repeated."""
+    try:
+        yield
+    except NotSaved as error:
+        if (left := deadline()) is None or left > 0:
+            raise
+        raise Timeout(str(error)) from None
+
+
 def _plain(array: Any, name: str) -> NDArray[Any]:
     import numpy
 
@@ -262,11 +292,17 @@ def _tile(put: Callable[[], Any], offset: Any, shape: Any, fill_value: Any) -> t
     return handle, *place, element, _global_array.element(fill_value, dtype)
 
 
-def _array(gathered: tuple[_native.Tiling, list[Handle]] | None) -> GlobalArray | None:
+def _array(
+    gathered: tuple[_native.Tiling, list[Handle]] | None, fill_value: Any
+) -> GlobalArray | None:
     if gathered is None:
         return None
     _global_array.common_dtype(gathered[1])  # Only Python can tell structured dtypes apart.
-    return _global_array.assemble(*gathered)
+    array = _global_array.assemble(*gathered)
+    if array.fill_value is None and fill_value is not None:
+        # A root with no tile learns only now what dtype its fill value has.
+        return GlobalArray(array.shape, array.tiles, fill_value=fill_value)
+    return array
 
 
 def _boxes(

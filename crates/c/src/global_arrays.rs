@@ -113,6 +113,13 @@ pub unsafe extern "C" fn moorings_put_global(
         let handle = Source::joined(&[tile], layout.order()?, |parts| {
             worker.put(Value { meta: &meta, site: &site, ..Value::new(parts) }, wait)
         });
+        // A put that runs out of time has told no other rank, so the call can be repeated.
+        let handle = handle.map_err(|error| match error.kind {
+            ErrorKind::NotSaved if wait.has_run_out() => {
+                client::Error::new(ErrorKind::Timeout, error.message)
+            }
+            _ => error,
+        });
         Ok((own, Some(handle?)))
     };
     // SAFETY: the caller's promise.

@@ -14,11 +14,11 @@ use super::{
     parts::{Part, check_shape},
     regions::{Dims, Region, Span, are_within, counts, size},
     routes::{Route, Trade},
-    team::{Member, Round, may_pass, open, unless_passing},
+    team::{Member, Round, discard_unheard, may_pass, open, unless_passing},
 };
 use crate::{
-    Description, Error, ErrorKind, Message, Order, Result, Select, StartedPut, Tag, To, Value,
-    Wait, Worker,
+    Description, Error, ErrorKind, Message, Order, Result, StartedPut, Tag, To, Value, Wait,
+    Worker,
     error::{nonsense, refused},
 };
 
@@ -272,10 +272,8 @@ impl Plan {
 }
 
 impl Drop for Plan {
-    /// Lets go of any parts that came for a run that it never made.
     fn drop(&mut self) {
-        let own = Select { sender: None, tag: Some(&self.tag) };
-        while self.end.is_some() && self.worker.try_recv_more(own).is_some() {}
+        discard_unheard(&self.worker, &self.tag);
     }
 }
 

@@ -3,11 +3,13 @@
 //! They speak in messages whose tags no program can give or receive. Invariant: in each call, a rank sends exactly
 //! one to each rank that expects one, even if all it can say is that it has failed. So messages need no numbers,
 //! and a failure leaves the ranks in step. A call that runs out of time is not over: the next one carries it on.
+//! Each team has a tag of its own, so what was sent to one that has been given up reaches no later one.
 
 use std::hash::{BuildHasher, RandomState};
 
 use moorings_ipc::Address;
 use moorings_types::WorkerId;
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -25,8 +27,31 @@ pub struct Team {
     worker: Worker,
     ids: Vec<WorkerId>,
     rank: usize,
-    /// With the name of its call, and its root.
-    unfinished: Option<((&'static str, usize), Round)>,
+    tag: Tag,
+    unfinished: Option<Unfinished>,
+}
+
+struct Unfinished {
+    /// Its name, and its root.
+    call: (&'static str, usize),
+    round: Round,
+    /// The question and the tile that the root was sent.
+    asked: Option<(Vec<u8>, Option<Handle>)>,
+}
+
+impl Unfinished {
+    /// A repeat that fails by itself must not end the call, which may succeed on every other rank.
+    fn has_asked_otherwise(&self, own: &Own, wait: Wait) -> Result<bool> {
+        let Some((asked, sent)) = &self.asked else { return Ok(false) };
+        let (question, tile) = own.as_ref().map_err(Error::clone)?;
+        if *asked != question.to_bytes()
+            || sent.as_ref().map(Handle::meta) != tile.map(Handle::meta)
+        {
+            return Ok(true);
+        }
+        let Some((sent, tile)) = sent.as_ref().zip(*tile) else { return Ok(false) };
+        Ok(sent.fetch(wait)?.buffer[..] != tile.fetch(wait)?.buffer[..])
+    }
 }
 
 /// What one rank brings to a global array.
@@ -44,6 +69,15 @@ enum Question {
     Tile(Contribution),
     Plan(Wish),
 }
+
+impl Question {
+    fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("it is plain data")
+    }
+}
+
+/// A rank's question and tile, or why it has none.
+type Own<'a> = Result<(Question, Option<&'a Handle>)>;
 
 /// A rank, and its worker.
 pub(super) type Member = (usize, WorkerId);
@@ -129,7 +163,7 @@ fn out_of_step(rank: usize) -> Error {
 }
 
 impl Team {
-    /// `ids` has each rank's worker, this one among them.
+    /// `ids` has each rank's worker, this one among them. Each of those must make the team too, once.
     pub fn new(worker: &Worker, ids: &[To]) -> Result<Self> {
         let id = |to: &To| match worker.address_of(*to)? {
             Address::Id(id) => Ok(id),
@@ -140,7 +174,10 @@ impl Team {
         let are_distinct = rustc_hash::FxHashSet::from_iter(&ids).len() == ids.len();
         let rank = rank.filter(|_| are_distinct);
         let rank = rank.ok_or_else(|| refused("a team has each worker once, this one too"))?;
-        Ok(Self { worker: worker.clone(), ids, rank, unfinished: None })
+        let workers = FxBuildHasher.hash_one(&ids);
+        let tag =
+            Tag::Team(FxBuildHasher.hash_one((workers, worker.session().count_team(workers))));
+        Ok(Self { worker: worker.clone(), ids, rank, tag, unfinished: None })
     }
 
     /// Makes one array of every rank's tile, which only `root` is given. A rank that has failed gives
@@ -180,23 +217,30 @@ impl Team {
     fn consult<A: Serialize + for<'a> Deserialize<'a>>(
         &mut self,
         call @ (_, root): (&'static str, usize),
-        own: Result<(Question, Option<&Handle>)>,
+        own: Own,
         wait: Wait,
         decide: impl FnOnce(Vec<(Question, Option<&Handle>)>) -> Result<Vec<A>>,
     ) -> Result<A> {
-        let Self { worker, ids, rank, unfinished } = self;
+        let Self { worker, ids, rank, tag, unfinished } = self;
         let size = ids.len();
         let beyond = || refused(format!("{root} is not a rank of a team of size {size}"));
-        let (line, roots) = ((&*worker, &Tag::Team(0), wait), *ids.get(root).ok_or_else(beyond)?);
-        let (earlier, round) = unfinished.get_or_insert_with(|| (call, Round::default()));
-        if *earlier != call {
+        let (line, roots) = ((&*worker, &*tag, wait), *ids.get(root).ok_or_else(beyond)?);
+        let earlier = unfinished.get_or_insert_with(|| Unfinished {
+            call,
+            round: Round::default(),
+            asked: None,
+        });
+        if earlier.call != call || earlier.has_asked_otherwise(&own, wait)? {
             return Err(refused(format!(
-                "this team's last {} is unfinished; repeat it",
-                earlier.0
+                "this team's last {} is unfinished; repeat it with the same arguments",
+                earlier.call.0
             )));
         }
+        let Unfinished { round, asked, .. } = earlier;
         if round.told == 0 {
+            let tile = own.as_ref().ok().and_then(|it| it.1).map(Handle::duplicate).transpose()?;
             round.tell(line, roots, own.as_ref().map(|(question, handle)| (question, *handle)))?;
+            *asked = own.as_ref().ok().map(|(question, _)| (question.to_bytes(), tile));
         }
         let answer = if *rank == root {
             round.hear(line, ids.iter().copied())?;
@@ -215,6 +259,17 @@ impl Team {
     }
 }
 
+impl Drop for Team {
+    fn drop(&mut self) {
+        discard_unheard(&self.worker, &self.tag);
+    }
+}
+
+/// Lets go of what has come for calls that will never be made.
+pub(super) fn discard_unheard(worker: &Worker, tag: &Tag) {
+    while worker.try_recv_more(Select { sender: None, tag: Some(tag) }).is_some() {}
+}
+
 fn assemble(questions: Vec<(Question, Option<&Handle>)>) -> Result<(Tiling, Vec<Handle>)> {
     let mut tiles = Vec::<(usize, Contribution, &Handle)>::new();
     for (rank, (question, handle)) in questions.into_iter().enumerate() {
@@ -230,6 +285,9 @@ fn assemble(questions: Vec<(Question, Option<&Handle>)>) -> Result<(Tiling, Vec<
         )));
     }
     let fill = tiles.iter().find_map(|(_, tile, _)| tile.fill.clone());
+    if let Some((rank, ..)) = tiles.iter().find(|(_, it, _)| it.fill.is_some() && it.fill != fill) {
+        return Err(refused(format!("rank {rank} gives another fill value than an earlier rank")));
+    }
     let places = tiles.iter().map(|(_, tile, handle)| (tile.offset.clone(), handle.meta()));
     let tiling = Tiling::new(shape, (dtype, *itemsize), places, fill)?;
     Ok((tiling, tiles.iter().map(|(.., handle)| handle.duplicate()).collect::<Result<_>>()?))

@@ -56,6 +56,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Overload](overload.md): why a failure among hundreds of hosts fed on itself, and the rules that stop it.
 - [Opening groups](opening-groups.md): an owner opens a group with no leader, and the log records it later.
 - [Cheap views](cheap-views.md): what made views in an all-to-all, and 2,000 simulated hosts.
+- [Reading bursts and overload](reading-bursts-and-overload.md): a late expulsion, and two weak tests.
 - [Reading groups and sums](reading-groups-and-sums.md): a second reading of those, and three faults with one cause.
 - [Many hosts](many-hosts.md): what went from all to all, and how 512 nodes collapsed on busy cores.
 
@@ -116,6 +117,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Real sites](real-sites.md): what a job's settings did to the nodes' step, and how a rank finds its node.
 - [Other libraries' arrays](other-arrays.md): private mappings, four ways to make a JAX array, NumPy 1, and the wheel's C library.
 - [Arrays that span hosts](arrays-that-span-hosts.md): why a plan sends one aimed value to each host, and the transpose beside `Alltoallv`.
+- [Reading arrays and saves](reading-arrays-and-saves.md): their promises under kills and pauses, and seven faults.
 - [Saves](saves.md): who writes a save, how a load publishes all or none, and which signal reaches `moorings run`.
 - [Python messages](python-messages.md): four ways to find the handles in a body.
 - [Classes in a message](python-classes.md): dataclasses, named tuples and NumPy scalars without pickle, and with its results.

@@ -29,3 +29,19 @@ The test now sets its scene again until the bytes are there, checks the values o
 
 `test_a_sender_whose_log_comes_through_a_busy_node_follows_a_take_over_there` failed in both runs on overloaded cores. It slows a node's loop to about 7 s of backlog, and a take-over
 gave up after 10 s. That limit is meant for a log with no leader, and here there was one. The wait now goes on for 30 s more if the node has a leader.
+
+## Two that a reading explained
+
+[It proposed both changes](reading-bursts-and-overload.md). The test of warm pages after a rest now runs alone, with its limits as they were, since a stall of its backup rightly makes the put go to two.
+The test that questions share a look asks `ls` in place of `stats`, which had become too cheap to show anything.
+
+## Seen on overloaded cores only
+
+Each failed once or twice with 24 tests on 6 or 10 cores, beside other work. None was changed.
+
+| test | what happened |
+| --- | --- |
+| `test_bytes_and_frees_go_round_a_cut_and_go_direct_once_it_heals` | The third host got one more megabyte, probably a trial of speed. It then passed 10 of 10. |
+| `test_nothing_is_sent_twice_when_every_link_is_as_slow` | Puts hedged. It then passed 10 of 10. |
+| `test_an_enumeration_with_a_long_chain_beside_many_numbers_is_sent_in_good_time` | It takes 4 s of a core, and has 20. |
+| `test_an_item_stays_in_its_queue_while_its_readers_node_is_away` | After the test had passed, a Dask worker took over 5 s to die of SIGKILL. We don't know why. |

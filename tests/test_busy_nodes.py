@@ -38,7 +38,7 @@ def many_values(worker, count):
     return [put.result() for batch in batches for put in batch]
 
 
-def test_those_who_ask_for_stats_together_share_one_look(start, connect):
+def test_those_who_list_the_values_together_share_one_look(start, connect):
     (node,) = start(1, copies=1, memory="256MiB").nodes
     worker = connect(node)
     held = many_values(worker, 100_000)
@@ -47,9 +47,11 @@ def test_those_who_ask_for_stats_together_share_one_look(start, connect):
     def ask_together():
         with ThreadPoolExecutor(100) as pool:
             with paused(node.pid):
-                answers = [pool.submit(worker.stats, timeout=60) for _ in range(100)]
-                time.sleep(0.5)
-            assert {answer.result()["values"] for answer in answers} == {len(held)}
+                words = ("ls", "--limit=1", "--json")
+                answers = [pool.submit(command, *words, node=node) for _ in range(100)]
+                time.sleep(2)
+            listed = {json.loads(it.result().stdout)["values"][0]["id"] for it in answers}
+            assert listed <= {handle.id for handle in held}
 
     assert cost(node, ask_together) < 30 * one
 

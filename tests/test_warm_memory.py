@@ -16,6 +16,7 @@ pytestmark = pytest.mark.slow
 SIZE = 96 * MB
 
 
+@pytest.mark.heavy  # Beside others, its backup may stall, and the put then rightly goes to two.
 def test_a_value_after_a_rest_takes_the_last_ones_pages_on_the_same_backup(start, connect):
     nodes = start(4, memory=3 * SIZE).nodes
     worker, values = connect(nodes[0]), [noise(SIZE), noise(SIZE)]

@@ -69,6 +69,7 @@ A packet for each message simply costs more than a node that has a dozen message
 
 So a node now carries its workers' messages itself while they send 25,000 to 100,000 handles a second. **Those two edges are estimates.** We have only three points: datagrams win at 3,300 for each node, lose at 50,000, and win
 where the loop is full, at about 175,000.
+**That rule has not been timed at full load.** Its one series ran on a machine whose cores waited 936 to 1,352 s for their host's in each run, and no run ended within its 80 s. The figures above are from before it.
 
 Left to try: a connected socket for busy pairs, one system call for the sleep and the read, and a cipher that is not set up for each datagram.
 

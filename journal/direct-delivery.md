@@ -67,8 +67,8 @@ We guessed that a socket's wake-up draws the receiver to the sender's core, and 
 **The guess was wrong.** On 4 nodes the interpreter had 26 to 27% of the machine in all three, and threads moved between cores no more often with datagrams. The kernel's share in the workers went from 13% to 29%, and in the nodes fell by 9.
 A packet for each message simply costs more than a node that has a dozen messages for each of its packets.
 
-So a node now carries its workers' messages itself while they send 25,000 to 100,000 handles a second. **Those two edges are estimates.** We have only three points: datagrams win at 3,300 for each node, lose at 50,000, and win
-where the loop is full, at about 175,000.
+So a node now carries its workers' messages itself while they send 25,000 to 65,000 handles a second. **Those two edges are estimates.** We have only three points: datagrams win at 3,300 for each node, lose at 50,000, and win
+in `handoffs`, whose nodes send 94,000 to 280,000. So the edges are fitted to our own loads.
 **That rule has not been timed at full load.** Its one series ran on a machine whose cores waited 936 to 1,352 s for their host's in each run, and no run ended within its 80 s. The figures above are from before it.
 
 Left to try: a connected socket for busy pairs, one system call for the sleep and the read, and a cipher that is not set up for each datagram.

@@ -18,7 +18,7 @@ use crate::Config;
 
 /// While its workers send so many handles a second, a node carries them for less than datagrams cost.
 /// With fewer it would wake for each, and with more its loop would fill. See journal/direct-delivery.md.
-const BATCHES_WELL: Range<f64> = 25_000.0..100_000.0;
+const BATCHES_WELL: Range<f64> = 25_000.0..65_000.0;
 const RATE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Doors {

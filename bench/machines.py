@@ -1,7 +1,8 @@
 """Many separate machines, of which one, or a rack, is lost under a load that verifies every byte.
 
 Run the same command on each, with its own --index and --address. It times the raw links, starts the
-machine's node, runs the load, and stops the node. The first machine prints the result.
+machine's node, runs the load, and stops the node. The first machine prints the result. Each writes
+to machine.csv how it and its link fared in each second, which tells their stalls from the store's.
 
     python bench/machines.py --index 7 --count 80 --address HOST --first FIRST_HOST \\
         --secret-file secret --out results --ranks 128 burst
@@ -17,6 +18,7 @@ meet without authentication, on --port and the next three, so use a trusted netw
 
 import argparse
 import contextlib
+import itertools
 import json
 import signal
 import socket
@@ -29,6 +31,8 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+import numpy as np
+
 from moorings._node_command import executable
 from moorings_bench.burst import SILENT_S
 from moorings_bench.floor import dial, read_exactly
@@ -38,15 +42,39 @@ from moorings_check.record import Clock, Fault, Log
 FIELDS_BYTES = 4 * (20 << 10)  # What a rank of `burst` puts beside its tile, on average.
 PINGS = 50
 LINK_S = 0.5  # For so long a link is filled, if it is as quick as it is said to be.
+PING_EVERY_S = 0.1  # Beside the load.
+
+
+def watch(line: socket.socket, path: Path) -> None:
+    """Each second's worst round trip and latest waking, and the cores' busy and stolen shares."""
+
+    def ticks() -> np.ndarray:
+        return np.array(Path("/proc/stat").read_text().split()[1:9], int)
+
+    with open(path, "w", buffering=1) as file, contextlib.suppress(ConnectionError):
+        print("unix_s,round_trip_ms,late_ms,busy_percent,stolen_percent", file=file)
+        while True:
+            before, second, trip_s, late_s = ticks(), time.time(), 0.0, 0.0
+            while time.time() < second + 1:
+                due = time.monotonic() + PING_EVERY_S
+                time.sleep(PING_EVERY_S)
+                woke = time.monotonic()
+                line.sendall(b"\0")
+                line.recv(1)
+                trip_s, late_s = max(trip_s, time.monotonic() - woke), max(late_s, woke - due)
+            spent = ticks() - before
+            _, _, _, idle, waiting, _, _, stolen = 100 * spent / spent.sum()
+            row = second, 1e3 * trip_s, 1e3 * late_s, 100 - idle - waiting - stolen, stolen
+            print(*map(round, row), sep=",", file=file)
 
 
 def time_links(options: argparse.Namespace, team: Team) -> None:
-    """Each machine sends to the next, all at once."""
+    """Each machine sends to the next, all at once. It then watches that link until the end."""
     port, zeros = options.port + 2, bytearray(int(options.link_mb_s * 1e6 * LINK_S))
 
     def answer() -> None:
-        with listener.accept()[0] as line:
-            for size in [1] * PINGS + [len(zeros)]:
+        with listener.accept()[0] as line, contextlib.suppress(ConnectionError):
+            for size in itertools.chain([1] * PINGS, [len(zeros)], itertools.repeat(1)):
                 read_exactly(line, memoryview(zeros)[:size])
                 line.sendall(b"\0")
 
@@ -58,11 +86,12 @@ def time_links(options: argparse.Namespace, team: Team) -> None:
 
     with socket.create_server((options.listen, port)) as listener:
         threading.Thread(target=answer, daemon=True).start()
-        with dial((team.share(options.address)[(team.rank + 1) % team.size], port)) as line:
-            trip_ms = 1e3 * statistics.median(round_trip(1) for _ in range(PINGS))
-            team.share(None)
-            mb_s = len(zeros) / 1e6 / round_trip(len(zeros))
-            links = team.share({"round trip, ms": trip_ms, "MB/s": mb_s})
+        line = dial((team.share(options.address)[(team.rank + 1) % team.size], port))
+        trip_ms = 1e3 * statistics.median(round_trip(1) for _ in range(PINGS))
+        team.share(None)
+        mb_s = len(zeros) / 1e6 / round_trip(len(zeros))
+        links = team.share({"round trip, ms": trip_ms, "MB/s": mb_s})
+    threading.Thread(target=watch, args=[line, options.out / "machine.csv"], daemon=True).start()
     if team.rank == 0:
         (options.out / "links.json").write_text(json.dumps(links))
         for name in links[0]:

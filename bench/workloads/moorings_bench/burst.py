@@ -9,7 +9,7 @@ from argparse import Namespace
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from multiprocessing.connection import Connection
-from time import monotonic
+from time import monotonic, time
 
 import numpy as np
 
@@ -169,9 +169,13 @@ class Burst:
         drift = team.drift_since(clock, origin)
         finishes = [end for ends, _ in heard for end in ends]
         by_step = defaultdict(list)
+        slowest: dict[float, tuple] = dict.fromkeys(starts, (0, 0, 0))
         for wait in gather_waits(stage, exchanges, finishes, drift, since=-math.inf):
             if not any(map(self.is_lost, (wait.exchange.producer, *wait.path))):
-                by_step[wait.exchange.start].append(wait.seconds)
+                at, ends = wait.exchange.start, (wait.exchange.producer, *wait.path)
+                by_step[at].append(wait.seconds)
+                hosts = [rank % stage.hosts for rank in ends]
+                slowest[at] = max(slowest[at], (round(1e3 * wait.seconds, 1), *hosts))
         gains = np.diff(np.sum(team.share(looks), axis=0), axis=0)
         least_growth = GROWTH_SHARE * sum(exchange.size for exchange in exchanges) / len(starts)
         grew = {at for at, gain in zip(starts, gains, strict=True) if gain[0] >= least_growth}
@@ -187,6 +191,8 @@ class Burst:
                 if steps
             },
             "p99_of_each_step_ms": [summarise(by_step[at])["p99"] for at in starts],
+            "slowest_of_each_step": ["{} ms, {} to {}".format(*slowest[at]) for at in starts],
+            "first_step_unix_s": time() - monotonic() + origin + starts[0],
             "growth_of_each_step_mb": (gains[:, 0] / MB).tolist(),
             "cpu_s_of_a_step": {"nodes": node_s, "workers": worker_s},
             "errors": sum(map(Counter, errors), Counter()),

@@ -47,6 +47,11 @@ impl Dispatcher {
         if self.ready.is_empty() {
             self.ready.extend(self.workers.with_work());
         }
+        if self.ready.is_empty() {
+            // To touch the node would keep it from resting.
+            self.workers.waker.is_loop_behind = false;
+            return;
+        }
         let most_open = self.calls.count() + MOST_CALLS_OF_A_TURN;
         self.host.node_mut().into_iter().for_each(|node| node.set_puts_together(true));
         Share::spend(|| self.serve_next() && self.calls.count() < most_open);

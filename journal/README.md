@@ -54,6 +54,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Page tables](page-tables.md): a protection key in place of `mprotect`, huge pages, and eight stripes.
 - [One sum](one-sum.md): one keyed sum for a piece, which gained far less than we thought.
 - [Overload](overload.md): why a failure among hundreds of hosts fed on itself, and the rules that stop it.
+- [Hundreds of machines](hundreds-of-machines.md): 256 lose a rack, 10,240 workers lose a host, and the judge misread their clocks.
 - [Opening groups](opening-groups.md): an owner opens a group with no leader, and the log records it later.
 - [Cheap views](cheap-views.md): what made views in an all-to-all, and 2,000 simulated hosts.
 - [Reading bursts and overload](reading-bursts-and-overload.md): a late expulsion, and two weak tests.

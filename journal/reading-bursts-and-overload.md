@@ -33,3 +33,12 @@ Its values are too long to have their pages promoted.
 - **Slack.** A host whose renewals have lapsed gets at most two more patiences, and its fellow keepers always try it. So a dead host is noticed, and its repair begins. Rationed redials go to the link that has waited longest.
 - **Direct delivery.** A datagram and its copy hold their handles once, in either order, and if the sender is expelled between them. A node that carries messages itself only stops its workers from sending datagrams.
 - **The simulator's judges.** The excuses for stranded time, a forgone spare, a forgotten group and a dead joiner's lease each apply only to the case that they name. A second recovery may differ only where no live process has applied the first.
+
+## A further reading of the judges
+
+| change | verdict |
+| --- | --- |
+| The check [sets each clock by all the others](hundreds-of-machines.md) | As strict. The old alignment gives 28 violations again, and raw clocks give none. Those that were traced came from the alignment. |
+| The run `detours` has `--no-direct` | As strict. But datagrams can also mask a missing detour in `partial` and `partial-long`, and `suspend` with `stranded` no longer runs on the defaults. |
+| The simulator excuses `Down` for a group that a node has not heard of | **Too wide.** It covers fetches and the making of tickets, where the daemon tries only loads again. It has yet to be narrowed. |
+| It skips unrecorded groups with no owner, in asking who waits while a group is down | Acceptable. Only a wait for several groups escapes. |

@@ -20,13 +20,13 @@ Our first test with real nodes passed without the fix, since a paused arbiter fi
 One keeper is restarted, and the other is silent from before the log returns. The new node asks all who answer, none knows of the group, and it says that it is ready. The value has one copy.
 For a recorded group it would wait. An operator who now restarts the silent node loses the value.
 
-**Still open.** It could wait for every member that no leader has heard since the last outage. That would hold up each start after the death of a leader's host until its expulsion, so we did not try it.
+It could wait for every member that no leader has heard since the last outage. That would hold up each start after the death of a leader's host until its expulsion, so we did not try it. [The fix](bugs/2901-a-ready-line-misses-a-group.md) waits for fewer.
 
 ### Bug 2902: a drained host becomes a backup
 
 An owner is cut off while another host's drain finishes. It reaches that host before it reaches the log, opens a group with it, and its put is saved there. If the host is then stopped, the value has one copy until its repair.
 
-**Still open.** The drained host knows, and could refuse the put. The window is short on real nodes, since that host also relays the log.
+[Since fixed](bugs/2902-a-drained-host-becomes-a-backup.md): the drained host knows, and does not confirm the put. The window is short on real nodes, since that host also relays the log.
 
 ### What held
 

@@ -90,6 +90,7 @@ pub(crate) struct Context {
     is_view_wanted: bool,
     slow: BTreeSet<NodeId>,
     shut_off: BTreeSet<NodeId>,
+    is_drained: bool,
 }
 
 /// For the parts.
@@ -126,6 +127,11 @@ impl Context {
     /// The members that say they can't dial others or be dialled. Their copies don't count.
     pub fn shut_off(&self) -> &BTreeSet<NodeId> {
         &self.shut_off
+    }
+
+    /// Whether this node's drain has finished, even if it has since heard of a group that names it.
+    pub fn is_drained(&self) -> bool {
+        self.is_drained
     }
 
     pub fn worker(&self, index: u32) -> WorkerId {
@@ -189,6 +195,7 @@ impl Context {
             is_view_wanted,
             slow,
             shut_off,
+            is_drained: false,
         }
     }
 
@@ -214,7 +221,10 @@ impl Context {
         self.slow.retain(|peer| view.members.contains_key(peer));
         self.shut_off.retain(|member| view.members.contains_key(member));
         self.unrecorded.install(&view);
-        std::mem::replace(&mut self.view, view.with_unrecorded(self.unrecorded.openings()))
+        let view = view.with_unrecorded(self.unrecorded.openings());
+        self.is_drained =
+            !view.is_staying(self.me) && (self.is_drained || !view.can_undrain(self.me));
+        std::mem::replace(&mut self.view, view)
     }
 
     /// Gives the view as it was.

@@ -211,6 +211,10 @@ impl Host {
         let Some(table) = &self.table else { return };
         let (view, until) = (table.view.clone(), self.membership.lease().until());
         let has_suspects = suspects(&view, &table.liveness).next().is_some();
+        if self.node.is_none() {
+            self.companions.find(self.membership.profile(), table);
+        }
+        self.companions.review(table);
         match self.membership.review(table, &self.reach) {
             Finding::Member(me) => {
                 self.install(me, &view);

@@ -20,7 +20,9 @@ use crate::{
     Event, Flaw, Mismatch, Node, NodeId, Profile, Settings, Store, TicketId, Time, Unrepaired,
     ValueId, View,
     membership::{Membership, probes::Probes, reach::Reach},
-    replication::{readiness::RollCall, reopening::Reopening, wishes::Wishes},
+    replication::{
+        companions::Companions, readiness::RollCall, reopening::Reopening, wishes::Wishes,
+    },
     table::{Effect, OpId, OpResult, Proposer, ReadId, Table, ToLog},
     wire::link::Link,
 };
@@ -84,6 +86,7 @@ pub struct Host {
     /// The members that have been probed as backups, each with how much it had acknowledged before.
     canvassed: BTreeMap<NodeId, u64>,
     roll_call: RollCall,
+    companions: Companions,
     /// When to look at who answers. Absent while nothing waits.
     next_look: Option<Time>,
     links: BTreeMap<NodeId, Link>,
@@ -127,6 +130,7 @@ impl Host {
             reopening: Reopening::default(),
             canvassed: BTreeMap::new(),
             roll_call: RollCall::default(),
+            companions: Companions::default(),
             next_look: None,
             links: BTreeMap::new(),
             written_to: BTreeSet::new(),
@@ -169,7 +173,7 @@ impl Host {
         let (node, table) = (self.node.as_mut()?, self.table.as_ref()?);
         match self.roll_call.suffices(table, &self.settings) {
             true => self.roll_call.poll(self.now, &table.liveness),
-            false => node.await_backups(self.reach.health()),
+            false => node.await_backups(self.reach.health(), &self.companions),
         }
     }
 

@@ -8,6 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 use crate::{
     EntryKey, Flaw, GroupId, Message, NodeId, Time, ValueId,
     context::{Context, Signal},
+    replication::openings::OWN_IDS,
 };
 
 /// Each report of a crawl costs a trial, and the source may be at fault for hours. So this doubles.
@@ -87,6 +88,10 @@ impl Follower {
     }
 
     pub fn on_put(&mut self, cx: &mut Context, value: ValueId, is_here: bool) {
+        // Its opener may have missed the drain, after which this host can be stopped at any time.
+        if cx.is_drained() && OWN_IDS.contains(&self.group.0) {
+            return;
+        }
         if is_here {
             cx.tell(self.owner, Message::Kept(value));
         } else {

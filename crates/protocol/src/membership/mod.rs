@@ -80,6 +80,10 @@ impl Membership {
         }
     }
 
+    pub fn profile(&self) -> &Profile {
+        &self.profile
+    }
+
     pub fn lease(&self) -> &Lease {
         &self.lease
     }

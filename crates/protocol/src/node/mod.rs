@@ -27,6 +27,7 @@ use crate::{
     mail::{Mail, direct::Direct, pledges::Pledges},
     puts::Puts,
     replication::barrier::Gathering,
+    replication::companions::Companions,
     replication::copies::Copies,
     replication::readiness::Readiness,
     tickets::{calls::TicketCalls, held::HeldTickets, withdrawals::Withdrawals},
@@ -263,8 +264,12 @@ impl Node {
         self.keeper.has_damage(&self.cx)
     }
 
-    pub(crate) fn await_backups(&mut self, health: &Health) -> Option<Result<(), Unrepaired>> {
-        let verdict = self.readiness.poll(&mut self.cx, &health.unheard);
+    pub(crate) fn await_backups(
+        &mut self,
+        health: &Health,
+        companions: &Companions,
+    ) -> Option<Result<(), Unrepaired>> {
+        let verdict = self.readiness.poll(&mut self.cx, &health.unheard, companions);
         self.route_signals();
         verdict
     }

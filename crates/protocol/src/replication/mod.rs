@@ -1,6 +1,7 @@
 //! Where values live: the view and its groups, choosing keepers, and having the bytes here.
 
 pub(crate) mod barrier;
+pub(crate) mod companions;
 pub mod copies;
 pub mod group_set;
 pub mod openings;

@@ -14,6 +14,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
+use super::companions::Companions;
 use crate::{
     Group, Message, NodeId, Settings, Time,
     context::Context,
@@ -129,12 +130,13 @@ impl Readiness {
         &mut self,
         cx: &mut Context,
         silent: &BTreeSet<NodeId>,
+        companions: &Companions,
     ) -> Option<Result<(), Unrepaired>> {
         let view = cx.view().clone();
         let heard = || view.members.keys().copied().filter(|node| !silent.contains(node));
         let is_current = (self.basis.0, &self.basis.1) == (view.barrier, silent);
         let is_whole = is_current && self.answers.len() == self.asked;
-        if is_whole && let Some(verdict) = self.verdict(cx) {
+        if is_whole && let Some(verdict) = self.verdict(cx, companions) {
             return Some(verdict);
         }
         if *self.advanced_at.get_or_insert(cx.now()) + PATIENCE <= cx.now() {
@@ -152,7 +154,7 @@ impl Readiness {
         None
     }
 
-    fn verdict(&self, cx: &Context) -> Option<Result<(), Unrepaired>> {
+    fn verdict(&self, cx: &Context, companions: &Companions) -> Option<Result<(), Unrepaired>> {
         let (view, silent) = (cx.view(), &self.basis.1);
         let total = |part: fn(&Shortage) -> u64| {
             self.answers.values().map(part).fold(0, u64::saturating_add)
@@ -167,7 +169,7 @@ impl Readiness {
             return None;
         }
         Some(match (total(|it| it.without_room), total(|it| it.without_host)) {
-            (0, 0) if unseen().next().is_none() => Ok(()),
+            (0, 0) if unseen().next().is_none() => companions.verdict(view, silent)?,
             (0, 0) => Err(Unrepaired::OutOfReach),
             (0, values) => Err(Unrepaired::NoHost(values)),
             (values, _) => Err(Unrepaired::NoRoom(values)),

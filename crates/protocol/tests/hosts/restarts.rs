@@ -92,19 +92,54 @@ fn a_successor_says_so_if_there_are_too_few_hosts() {
     assert_eq!(copies(&hosts, v), 2);
 }
 
-/// Bug 2901.
-#[test]
-#[should_panic = "ready with one copy"]
-fn the_paused_last_keeper_of_an_unrecorded_group_is_awaited() {
+/// Gives the value, and the successor of its group's opener. Only a ticket lets the value outlast that.
+fn restart_beside_the_paused_keeper_of_an_unrecorded_group(
+    has_ticket: bool,
+) -> (Hosts, Handle, usize) {
     let mut hosts = Hosts::new(7);
     let view = hosts.all[0].node_mut().view().clone();
     hosts.paused.extend(view.open_groups_of(node(0)).map(|(_, it)| index(it.keepers[1])));
     hosts.log.is_down = true;
     hosts.run(seconds(1));
     let v = hosts.put(0);
+    if has_ticket {
+        hosts.leave_in_ticket(0, &[v]);
+    }
     let backup = hosts.all[0].node_mut().view().group_of(v.value).unwrap().keepers[1];
     hosts.paused = [index(backup)].into();
     let new = restart(&mut hosts, 0, 0);
     hosts.elect(STEP);
+    (hosts, v, new)
+}
+
+/// Bug 2901.
+#[test]
+fn the_paused_last_keeper_of_an_unrecorded_group_is_awaited() {
+    let (mut hosts, _, new) = restart_beside_the_paused_keeper_of_an_unrecorded_group(false);
     assert_ne!(verdict(&mut hosts, new, seconds(10)), Some(Ok(())), "ready with one copy");
+}
+
+#[test]
+fn a_successor_is_ready_once_the_last_keeper_of_an_unrecorded_group_has_repaired_it() {
+    let (mut hosts, v, new) = restart_beside_the_paused_keeper_of_an_unrecorded_group(true);
+    assert_eq!(verdict(&mut hosts, new, seconds(10)), None);
+    hosts.paused = [0].into();
+    assert_eq!((verdict(&mut hosts, new, seconds(10)), copies(&hosts, v)), (Some(Ok(())), 2));
+}
+
+#[test]
+fn a_successor_warns_once_the_last_keeper_of_an_unrecorded_group_is_expelled() {
+    let (mut hosts, _, new) = restart_beside_the_paused_keeper_of_an_unrecorded_group(true);
+    assert_eq!(verdict(&mut hosts, new, seconds(40)), Some(Err(Unrepaired::OutOfReach)));
+}
+
+#[test]
+fn a_successor_does_not_wait_for_a_host_that_died_before_its_predecessor() {
+    let mut hosts = Hosts::new(7);
+    let v = hosts.put(0);
+    hosts.paused.insert(index(hosts.group(v).keepers[1]));
+    hosts.run(seconds(4));
+    let new = restart(&mut hosts, 0, 0);
+    hosts.elect(seconds(1));
+    assert_eq!((verdict(&mut hosts, new, seconds(8)), copies(&hosts, v)), (Some(Ok(())), 2));
 }

@@ -83,7 +83,6 @@ fn a_host_that_is_cut_off_from_everyone_opens_no_group() {
 
 /// Bug 2902.
 #[test]
-#[should_panic = "saved on a drained host"]
 fn an_owner_that_missed_a_drain_saves_nothing_on_the_drained_host() {
     let mut hosts = Hosts::new(5);
     let groups = || hosts.view().open_groups_of(node(0));
@@ -101,4 +100,10 @@ fn an_owner_that_missed_a_drain_saves_nothing_on_the_drained_host() {
     hosts.run_watching(seconds(2), |hosts| {
         assert!(!matches!(hosts.take_result(0), Some(Ok(_))), "saved on a drained host");
     });
+
+    hosts.heal();
+    hosts.run(seconds(6));
+    let Some(Ok(Outcome::Handle(handle))) = hosts.take_result(0) else { panic!("not saved") };
+    assert!((1..5).any(|it| it != drained && hosts.has_copy(it, handle.value)));
+    assert!(hosts.view().groups.values().all(|it| !it.names(node(drained))));
 }

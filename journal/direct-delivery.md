@@ -67,11 +67,15 @@ We guessed that a socket's wake-up draws the receiver to the sender's core, and 
 **The guess was wrong.** On 4 nodes the interpreter had 26 to 27% of the machine in all three, and threads moved between cores no more often with datagrams. The kernel's share in the workers went from 13% to 29%, and in the nodes fell by 9.
 A packet for each message simply costs more than a node that has a dozen messages for each of its packets.
 
-So a node now carries its workers' messages itself while they send 25,000 to 65,000 handles a second. **Those two edges are estimates.** We have only three points: datagrams win at 3,300 for each node, lose at 50,000, and win
+So we tried having a node carry its workers' messages itself while they send 25,000 to 65,000 handles a second. **Those two edges are estimates.** We have only three points: datagrams win at 3,300 for each node, lose at 50,000, and win
 in `handoffs`, whose nodes send 94,000 to 280,000. So the edges are fitted to our own loads.
-**That rule has not been timed at full load.** Its one series ran on a machine whose cores waited 936 to 1,352 s for their host's in each run, and no run ended within its 80 s. The figures above are from before it.
+**That rule lost too** ("Let a node carry the messages itself at rates where it batches well", removed in "Send datagrams at any rate again"). Its first series ran on a starved machine, and no run ended.
+In the next, the p99 on 4 nodes was 26 and 17 ms, against 11 and 11 for f7ed91f, so it had mended little. The third round was starved. We guess that a worker with a door is still woken by a datagram, now its node's.
+And `handoffs` fell from over 500,000 to 288,000 and 275,000 in two runs of three, probably because a node that has given up datagrams can't reach the rate at which it would take them up again.
 
-Left to try: a connected socket for busy pairs, one system call for the sleep and the read, and a cipher that is not set up for each datagram.
+So datagrams stay on at every rate. They win on 60 hosts, which is what our users have, and where one loop is full. On a few busy hosts they lose, and `--no-direct` is quicker.
+
+Left to try: opening no door in a cluster of a few hosts until a loop is full, a connected socket for busy pairs, one system call for the sleep and the read, and a cipher that is not set up for each datagram.
 
 ## What went wrong
 

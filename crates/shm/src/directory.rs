@@ -39,7 +39,6 @@ struct Row {
 struct Layout {
     /// Zero while it is shut.
     number: AtomicU64,
-    is_resting: AtomicU32,
     rows: [Row; HOSTS],
 }
 
@@ -58,11 +57,6 @@ impl Directory {
     /// write before it opens the directory under another number.
     pub fn number(&self) -> Option<u64> {
         Some(self.0.number.load(SeqCst)).filter(|number| *number != 0)
-    }
-
-    /// Whether the node would rather carry its workers' messages itself.
-    pub fn is_resting(&self) -> bool {
-        self.0.is_resting.load(Relaxed) != 0
     }
 
     fn row(&self, host: u32) -> Option<&Row> {
@@ -107,10 +101,6 @@ impl DirectoryWriter {
 
     pub fn open(&self, number: u64) {
         self.0.0.number.store(number, SeqCst);
-    }
-
-    pub fn set_resting(&self, is_resting: bool) {
-        self.0.0.is_resting.store(is_resting.into(), Relaxed);
     }
 
     pub fn add_host(&self, host: u32, ip: IpAddr, key: [u8; 32]) {

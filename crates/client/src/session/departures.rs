@@ -94,7 +94,7 @@ impl Session {
         body: &[u8],
     ) -> Result<bool> {
         let (directory, me) = (&self.directory, self.welcome.worker);
-        let way = directory.number().filter(|_| !directory.is_resting()).and_then(|view| {
+        let way = directory.number().and_then(|view| {
             let (address, is_heard) = directory.door(to.node.0, to.index)?;
             let is_fit = datagram::fits(handles.len(), body) && handles.iter().all(may_go_direct);
             (is_fit && outbox.departures.has_time_for_one(to, self.doorway.sleeps(), is_heard))

@@ -308,7 +308,6 @@ impl Dispatcher {
             self.expel(worker, "has been silent for too long");
         }
         self.ask_who_ran_on();
-        self.workers.doors.note_handoffs(self.now, self.workers.tally.handoffs);
         if self.lapsed.first().is_some_and(|peer| !self.host.is_away(*peer)) {
             self.note_lapsed();
         }

@@ -6,20 +6,13 @@ use std::{
     collections::BTreeSet,
     io,
     net::IpAddr,
-    ops::Range,
     os::fd::{AsFd, BorrowedFd, OwnedFd},
-    time::Duration,
 };
 
-use moorings_protocol::{DoorKey, DoorNews, Node, NodeId, Time, WorkerId};
+use moorings_protocol::{DoorKey, DoorNews, Node, NodeId, WorkerId};
 use moorings_shm::DirectoryWriter;
 
 use crate::Config;
-
-/// While its workers send so many handles a second, a node carries them for less than datagrams cost.
-/// With fewer it would wake for each, and with more its loop would fill. See journal/direct-delivery.md.
-const BATCHES_WELL: Range<f64> = 25_000.0..65_000.0;
-const RATE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Doors {
     directory: DirectoryWriter,
@@ -32,8 +25,6 @@ pub struct Doors {
     /// It is shut for a change of view.
     is_held: bool,
     shown: Option<u64>,
-    /// When the handoffs were last counted, and how many there had been.
-    counted: (Time, u64),
 }
 
 impl Doors {
@@ -50,7 +41,6 @@ impl Doors {
             listed: BTreeSet::new(),
             is_held: false,
             shown: None,
-            counted: Default::default(),
         })
     }
 
@@ -107,15 +97,6 @@ impl Doors {
             }
             DoorNews::Heard(is_heard) => self.directory.set_heard(peer.0, is_heard),
             DoorNews::Hurry => {}
-        }
-    }
-
-    pub fn note_handoffs(&mut self, now: Time, handoffs: u64) {
-        let (then, before) = self.counted;
-        if then + RATE_INTERVAL <= now {
-            let rate = (handoffs - before) as f64 / (now - then).as_secs_f64();
-            self.directory.set_resting(BATCHES_WELL.contains(&rate));
-            self.counted = (now, handoffs);
         }
     }
 

@@ -159,6 +159,8 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Earlier bugs](bugs.md): each one, with the run that showed it.
 - [Measuring](measuring.md): making a load that does not flatter.
 - [A second full load](second-load.md): one written without sight of the first, and timing every kind of handoff.
+- [Figures with direct messages](figures-with-direct-messages.md): every run of four series, in which the p99 at full load gained nothing.
+- [Earlier figures](earlier-figures.md): release 0.2.0, and the builds between it and those series.
 - [The first round's figures](first-round-figures.md): every series up to 84e6679.
 - [The second round's earlier figures](second-round-figures.md): the series before the release's own.
 - [The baseline](baseline.md): the figures of the first build that worked.

@@ -94,4 +94,4 @@ On the crowded Xeon this page's three changes took it from 143,000 to 169,000, i
 
 Later runs on 4 nodes gave a p99 of 19, 16 and 16 ms, with no older build beside them. So 00942ff7 was timed in turn with f7ed91f, for 20 s each. The machine's host starved it: its cores waited
 138 to 1,338 s in a run. Neither build held the rate. The p99 was 694, 14,232 and 588 ms for f7ed91f, and 2,047, 11,361 and 138 ms for the other.
-[A series on another machine](../docs/reference/performance.md#at-full-load) then had the two level.
+[A series on another machine](earlier-figures.md) then had the two level.

@@ -73,7 +73,7 @@ in `handoffs`, whose nodes send 94,000 to 280,000. So the edges are fitted to ou
 In the next, the p99 on 4 nodes was 26 and 17 ms, against 11 and 11 for f7ed91f, so it had mended little. The third round was starved. We guess that a worker with a door is still woken by a datagram, now its node's.
 And `handoffs` fell from over 500,000 to 288,000 and 275,000 in two runs of three, probably because a node that has given up datagrams can't reach the rate at which it would take them up again.
 
-So datagrams stay on at every rate. They win on 60 hosts, which is what our users have, and where one loop is full. On a few busy hosts they lose, and `--no-direct` is quicker.
+So datagrams stay on at every rate. They win where one loop is full. On 60 hosts they cut the median and a handoff's tail, but [later runs](figures-with-direct-messages.md) did not repeat their gain in the exchange's p99. On a few busy hosts they lose, and `--no-direct` is quicker.
 
 Left to try: opening no door in a cluster of a few hosts until a loop is full, a connected socket for busy pairs, one system call for the sleep and the read, and a cipher that is not set up for each datagram.
 

@@ -2,7 +2,7 @@
 
     ../before/.venv/bin/python bench/any_build.py counts
 
-So an older build's nodes and library are measured by today's benchmark, and not by their own.
+So an older build's nodes and library are measured by this benchmark, and not by their own.
 """
 
 import runpy

@@ -1,6 +1,6 @@
 # Attacking the threat model
 
-A reviewer who wrote none of the code listed the claims of [Security](../docs/operations/security.md), and wrote attacks from that page, the
+A model that wrote none of the code listed the claims of [Security](../docs/operations/security.md), and wrote attacks from that page, the
 guides and the existing tests. The code was read while those were being built, and suggested the rest. All ran against real nodes on one busy
 machine. No way was found to run code, read a pickle, deliver a wrong byte or join without the secret.
 

@@ -53,7 +53,7 @@ class Clock:
 
 @dataclass
 class Fault:
-    """One thing that was done to the cluster. docs/reference/promises.md lists the kinds."""
+    """One thing that was done to the cluster. testing/check/README.md lists the kinds."""
 
     kind: str
     start: float

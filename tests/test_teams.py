@@ -214,6 +214,10 @@ def test_c_publishes_a_global_array_and_refuses_wrong_arguments(tools, cluster, 
     assert a.lookup("depth")[...].tolist() == [[-1, -1, -1], [1, 2, 3], [4, 5, 6]]
 
 
+def test_c_refuses_a_teams_call_while_another_thread_puts_its_tile(tools, cluster, tmp_path):
+    tools.run(tools.compile_c(PROGRAMS / "team_threads.c", tmp_path), node=cluster.nodes[1])
+
+
 def test_a_run_is_right_or_fails_when_a_ranks_host_dies(start, connect):
     cluster = start(3, expel_after=10)
     workers = [connect(cluster.nodes[rank // 2]) for rank in range(6)]

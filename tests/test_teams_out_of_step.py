@@ -122,3 +122,22 @@ def test_a_root_with_no_tile_can_give_the_fill_value(a, b):
         )
 
     assert on_each(teams_of(a, b), put)[0][...].tolist() == [1, 5]
+
+
+@pytest.mark.parametrize("call", ["put_global", "run"])
+def test_a_tile_that_comes_after_its_team_and_plan_were_given_up_is_let_go(a, b, call):
+    teams = teams_of(a, b)
+    plans = on_each(teams, lambda it: it.plan(it.rank * SIDE, SIDE, None if it.rank else np.s_[:]))
+    team, plan = teams[1], plans[1]
+    del teams, plans
+    gc.collect()
+    if call == "put_global":
+        leave_unfinished(team, 1)
+    else:
+        with pytest.raises(moorings.Timeout):
+            plan.run(np.ones(SIDE), timeout=1)
+    del team, plan
+    gc.collect()
+    b.send(a, "behind its tile")
+    a.recv(timeout=SECONDS)
+    await_empty(a)

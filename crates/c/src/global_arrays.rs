@@ -125,10 +125,13 @@ pub unsafe extern "C" fn moorings_put_global(
     // SAFETY: the caller's promise.
     answer(unsafe { Out::new(global) }, || {
         let root = usize::try_from(root).map_err(|_| refused(format!("{root} is not a rank")))?;
-        let gathered = take_part(put(), |own| {
-            let own = own.map(|(tile, handle)| (tile.clone(), handle.as_ref()));
-            team.with(|team| team.gather_tiles(own, root, wait))
-        })?;
+        // The team is taken before the put, or two threads' calls could change places on one rank.
+        let gathered = team.with(|team| {
+            Ok(take_part(put(), |own| {
+                let own = own.map(|(tile, handle)| (tile.clone(), handle.as_ref()));
+                Ok(team.gather_tiles(own, root, wait)?)
+            }))
+        })??;
         gathered.map_or(Ok(Default::default()), |(tiling, handles)| {
             unpack_tagged(body::encode(Some(tiling.text()), handles.len()), handles, "", None)
         })

@@ -265,8 +265,12 @@ impl Drop for Team {
     }
 }
 
-/// Lets go of what has come for calls that will never be made.
+/// Lets go of what has come, and whatever comes later, for calls that will never be made.
 pub(super) fn discard_unheard(worker: &Worker, tag: &Tag) {
+    // A forked child must not touch the inbox, which another thread may have had locked.
+    if worker.check().is_ok() {
+        worker.session().inbox().ended.insert(tag.clone());
+    }
     while worker.try_recv_more(Select { sender: None, tag: Some(tag) }).is_some() {}
 }
 

@@ -12,10 +12,10 @@ use moorings_types::WorkerId;
 use rustc_hash::FxHashSet;
 
 use super::{
-    Aside, Filter, Letter, Place, Session,
+    Aside, Content, Filter, Letter, Place, Session,
     arrivals::{Arrivals, Numbers},
 };
-use crate::Error;
+use crate::{Error, Tag};
 
 /// More senders than this that have gone unasked about are forgotten. Following one again finds out.
 const EXHAUSTED_REMEMBERED: usize = 4096;
@@ -36,6 +36,8 @@ pub(crate) struct Inbox {
     deferred: FxHashSet<WorkerId>,
     followed: FxHashSet<WorkerId>,
     exhausted: FxHashSet<WorkerId>,
+    /// The tags of teams and plans that have been dropped, for which no call can ever ask.
+    pub ended: FxHashSet<Tag>,
 }
 
 impl Inbox {
@@ -53,11 +55,19 @@ impl Inbox {
             deferred,
             followed,
             exhausted,
+            ended: FxHashSet::default(),
         }
     }
 
-    /// Sets aside a letter that `wanted` does not match.
+    /// Sets aside a letter that `wanted` does not match, or lets go of it if nothing ever can.
     pub fn pass_over(&mut self, letter: Letter, wanted: Option<&Filter>, session: &Session) {
+        if letter.tag.as_ref().is_some_and(|tag| self.ended.contains(tag)) {
+            session.drop_all(&letter.handles);
+            if let Content::Wrapped { wrapper, .. } = letter.content {
+                session.drop_all(&[wrapper]);
+            }
+            return;
+        }
         let sender = letter.sender;
         let (stored_before, place) = (self.aside.stored_bytes(), self.aside.push(letter));
         if self.aside.stored_bytes() > stored_before.max(session.welcome.mailbox_bytes / 2) {

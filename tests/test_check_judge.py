@@ -104,6 +104,26 @@ def test_an_open_ticket_outlasts_the_absence_of_both_hosts(violations, error, at
 
 
 @pytest.mark.parametrize(
+    ("ttl", "at", "message", "explained"),
+    [
+        (6, 22, "the table is in doubt", True),
+        (60, 22, "the table is in doubt", False),
+        (6, 19, "the table is in doubt", False),
+        (6, 29, "the table is in doubt", False),
+        (6, 22, "no keeper answers", False),
+    ],
+)
+def test_doubt_explains_only_the_load_of_an_ended_ticket_during_a_recovery(
+    violations, ttl, at, message, explained
+):
+    made = [*put(1), [1, "ticket", "t", KEY, "expiring", None, ttl], [1, "issued", "t", True]]
+    subject = {"id": "t", "key": KEY, "kind": "expiring", "turn": "first"}
+    events = {0: made, 2: [[at, "fail", "loads", subject, at, "Unavailable", message]]}
+    outage = Fault("pause-arbiter", 10, 23, recovered_at=20)
+    assert violations(events, [outage]) == ["loads Unavailable"] * (not explained)
+
+
+@pytest.mark.parametrize(
     ("ends", "killed_at", "listed_at", "expected"),
     [
         (2, None, 80, []),

@@ -18,6 +18,7 @@ import threading
 import time
 import traceback
 import uuid
+from concurrent.futures import Future
 from pathlib import Path
 
 import numpy as np
@@ -25,19 +26,30 @@ import numpy as np
 import moorings
 import moorings.aio
 
+from . import fields
+from .archive import Archivist
 from .record import Recorder, now
-from .values import KB, MB, contents, digest, ids, log_uniform, new_label, random_index
+from .values import (
+    KB,
+    MB,
+    TIMEOUT,
+    Cancelled,
+    contents,
+    digest,
+    ids,
+    log_uniform,
+    new_label,
+    random_index,
+)
 
-TIMEOUT = 10
+PUT_ERRORS = moorings.NotSaved, moorings.StoreFull
 LONG_BODY = 40 * KB
 TAGS = [None, 1, "1"]
 NAMES = [f"checkpoint/{number}" for number in range(12)]
 # Each worker's puts: how many a second, and the least and most bytes.
 PUTS = [(4, 1, 16 * KB), (4, 16 * KB, MB), (0.25, MB, 16 * MB), (0.012, 65 * MB, 140 * MB)]
-
-
-class Cancelled(moorings.Error):
-    """The client itself gave up a call that it awaited."""
+FUSED_PUTS = [(2, 1, MB), (0.1, MB, 16 * MB)]
+FIELDS_PER_SECOND = 0.2
 
 
 class Agenda:
@@ -70,7 +82,7 @@ class Life:
         self.items, self.retries, self.lost = Agenda(), Agenda(), {}
         # Tickets can wait for a silent host, and must not take every thread with them.
         self.ticket_makers = threading.Semaphore(3)
-        self.sending, self.numbers = threading.Lock(), itertools.count()
+        self.sending, self.numbers = threading.RLock(), itertools.count()
         self.is_over, self.opened, self.watched = threading.Event(), set(), set()
 
     def call(self, op, **sent):
@@ -102,12 +114,23 @@ class Life:
         puts = [lambda row=row: self.produce(*row) for row in PUTS]
         return [
             *puts,
+            *([] if (self.folder / "basic").exists() else self.further_chores()),
             self.receive,
             self.flush,
             self.look_up,
             self.watch,
             *[self.act] * 6,
             *[self.open_post] * 4,
+        ]
+
+    def further_chores(self):
+        shared = self.folder / "shared"  # Separate machines have none.
+        archivist = Archivist(self, shared)
+        return [
+            *[lambda row=row: self.produce_fused(*row) for row in FUSED_PUTS],
+            self.produce_field,
+            *[fields.Teammate(self, shared).take_turn] * shared.exists(),
+            *[archivist.load_and_save] * archivist.directory.exists(),
         ]
 
     def run(self):
@@ -143,9 +166,36 @@ class Life:
             self.note("drop", value=handle.id)
             handle.drop()
 
+    def await_turn(self, rate):
+        is_over = self.is_over.wait(random.expovariate(rate * self.process.load))
+        return not is_over and not self.process.is_ending
+
+    def produce_field(self):
+        if self.await_turn(FIELDS_PER_SECOND):
+            self.keep([fields.put_field(self, now() + random.choice([2, 10, 30]))])
+
+    def produce_fused(self, rate, least, most):
+        """The receiver, which need not be the one aimed at, soon has the only handle."""
+        if not self.await_turn(rate):
+            return
+        label = new_label(log_uniform(least, most), 0.1)._replace(is_fused=True)
+        array, peers = contents(label), [id for _, id in self.process.some_peers(2)]
+        aim = random.choice([peers[:1], peers[:1], peers[1:], []])
+        sent = {"digest": digest(array), "inner": [], "aim": aim, "size": array.nbytes}
+        with contextlib.ExitStack() as turn:
+            turn.enter_context(self.sending)
+            with self.call("put", how="fused", pledge=label.seed, **sent) as got:
+                future = self.worker.put_async(array, to=aim or None, timeout=TIMEOUT)
+                array.fill(0)
+                with contextlib.suppress(moorings.Error):
+                    self.send([(future, label)], peers[0])
+                turn.close()
+                handle = future.result()
+                got.update(value=handle.id, got=[handle.id], nbytes=handle.nbytes)
+        self.drop([(handle, label)])
+
     def produce(self, rate, least, most):
-        self.is_over.wait(random.expovariate(rate * self.process.load))
-        if not self.process.is_ending and not self.is_over.is_set():
+        if self.await_turn(rate):
             until = now() + random.choice([2, 10, 30, 50])
             label = new_label(log_uniform(least, most), until)
             self.keep([self.put(label._replace(is_hot=label.is_hot and most <= MB))])
@@ -155,7 +205,7 @@ class Life:
         array, worker = contents(label), self.worker
         value = array.tobytes() if label.kind == "bytes" else array
         if label.kind == "nest":
-            value = {"pad": array, "inner": list(inner)}
+            value = {"pad": array, "inner": inner}
         aim = self.process.some_peers(random.choice([0, 0, 0, 1, 1, 3]))
         to = [random.choice([id, f"slot-{slot}"]) for slot, id in aim] or None
         sent = {"digest": digest(value if label.kind == "nest" else array), "inner": ids(inner)}
@@ -198,7 +248,7 @@ class Life:
         except moorings.Error as error:
             is_known_lost = label.until == 0 and isinstance(error, moorings.ValueLost)
             for handle, label in items:
-                if is_known_lost:
+                if is_known_lost or (label.is_fused and isinstance(error, PUT_ERRORS)):
                     self.drop([(handle, label)])
                 elif not handle.dropped:
                     # A value that seems lost is asked for once more, to see that this is final.
@@ -212,8 +262,11 @@ class Life:
 
     def send(self, items, to):
         pad = os.urandom(LONG_BODY if random.random() < 0.01 else 8)
-        is_carried = any(handle.carried or label.kind == "nest" for handle, label in items)
-        sent = {"to": to, "values": ids(items), "digest": digest(memoryview(pad))}
+        saved = [item for item in items if not isinstance(item[0], Future)]
+        is_carried = any(handle.carried or label.kind == "nest" for handle, label in saved)
+        sent = {"to": to, "values": ids(saved), "digest": digest(memoryview(pad))}
+        if not saved:
+            sent["pledge"] = items[0][1].seed
         sent["tag"] = tag = random.choice(TAGS)
         with self.sending:
             number = next(self.numbers)
@@ -255,8 +308,8 @@ class Life:
             with self.call("workers") as got:
                 got.update(ids=[each.id for each in self.worker.workers(timeout=TIMEOUT)])
 
-    def publish(self, items):
-        name, version = random.choice(NAMES), uuid.uuid4().hex[:12]
+    def publish(self, items, name=None, version=None):
+        name, version = name or random.choice(NAMES), version or uuid.uuid4().hex[:12]
         sent = {"version": version, "values": ids(items)}
         with self.call("publish", name=name, **sent):
             self.worker.publish(name, (version, items), timeout=TIMEOUT)
@@ -331,6 +384,9 @@ class Life:
             got.update(
                 digest=digest(value), got=ids(value["inner"]) if label.kind == "nest" else []
             )
+        if label.kind == "nest" and isinstance(value["inner"], fields.Tiles):
+            with contextlib.suppress(moorings.Error):
+                fields.read(self, value["inner"])
         return value
 
     def fetch_part(self, handle, label):
@@ -479,6 +535,7 @@ class Process:
             ):
                 worker = moorings.connect(address, name=name, timeout=TIMEOUT)
                 got.update(worker=worker.id)
+                self.connected = now()
                 (self.folder / f"new-{name}").unlink(missing_ok=True)
                 (self.folder / f"new-{name}").symlink_to(worker.id)
                 (self.folder / f"new-{name}").rename(self.folder / name)

@@ -14,9 +14,8 @@ import time
 
 import moorings
 
-from .client import TIMEOUT
 from .record import Recorder, now
-from .values import KB, MB, contents, digest, log_uniform, new_label
+from .values import KB, MB, TIMEOUT, contents, digest, log_uniform, new_label
 
 WORKERS, PUTS = 1000, 460
 FIRST_SLOT = 1000

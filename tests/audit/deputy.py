@@ -9,8 +9,8 @@ from pathlib import Path
 
 import moorings
 
-from .client import TIMEOUT
 from .record import Recorder, now
+from .values import TIMEOUT
 
 ROLES = [f"role-{number}" for number in range(4)]
 

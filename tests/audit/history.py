@@ -26,12 +26,16 @@ class History:
         self.events, self.of = events, grouped(events, lambda event: event.op)
         self.run, self.faults = self.of["run"][0], self.of["fault"]
         self.workers = {event.worker: event for event in self.of["connect"] if event.worker}
+        self.arrivals = grouped(self.of["recv"], lambda event: (event.sender, event.number))
+        self.name_fused_values()
         self.puts = {event.value: event for event in self.of["put"] if event.value}
         self.tickets = {event.ticket: event for event in self.of["dumps"]}
         self.loads = grouped(self.of["loads"], lambda event: event.ticket)
         self.cancels = grouped(self.of["cancel"], lambda event: event.ticket)
-        self.arrivals = grouped(self.of["recv"], lambda event: (event.sender, event.number))
         self.writes = grouped(self.of["publish"] + self.of["unpublish"], lambda event: event.name)
+        for load in self.of["load"]:
+            for name in load.names:
+                self.writes[name].append(load)
         self.claims = grouped(self.of["connect"], lambda event: event.name)
         self.last = events[-1].start
         self.skew = max((clock.skew for clock in self.of["clock"]), default=0)
@@ -46,6 +50,18 @@ class History:
         for call in (event for event in events if event.error == "Expelled"):
             self.told[call.worker] = min(call.end, self.told.get(call.worker, inf))
         self.fates = {worker: self.fate(worker) for worker in self.workers}
+
+    def name_fused_values(self):
+        """A future has no id when it is sent. If its put gave none, the receiver's handle does."""
+        puts = {put.pledge: put for put in self.of["put"] if put.pledge}
+        fetched = {fetch.value for fetch in self.of["fetch"] if fetch.ok}
+        for send in (send for send in self.of["send"] if send.pledge):
+            put, arrival = puts[send.pledge], self.arrivals.get((send.worker, send.number))
+            if arrival and not put.value:
+                (value,) = arrival[0].got
+                is_void = value not in fetched
+                put.update(value=value, is_void=is_void, nbytes=0 if is_void else put.size)
+            send["values"] = [put.value] if put.value else []
 
     def host(self, worker):
         return self.workers[worker].host
@@ -268,7 +284,8 @@ class History:
         for send in self.of["send"]:
             ends = [send.worker, send.to]
             if arrival := self.arrivals.get((send.worker, send.number)):
-                sure, latest = (send.end, arrival[0].start), arrival[0].end
+                saved = self.puts[send["values"][0]].end if send.pledge else 0
+                sure, latest = (max(send.end, saved), arrival[0].start), arrival[0].end
             else:
                 gone = min(map(self.gone, [send.to] if self.is_safe(send) else ends))
                 sure, latest = (inf, inf), send.start if send.error else max(gone, send.start)
@@ -284,7 +301,11 @@ class History:
                 yield value, workers, sure if made.ok else (inf, inf), latest
 
         everyone = list({self.host(worker): worker for worker in self.workers}.values())
+        saves = {save.round: save for save in self.of["save"]}
         for write in (write for write in self.of["publish"] if write["values"]):
+            if save := saves.get(write.version.split()[0]):
+                done = min(self.settled(save), self.gone(save.worker))
+                yield write["values"][0], everyone, (inf, inf), done
             others = [each for each in self.writes[write.name] if each is not write]
             over = min(self.settled(write), self.gone(write.worker))
             first = min((each.start for each in others if each.end > write.start), default=inf)

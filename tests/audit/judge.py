@@ -8,16 +8,20 @@ import numpy as np
 
 from moorings_check.machine import STARVED_SHARE
 
-from . import crowd_checks, names
-from .client import TIMEOUT
+from . import archive, crowd_checks, names
 from .history import CARRIED, GRACE, RECLAIM, REPAIRED, History, grouped
-from .values import MB
+from .record import Event
+from .values import MB, TIMEOUT
 
 WAITS = ("Timeout", "Unavailable", "NotSaved")
 TICKET_CALLS = ("dumps", "loads", "cancel")
 NAME_CALLS = ("publish", "lookup", "unpublish")
 MESSAGE_CALLS = ("send", "recv", "flush", "forward")
 CALLS = ("put", "fetch", "smuggle", "workers", *MESSAGE_CALLS, *TICKET_CALLS, *NAME_CALLS)
+SAVE_CALLS = ("save", "load", "inspect")
+TEAM_CALLS = ("plan", "transpose")
+CALLS += ("tile", "read", *SAVE_CALLS, *TEAM_CALLS)
+PUT_ERRORS = ("NotSaved", "StoreFull")
 # Under a cut between two hosts, no message may wait longer. The client itself takes up to 0.2 s.
 DETOUR = 3.2
 ROOM = 20
@@ -41,6 +45,7 @@ class Judge:
         for check in (names.check_lookups, names.check_take_overs, names.check_news):
             check(self)
         crowd_checks.check_handoffs(self)
+        archive.check_loads(self)
 
     def demand(self, promise, holds, *evidence):
         self.checked[promise] += 1
@@ -58,6 +63,11 @@ class Judge:
             if read.digest:
                 wanted = read.wanted or history.puts[read.value].digest
                 self.demand("exact bytes", read.digest == wanted, read, wanted)
+            if (put := history.puts.get(read.value)) and put.error in PUT_ERRORS:
+                self.demand("a failed put fails its handle", not read.digest, read, put)
+        for read in self.of["read"] + self.of["transpose"]:
+            if read.digest:
+                self.demand("exact elements", read.digest == read.wanted, read)
         for load in self.of["loads"]:
             made = history.tickets[load.ticket]
             if load.got:
@@ -135,11 +145,17 @@ class Judge:
                 self.demand("lost is final", not fetch.ok, fetch)
 
     def values_of(self, call):
-        made = self.history.tickets.get(call.ticket)
+        made = call if call.op == "read" else self.history.tickets.get(call.ticket)
         return made["values"] if made else [call.value] if call.op == "fetch" else []
 
     def explains(self, call):
         history, made = self.history, self.history.tickets.get(call.ticket)
+        put = history.puts.get(call.value)
+        if call.op == "fetch" and call.error in PUT_ERRORS and put and put.is_void:
+            # Its sender may not have lived to hear of the error, which still needs a cause.
+            is_unheard = put.end == inf or put.error == "Expelled"
+            as_put = Event(**put | {"error": call.error, "end": min(put.end, call.end)})
+            return self.explains(as_put) if is_unheard else call.error == put.error
         match call.error:
             case "Expelled":
                 return history.may_be_gone(call.worker, call.end)
@@ -154,12 +170,12 @@ class Judge:
                 )
                 return is_full and history.own_trouble(call) and is_prompt
             case "NotFound":
-                return call.op == "lookup"
+                return call.op in ("lookup", "load")
             case "Refused":
                 is_named = call.op == "publish" and history.workers[call.worker].name
                 rivals = names.successors(history, call.worker) if is_named else []
                 return any(rival.start < call.end for rival in rivals)
-            case "ValueLost" if call.op in NAME_CALLS:
+            case "ValueLost" if call.op in NAME_CALLS + SAVE_CALLS:
                 # Nothing says where the object itself is kept.
                 deaths = [
                     f for f in history.faults if f.kind == "dead" and (f.known or inf) < call.end
@@ -175,6 +191,8 @@ class Judge:
                 return False  # A lost value in a pickle fails only its own fetch.
             case "ValueLost":
                 return any(history.may_be_lost(value, call.end) for value in self.values_of(call))
+            case "PeerGone" if call.op in TEAM_CALLS:
+                return any(history.may_be_gone(worker, call.end) for worker in call.team)
             case "PeerGone" if call.op == "flush":
                 return any(history.may_be_gone(worker, call.end) for worker in history.workers)
             case "PeerGone":
@@ -215,6 +233,20 @@ class Judge:
                 return any(fault.kind == "drain" and host in fault.hosts for fault in near)
             case "fetch":
                 return history.is_out_of_reach(call.value, call)
+            case "read":
+                return any(history.is_out_of_reach(value, call) for value in call["values"])
+            case "save" | "load" | "inspect":
+                # Every host does a share, and nothing says where the loaded values are kept.
+                is_apart = any(history.is_apart(call, worker) for worker in history.workers)
+                return is_apart or history.lacks_log(call) or waits_for_keeper
+            case "plan" | "transpose":
+                # A rank may be waiting in an earlier team, for any worker at all.
+                return any(
+                    history.own_trouble(Event(**call | {"worker": worker}))
+                    or history.is_apart(call, worker)
+                    for worker, born in history.workers.items()
+                    if not born.is_crowd and not born.name
+                )
             case "send":
                 return history.is_apart(call, call.to)
             case "forward":
@@ -349,6 +381,7 @@ class Judge:
             f"{history.run.name}: {'BROKEN' if self.broken else 'held'}",
             f"  calls: {dict(counts)}",
             f"  put {sum(sizes) // MB} MB; {sum(size > 64 * MB for size in sizes)} over 64 MB",
+            f"  fused sends: {sum(bool(send.pledge) for send in self.of['send'])}",
             f"  most on one machine's disks: {spilled // MB} MB",
             f"  errors: {dict(errors)}",
             f"  longest good call on a sound host: {dict(waits)}; the machine stalled {late:.1f} s",

@@ -77,6 +77,7 @@ class Machine(Stage):
         record.set_clock(self.first_comparison[1])
         super().__init__(folder, run)
         self.here = [rank, ARBITERS] if rank == 0 else [rank]
+        self.archivists = []  # The machines share no directory.
 
     def meet(self, news=None):
         return self.hub.meet(self.rank, news)
@@ -107,9 +108,10 @@ class Machine(Stage):
 
     def rerouting_commands(self, source, target, is_dropped):
         assert {source, target} != {0, ARBITERS}, "these two are on one machine"
-        rule = f"pref {TABLE} to {self.places[target][0]} ipproto tcp table {TABLE}"
-        ends = [f"dport {PORTS[target]}"] * (source != ARBITERS)
-        ends += [f"sport {PORTS[source]}"] * (target != ARBITERS)
+        rule = f"pref {TABLE} to {self.places[target][0]} table {TABLE}"
+        ends = [f"ipproto tcp dport {PORTS[target]}"] * (source != ARBITERS)
+        ends += [f"ipproto tcp sport {PORTS[source]}"] * (target != ARBITERS)
+        ends += ["ipproto udp"] * (ARBITERS not in (source, target))
         return [f"ip rule {'add' if is_dropped else 'del'} {rule} {end}" for end in ends]
 
     def start_clients(self):

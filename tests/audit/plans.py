@@ -19,6 +19,7 @@ class Run(NamedTuple):
     rest: float = 15
     spills: bool = False
     crowd: float = 0  # The share of the full load that runs beside the clients.
+    is_basic: bool = False  # It has no fused sends, global arrays, plans or saves.
 
 
 def during(seconds, fault):
@@ -281,7 +282,9 @@ def crowded_passes(hosts=8, share=1.0):
         during(2, lambda stage: stage.dead(last, power=True)),
     ]
     return {
-        "short-crowd": [Run("short-crowd", brief, hosts, load=0.1, rest=3, crowd=0.012)],
+        "short-crowd": [
+            Run("short-crowd", brief, hosts, load=0.1, rest=3, crowd=0.012, is_basic=True)
+        ],
         "full": [
             Run("full-hosts", in_memory, flags=(roomy,), **common),
             Run("full-disks-log", spilling, flags=(tight,), spills=True, **common),
@@ -293,7 +296,9 @@ ENCRYPTED = ("--memory=3GiB", "--encrypt-values")
 SPILLING = {"flags": ("--memory=384MiB",), "spills": True, "hosts": 5, "rest": 25}
 
 PASSES = {
-    "short": [Run("short", [dead(6), frozen(4), workers_end], hosts=4, load=0.3, rest=4)],
+    "short": [
+        Run("short", [dead(6), frozen(4), workers_end], hosts=4, load=0.3, rest=4, is_basic=True)
+    ],
     "first": [
         Run("workers", [workers_end, workers_freeze, rolling_restart, drain_and_stop]),
         Run("apart", [keepers_die(10, 30), keepers_die(10, 8, True, False), back_then_fellow_dies]),

@@ -24,7 +24,7 @@ from moorings_check.machine import Starvation
 from network import SWITCH, add_host, shell
 from support import MOORINGS, eventually, shared_bytes
 
-from . import crowd
+from . import archive, crowd
 from .client import NAMES
 from .deputy import ROLES
 from .record import Recorder, now
@@ -63,6 +63,7 @@ class Stage:
         self.loaders = [
             s for s in range(run.hosts * WORKERS_PER_HOST) if (s + 1) % WORKERS_PER_HOST
         ]
+        self.archivists = [] if run.is_basic else self.loaders[:: WORKERS_PER_HOST - 1]
         self.crowd = dict(enumerate(crowd.put_rates(run.crowd), crowd.FIRST_SLOT))
 
     @property
@@ -156,6 +157,10 @@ class Stage:
             self.arbiter_ids[number] = json.loads(line)["node"]
 
     def start_clients(self):
+        if self.run.is_basic:
+            (self.folder / "basic").touch()
+        for slot in self.archivists:
+            (self.folder / "shared" / f"saves-{slot}").mkdir(parents=True)
         for slot in self.loaders:
             (self.folder / f"post-{slot}").mkdir()
         for slot in [*range(len(self.hosts) * WORKERS_PER_HOST), *self.crowd]:
@@ -265,7 +270,7 @@ class Stage:
         self.meet()
 
     def sweep(self):
-        for name in {*NAMES, *ROLES}:
+        for name in itertools.chain(NAMES, ROLES, *map(archive.names_of, self.archivists)):
             with (
                 self.recorder.call("unpublish", name=name),
                 contextlib.suppress(subprocess.CalledProcessError),

@@ -7,7 +7,14 @@ from typing import NamedTuple
 
 import numpy as np
 
+import moorings
+
 KB, MB = 1 << 10, 1 << 20
+TIMEOUT = 10
+
+
+class Cancelled(moorings.Error):
+    """The client itself gave up a call."""
 
 
 class Label(NamedTuple):
@@ -18,6 +25,7 @@ class Label(NamedTuple):
     shape: tuple
     until: float  # Whoever has it after this time reads it and lets go.
     is_hot: bool  # It is handed on with hardly a rest.
+    is_fused: bool = False  # The future of its put was sent, so that put may have failed.
 
 
 def log_uniform(low, high):

@@ -353,8 +353,16 @@ class Causes:
                 spans += ((t.start, t.silent_until + SETTLE_S) for t in hiding)
         return covers(spans, failure.began, failure.ended)
 
+    def is_in_doubt(self, failure: Failure) -> bool:
+        """Until a recovery is accepted, a load says this of a ticket that seems to have ended."""
+        spans = [(f.recovered_at, f.end + SETTLE_S) for f in self.outages if f.recovered_at]
+        says_so = failure.error == "Unavailable" and "is in doubt" in failure.message
+        return says_so and any(a <= failure.ended and failure.began <= b for a, b in spans)
+
     def explains_ticket(self, failure: Failure) -> bool:
         subject, error = failure.subject, failure.error
+        if self.is_in_doubt(failure):
+            error = "HandleExpired"
         if error in WAITS:
             return self.explains_ticket_wait(failure)
         if error == "BadHandle":

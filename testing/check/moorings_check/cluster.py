@@ -307,13 +307,16 @@ class Cluster:
         fault.hosts, start = voters[: len(voters) // 2 + 1], self.clock.now()
         self.end_nodes(Fault("kill-node", 0, hosts=fault.hosts))
         self.clock.sleep_until(fault.end - RECOVER_BEFORE_S)
+        recovered_at = self.clock.now()
         command = [self.command, "recover", "--node", self.address(self.running_hosts()[0])]
         for flag in (f"--without={','.join(map(self.reached_at, fault.hosts))}", "--accept"):
             done = subprocess.run([*command, flag], capture_output=True, timeout=START_WITHIN_S)
             if done.returncode:
                 self.log("not-recovered", done.stderr.decode())
         everyone = list(range(self.plan.hosts))
-        self.log.fault(Fault("pause-arbiter", start, self.clock.now(), everyone))
+        self.log.fault(
+            Fault("pause-arbiter", start, self.clock.now(), everyone, recovered_at=recovered_at)
+        )
 
     def pause_host(self, fault: Fault) -> None:
         host, start = fault.hosts[0], self.clock.now()

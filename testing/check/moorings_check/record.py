@@ -69,6 +69,7 @@ class Fault:
     after_put: bool = False
     reset: bool = False  # whether a cut breaks connections, or only holds their bytes back
     slack_s: float = 0.0  # how far start and end may be from the truth
+    recovered_at: float | None = None  # when `recover` was begun, whose `--accept` ended this
 
     def overlaps(self, start: float, end: float) -> bool:
         return self.start - self.slack_s <= end and start <= self.end + self.slack_s

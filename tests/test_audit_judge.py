@@ -1,0 +1,104 @@
+"""The audit's judge of fused sends, global arrays, plans and saves, on a small made-up record."""
+
+import itertools
+
+import pytest
+
+from audit.archive import names_of
+from audit.judge import Judge
+from audit.record import Event
+
+NAMES = names_of(0)
+NEAR, FAR = "n0.1", "n1.1"
+
+
+def sound_record():
+    """By name. Each call takes half a second, and the save lasts through three publishes."""
+    events, clock = {}, itertools.count()
+
+    def add(key, op=None, worker=NEAR, **facts):
+        start = next(clock)
+        events[key] = Event(op=op or key, start=start, end=start + 0.5, worker=worker, **facts)
+
+    def put(key, value, **facts):
+        add(key, "put", value=value, digest=value, size=8, nbytes=8, inner=[], aim=[], **facts)
+
+    add("run", hosts=4, copies=2)
+    for host, worker in enumerate([NEAR, FAR]):
+        add(worker, "connect", worker, host=host, slot=host)
+    put("fused put", "v", pledge=9)
+    add("send", to=FAR, number=0, values=[], pledge=9)
+    add("recv", worker=FAR, sender=NEAR, number=0, got=["v"], choice={})
+    add("fetch", worker=FAR, value="v", digest="v")
+    add("read", values=["v"], wanted="part", digest="part")
+    add("transpose", team=[NEAR, FAR], wanted="columns", digest="columns")
+    for number in range(7):
+        put(f"put {number}", f"v{number}")
+    for number in range(7):
+        if number == 3:
+            add("save", names=NAMES, round="r")
+        facts = {"name": NAMES[number % 3], "version": f"r {number}", "values": [f"v{number}"]}
+        add(f"publish {number}", "publish", **facts)
+    events["save"].update(end=events["publish 5"].end)
+    add("next save", "save", names=NAMES, round="s", error="Cancelled")
+    add("load", names=NAMES, listed=NAMES, load="l")
+    for number in (3, 1, 2):
+        facts = {"name": NAMES[number % 3], "version": f"r {number}", "digests": [f"v{number}"]}
+        add(f"inspect {number % 3}", "inspect", load="l", **facts)
+    return events
+
+
+def objections(events):
+    return set(Judge(list(events.values())).broken) - {"the run ends"}
+
+
+def test_the_sound_record_keeps_every_promise():
+    assert not objections(sound_record())
+
+
+def test_a_handle_may_raise_the_error_of_its_put():
+    events = sound_record()
+    events["fused put"].update(value=None, error="NotSaved")
+    events["fetch"].update(digest=None, error="NotSaved")
+    events["drain"] = Event(op="fault", kind="drain", hosts=[0], start=0, end=4)
+    assert not objections(events)
+    events["fetch"].update(error="StoreFull")
+    assert objections(events) == {"errors have causes"}
+
+
+def version(number):
+    return {"version": f"r {number}", "digests": [f"v{number}"]}
+
+
+@pytest.mark.parametrize(
+    ("changes", "promise"),
+    [
+        ({"fused put": {"value": None, "error": "NotSaved"}}, "a failed put fails its handle"),
+        ({"fetch": {"digest": None, "error": "NotSaved"}}, "errors have causes"),
+        ({"fetch": {"digest": "other"}}, "exact bytes"),
+        ({"recv": {"got": ["v0"]}}, "exact bytes"),
+        ({"recv": {"op": "nothing", "got": None}}, "messages arrive"),
+        ({"read": {"digest": "other"}}, "exact elements"),
+        ({"read": {"error": "ValueLost"}}, "saved values survive"),
+        ({"read": {"error": "Timeout"}}, "errors have causes"),
+        ({"transpose": {"digest": "other"}}, "exact elements"),
+        ({"transpose": {"error": "PeerGone"}}, "errors have causes"),
+        ({"transpose": {"error": "Timeout"}}, "errors have causes"),
+        ({"next save": {"error": "Timeout"}}, "errors have causes"),
+        ({"next save": {"error": "ValueLost"}}, "saved values survive"),
+        ({"next save": {"error": None}}, "a finished save is kept"),
+        ({"save": {"error": "NotSaved"}}, "a finished save is kept"),
+        ({"load": {"error": "NotFound"}}, "a finished save is kept"),
+        ({"load": {"error": "Refused"}}, "errors have causes"),
+        ({"load": {"listed": NAMES[:2]}}, "a save is of one moment"),
+        ({"inspect 2": version(5)}, "a save is of one moment"),
+        ({"inspect 0": version(6)}, "a save is of one moment"),
+        ({"inspect 1": {"error": "NotFound"}}, "errors have causes"),
+        ({"inspect 1": {"digests": ["other"]}}, "a load gives the bytes that were saved"),
+    ],
+)
+def test_a_falsified_record_breaks_a_promise(changes, promise):
+    events = sound_record()
+    for key, facts in changes.items():
+        events[key].update(facts)
+    assert promise in objections(events)

@@ -46,3 +46,4 @@ The leader of 2,000 rests a second between views, which is probably what the wor
 ## What is left
 
 The rest of the 2.3 times has not been taken apart. Each pair of 120 hosts exchanges only three values each way, over 20 s, and each pair of 12 within one window. So the larger run sends bookkeeping for nearly every value, and has 240 processes on eight cores.
+One later run, again on eight cores of a busy machine, gave 0.98 ms at 12 hosts, and 2.29 ms and 9 views at 120.

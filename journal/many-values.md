@@ -57,6 +57,7 @@ An index of each worker's handles would need no pass at all. It was not built, s
 These stalls are partly the machine's: while a thousand processes die, a node that does nothing shows up to 0.12 s. So we also read each loop's CPU time across each probe.
 The holders' node took at most 24 to 50 ms. One owner took 92 to 140 ms, as it ended the 15 million handoffs of the set-up. Limiting how many entries one removal moves did not mend that, and was not kept.
 With short queues it took 85 ms, in one run, and at another moment. We guess that this is one message that covers millions of handoffs, which has no limit yet.
+One later run, again on eight cores of a busy machine, took 3.6 s, with a stall of 0.077 s.
 
 | repair | time, s |
 | --- | --- |

@@ -9,6 +9,17 @@ and the other is a witness until it doubts half of the members. That other doubt
 Its doubts then grow only along the ring, by one in a second or two, which takes minutes among 256 hosts. Before [the rules for overload](overload.md) it tried any host that most members doubted. An exception for such a host, in `Choice::make`, would bring that back.
 Repairs are not put off, since they need only most members to doubt it.
 
+**A trial did not bear that out.** In the harness of `crates/protocol/tests/hosts`, idle hosts that were spread round the ring were cut from every member at one instant, and kept the log. The settings were the defaults.
+
+| hosts | stranded | seconds until each was expelled | with the exception |
+| --- | --- | --- | --- |
+| 100 | 2 | 34, 36 | 34, 36 |
+| 100 | 4 | 36, 37, 38, 38 | 34, 36, 36, 37 |
+| 256 | 2 | 34, 35 | not run |
+
+No other host was expelled. Among 100, nor was one of the four if a single member still reached it. The exception gained at most 2 s, and no test failed without it, so it was left out.
+Where the reading goes wrong was not traced. Cuts that begin at different times, a whole rack, and hosts under load were not tried, and four among 256 did not finish in the time that it was given.
+
 **The test that questions share one look could not fail for that reason.** `stats` no longer makes a pass over the values, but `ls` does. With 100,000 values, in passes, where the test's bound is 30:
 
 | 100 questions | together | one by one |

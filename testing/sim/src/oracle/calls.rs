@@ -254,7 +254,9 @@ impl Oracle {
         let is_down = |handle: &Handle| {
             let group = node.view().group_of(handle.value);
             group.is_some_and(|group| group.keepers.iter().all(|keeper| self.is_lost(*keeper)))
-                || unheard_of(handle).is_some_and(|opening| self.is_lost(opening.keepers[0].0))
+                // Only a ticket can come ahead of the word of its group.
+                || matches!(call.goal, Goal::Load(_) | Goal::Cancel(_))
+                    && unheard_of(handle).is_some_and(|opening| self.is_lost(opening.keepers[0].0))
         };
         match (&call.goal, why) {
             (Goal::Put { .. }, Reason::NoBackup) => {

@@ -494,5 +494,5 @@ A page ends where its bug stood before [the log and the client's rules](README.m
 | [2300](bugs/2300-a-wrong-mtu-stopped-a-link.md#2300) | A wrong MTU stopped a link that carried short puts | fixed |
 | [2301](bugs/2300-a-wrong-mtu-stopped-a-link.md#2301) | A fetch that joined a bundled repair could wait 1.5 s | fixed |
 | [2900](reading-groups-and-sums.md#bug-2900-a-load-gave-up-on-a-live-backup) | A load gave up on the live backup of an unrecorded group | fixed |
-| [2901](bugs/2901-a-ready-line-misses-a-group.md) | A ready line misses an unrecorded group whose last keeper is silent | a narrower contract |
+| [2901](bugs/2901-a-ready-line-misses-a-group.md) | A ready line misses an unrecorded group whose last keeper is silent | fixed |
 | [2902](bugs/2902-a-drained-host-becomes-a-backup.md) | An owner that missed a drain backs a put up on the drained host | fixed |

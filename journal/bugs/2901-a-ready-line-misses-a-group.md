@@ -9,9 +9,20 @@ Only the ready line depends on this, and the simulator never asks for one.
 **Cost.** If two hosts die together and one is restarted, its line waits about 30 s and warns, even if they shared no group. A host that died earlier holds up nothing.
 Waiting for every silent member would hold up each restart beside a dead host, and then warn of it.
 
-**Given up.** The line can still miss a group on a silent host in these cases, so the manual says that it vouches only for restarting a node that answers.
+**What that left.** The line still missed a group on a silent host, and restarting that host then lost the value.
 
-- The predecessor was expelled before its successor started, or had another address. The table then says nothing of it.
-- The log lost the two at different times. For example, the backup had been silent for a while, woke only during the outage, and fell silent again. To the table, that is a host that was dead throughout.
+- The predecessor or the backup was expelled before the successor started. The table then said nothing of it.
+- The log lost the two at different times. For example, the backup had been silent for a while, woke only during the outage, and fell silent again.
 
-**Test.** `the_paused_last_keeper_of_an_unrecorded_group_is_awaited` and the three after it, in `crates/protocol/tests/hosts/restarts.rs`.
+**Second fix.** No survivor can tell the second case from a host that was dead throughout, so no rule is both exact and safe. We chose the safe side: the line warns of every member that neither this node nor the log hears.
+It does not wait for them. The warning is what stops the next restart, and waiting would add up to 30 s to each restart beside a dead host, only to warn in the end.
+
+For the first case the table keeps *strays*: nodes that were expelled for their silence, until a node joins at the same address. The line warns of those too.
+To warn of all would stop every rolling restart for good, once one host had been scrapped. So a stray does not count if the log heard the predecessor after expelling the stray, or the other way round: that one would have had their group recorded.
+A cluster that nobody has left or restarted in skips all this, so a start is as quick as before.
+
+**Its cost.** A restart beside a host that died under 30 s before has a warning, though nearly always needlessly. So have all but the last of several hosts that died together.
+
+**Not covered.** A host that an operator has expelled by hand is taken to be accounted for. So is a long-expelled one, by a node that starts at a new address and so replaces nobody.
+
+**Test.** `the_paused_last_keeper_of_an_unrecorded_group_is_awaited` and those after it, in `crates/protocol/tests/hosts/restarts.rs`. `a_successor_warns_of_a_silent_keeper_however_long_ago_the_log_lost_it` fails without the second fix.

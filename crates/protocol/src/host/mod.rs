@@ -173,7 +173,7 @@ impl Host {
         let (node, table) = (self.node.as_mut()?, self.table.as_ref()?);
         match self.roll_call.suffices(table, &self.settings) {
             true => self.roll_call.poll(self.now, &table.liveness),
-            false => node.await_backups(self.reach.health(), &self.companions),
+            false => node.await_backups(self.reach.health(), &self.companions, &table.liveness),
         }
     }
 

@@ -268,8 +268,9 @@ impl Node {
         &mut self,
         health: &Health,
         companions: &Companions,
+        liveness: &crate::table::Liveness,
     ) -> Option<Result<(), Unrepaired>> {
-        let verdict = self.readiness.poll(&mut self.cx, &health.unheard, companions);
+        let verdict = self.readiness.poll(&mut self.cx, &health.unheard, companions, liveness);
         self.route_signals();
         verdict
     }

@@ -55,6 +55,10 @@ pub enum Unrepaired {
     NoHost(u64),
     #[error("hosts that do not answer may have the only copies of some values")]
     OutOfReach,
+    #[error(
+        "{0} does not answer, and may have the only copy of a value that was put without the log"
+    )]
+    Silent(NodeId),
     #[error("values may be short of a backup, and no repair has advanced for {PATIENCE:?}")]
     Stalled,
 }
@@ -131,12 +135,13 @@ impl Readiness {
         cx: &mut Context,
         silent: &BTreeSet<NodeId>,
         companions: &Companions,
+        liveness: &Liveness,
     ) -> Option<Result<(), Unrepaired>> {
         let view = cx.view().clone();
         let heard = || view.members.keys().copied().filter(|node| !silent.contains(node));
         let is_current = (self.basis.0, &self.basis.1) == (view.barrier, silent);
         let is_whole = is_current && self.answers.len() == self.asked;
-        if is_whole && let Some(verdict) = self.verdict(cx, companions) {
+        if is_whole && let Some(verdict) = self.verdict(cx, companions, liveness) {
             return Some(verdict);
         }
         if *self.advanced_at.get_or_insert(cx.now()) + PATIENCE <= cx.now() {
@@ -154,7 +159,12 @@ impl Readiness {
         None
     }
 
-    fn verdict(&self, cx: &Context, companions: &Companions) -> Option<Result<(), Unrepaired>> {
+    fn verdict(
+        &self,
+        cx: &Context,
+        companions: &Companions,
+        liveness: &Liveness,
+    ) -> Option<Result<(), Unrepaired>> {
         let (view, silent) = (cx.view(), &self.basis.1);
         let total = |part: fn(&Shortage) -> u64| {
             self.answers.values().map(part).fold(0, u64::saturating_add)
@@ -169,7 +179,7 @@ impl Readiness {
             return None;
         }
         Some(match (total(|it| it.without_room), total(|it| it.without_host)) {
-            (0, 0) if unseen().next().is_none() => companions.verdict(view, silent)?,
+            (0, 0) if unseen().next().is_none() => companions.verdict(view, liveness, silent)?,
             (0, 0) => Err(Unrepaired::OutOfReach),
             (0, values) => Err(Unrepaired::NoHost(values)),
             (values, _) => Err(Unrepaired::NoRoom(values)),

@@ -19,6 +19,9 @@ use crate::{NodeId, View, membership::timing::Timing};
 /// When a renewal was sent, in milliseconds on its sender's own clock, which counts pauses.
 pub type Stamp = u64;
 
+/// More than a cluster has hosts.
+const STRAYS_KEPT: usize = 4096;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Beat {
     /// It has no effect unless it is the next.
@@ -60,6 +63,17 @@ pub struct Liveness {
     pub opinions: Opinions,
     /// Of each member and absent keeper.
     standings: BTreeMap<NodeId, Standing>,
+    pub(crate) strays: BTreeMap<NodeId, Stray>,
+}
+
+/// A node that was expelled for its silence, at whose address none has joined since. It may still run.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Stray {
+    pub address: String,
+    /// For how long beats had missed it by then.
+    pub missed_for: Duration,
+    /// The sum of the steps since.
+    pub expelled_for: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -105,6 +119,9 @@ impl Liveness {
         }
         (self.beat, self.time) = (beat.number, self.time.max(beat.time));
         self.opinions = beat.opinions.clone();
+        for stray in self.strays.values_mut() {
+            stray.expelled_for = stray.expelled_for.saturating_add(beat.step);
+        }
         let lapse = Timing::of(view.expel_after).lapse();
         for (node, standing) in &mut self.standings {
             let heard = beat.heard.get(node).copied();
@@ -138,6 +155,28 @@ impl Liveness {
     pub(crate) fn install(&mut self, view: &View) {
         self.standings.retain(|node, _| view.profile_of(*node).is_some());
         view.members.keys().for_each(|node| _ = self.standings.entry(*node).or_default());
+    }
+
+    /// Call it before [`Self::install`].
+    pub(super) fn note_strays(&mut self, old: &View, view: &View) {
+        for (node, before, after) in old.members.changes_to(&view.members) {
+            match (before, after, self.standings.get(&node)) {
+                (Some(member), None, Some(&Standing { is_marked: true, missed_for, .. })) => {
+                    let address = member.profile.address.clone();
+                    if view.members.values().all(|it| it.profile.address != address) {
+                        let stray = Stray { address, missed_for, expelled_for: Duration::ZERO };
+                        self.strays.insert(node, stray);
+                    }
+                }
+                (None, Some(new), _) => {
+                    self.strays.retain(|_, it| it.address != new.profile.address)
+                }
+                _ => {}
+            }
+        }
+        while self.strays.len() > STRAYS_KEPT {
+            self.strays.pop_first();
+        }
     }
 
     /// Beats that a recovery has lost may have given leases, which must run out first.

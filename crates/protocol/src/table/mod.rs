@@ -195,6 +195,7 @@ impl Table {
     /// Every new view comes through here.
     fn install(&mut self, view: Arc<View>, effects: &mut Vec<Effect>) {
         let old = std::mem::replace(&mut self.view, view);
+        self.liveness.note_strays(&old, &self.view);
         self.liveness.install(&self.view);
         self.settled.retain(|node, _| self.view.members.contains_key(node));
         for &node in old.members.keys().filter(|node| !self.view.members.contains_key(node)) {

@@ -137,9 +137,56 @@ fn a_successor_warns_once_the_last_keeper_of_an_unrecorded_group_is_expelled() {
 fn a_successor_does_not_wait_for_a_host_that_died_before_its_predecessor() {
     let mut hosts = Hosts::new(7);
     let v = hosts.put(0);
-    hosts.paused.insert(index(hosts.group(v).keepers[1]));
+    let dead = hosts.group(v).keepers[1];
+    hosts.paused.insert(index(dead));
     hosts.run(seconds(4));
     let new = restart(&mut hosts, 0, 0);
     hosts.elect(seconds(1));
-    assert_eq!((verdict(&mut hosts, new, seconds(8)), copies(&hosts, v)), (Some(Ok(())), 2));
+    assert_eq!(verdict(&mut hosts, new, seconds(8)), Some(Err(Unrepaired::Silent(dead))));
+    assert_eq!(copies(&hosts, v), 2);
+}
+
+#[test]
+fn a_successor_does_not_warn_of_a_host_that_was_expelled_while_its_predecessor_renewed() {
+    let mut hosts = Hosts::new(7);
+    hosts.paused.insert(3);
+    hosts.run(seconds(40));
+    let new = restart(&mut hosts, 0, 0);
+    assert_eq!(verdict(&mut hosts, new, seconds(8)), Some(Ok(())));
+}
+
+/// Gives a value of host 0 in an unrecorded group, and its backup, which the log had lost first. Both are now paused.
+fn hide_a_value_on_a_host_that_the_log_had_lost() -> (Hosts, Handle, NodeId) {
+    let mut hosts = Hosts::new(7);
+    let view = hosts.all[0].node_mut().view().clone();
+    let shares_none =
+        |n: &usize| !view.groups.values().any(|it| it.names(node(0)) && it.names(node(*n)));
+    let backup = (1..7).find(shares_none).expect("a host that shares no group");
+    hosts.cut_from_log.insert(backup);
+    hosts.run(seconds(4));
+    hosts.log.is_down = true;
+    hosts.paused = (1..7).filter(|n| *n != backup).collect();
+    hosts.run(seconds(1));
+    let v = hosts.put(0);
+    hosts.leave_in_ticket(0, &[v]);
+    hosts.paused = [0, backup].into();
+    hosts.cut_from_log.clear();
+    hosts.elect(STEP);
+    (hosts, v, node(backup))
+}
+
+#[test]
+fn a_successor_warns_of_a_silent_keeper_however_long_ago_the_log_lost_it() {
+    // By then neither has been expelled, or the backup has, or both.
+    for wait in [0, 29, 60] {
+        let (mut hosts, v, backup) = hide_a_value_on_a_host_that_the_log_had_lost();
+        hosts.run(seconds(wait));
+        let new = restart(&mut hosts, 0, 0);
+        let said = verdict(&mut hosts, new, seconds(10));
+        assert_eq!((said, copies(&hosts, v)), (Some(Err(Unrepaired::Silent(backup))), 0), "{wait}");
+        hosts.paused = [0].into();
+        hosts.run(seconds(10));
+        let said = verdict(&mut hosts, new, seconds(10));
+        assert_eq!((said, copies(&hosts, v)), (Some(Ok(())), 2), "{wait}");
+    }
 }

@@ -40,6 +40,7 @@ Each entry is one restart of all sixty. Cores were counted from 3 s to 5 s after
 
 **Still open.** The restart itself needs over 10,000 handshakes, which are not rationed, and about 20 processor seconds. On two cores some links wait more than 2 s for theirs, and count as stalled.
 `test_sixty_nodes_that_restart_together_on_two_cores_do_not_keep_each_other_busy` allows fewer than 60, and is expected to fail. Its mark is not strict, since that depends on how the cores are shared.
+With the log in place of the registry it has passed, but it is not mended: on an overloaded machine, five runs had 2517, 2700, 3637, 3066, 3087 stalls.
 
 One more fix was written, and not kept. About a third of the handshakes only open bulk connections ahead of need, so a node opened eight of those at once and the rest four a second.
 In four restarts each, taken in turn on a busy machine, 1, 31, 3,353 and 1 links stalled with it, and 623, 4,117, 3,606 and 2,089 without. The nodes still came to rest, in two runs.

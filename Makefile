@@ -114,7 +114,7 @@ test-model test-sim: test-%:
 	cargo test -p moorings-$* --no-run
 	nice cargo test -p moorings-$* --no-fail-fast
 
-# Builds all that the later tests would. tests/test_check.py breaks the last on purpose.
+# Builds all that the later tests would. tests/faults/test_check.py breaks the last on purpose.
 prepare: lint deny site test-package
 	$(TEST_RUST) --no-run
 	cargo build --profile test -p moorings-cli

@@ -10,7 +10,7 @@
 | Threads in `recv` woke each other in a chain. | 4.8 ms of CPU a message with 64 threads, and 1.1 with `--no-direct` | 0.7 ms | They are woken only by a datagram, or when the door's sleeper leaves. |
 
 The simulator could not find the first, since its workers read each delivery at once. It could have failed any test that sends over 256 messages and then waits for an empty cluster.
-`tests/test_direct_races.py` failed four times in four without the fix.
+`tests/api/test_direct_races.py` failed four times in four without the fix.
 
 ## What held
 

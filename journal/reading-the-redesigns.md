@@ -9,7 +9,7 @@ The repairs named here are its own, and nobody else has checked them. A verdict 
 | --- | --- | --- |
 | "Repeat the cancelled receives until enough were cancelled" | Its `return` stood above the check for leaks, which never ran. The repetition is right: every round must deliver everything. | The `return` is last. It passes. |
 | "Judge groups whole only once dead members have been expelled" | One dead member put off the verdict on *every* group, so a late repair elsewhere could pass. The oracle bounds that wait only if no other member is lost and one is older. | Only a group with no live keeper has more time, and the wait has its own limit. |
-| The ready line waits for repairs | The nodes of `tests/network.py` had no `--print-joined`. So a restart in `test_detours.py` and one in `test_restarting.py` waited for repairs before the test went on. | They have the flag. Both pass. |
+| The ready line waits for repairs | The nodes of `tests/support/network.py` had no `--print-joined`. So a restart in `test_detours.py` and one in `test_restarting.py` waited for repairs before the test went on. | They have the flag. Both pass. |
 | Bug 1810's test left the simulator | Its seeds, 1076 and 1449, were run nowhere. | They are in `failed_seeds.txt`. Seeds have been reshuffled since, so the new test is the real guard. |
 
 ## As strict, or rightly changed

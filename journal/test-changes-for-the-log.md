@@ -37,7 +37,7 @@ No test that was put back or tightened has found a fault in the product. Eight e
 | A host that ends its own membership is judged like one that is marked | As designed, since a cut now does that too. |
 | `keeping.rs`: a keeper that is called dead counts as dead only once struck | Stricter. |
 | A ticket may be kept while its loader's node ends it | By rule 2. No load may now wait for a group that is down, which is stricter. |
-| A crash that the voters can't spare becomes a pause | Those crashes are left to `crates/control/tests/log`, which has no values. Only `tests/test_voters.py` has both. |
+| A crash that the voters can't spare becomes a pause | Those crashes are left to `crates/control/tests/log`, which has no values. Only `tests/faults/test_voters.py` has both. |
 | The model of leases let 27 s of silence and 3 s of outage expel | Weaker than the design, and than the old model. **Tightened** to 30 s. |
 | That model begins faults only between ticks | Weaker: the old one paused a host between a request and its answer. `hosts/time.rs` and the simulator do that. |
 | `NoEpoch` moved to another bound; the bounds for carried handles became those for long bodies | As strict. The old bound still runs. |

@@ -9,10 +9,10 @@ import pytest
 
 import moorings
 
-pytest.register_assert_rewrite("support", "toolchain")
+pytest.register_assert_rewrite("support")
 
 from support import CORES, ROOT, note_left_out, other_python  # noqa: E402
-from toolchain import Toolchain  # noqa: E402
+from support.toolchain import Toolchain  # noqa: E402
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -11,7 +11,7 @@ part it from whatever its lock guards. A handle in one of those has two owners, 
 
 **Cost.** In threads, each argument and result is searched for handles. A handle with two owners keeps its value until it is collected.
 
-**Test.** The first three `test_in_threads_…` in `tests/test_dask.py`.
+**Test.** The first three `test_in_threads_…` in `tests/integrations/test_dask.py`.
 
 **Given up.** `drop` is promised to make a handle raise `HandleDropped`, and one with two owners goes on fetching, even after Dask has let go of it. The value is right, and is freed late.
 That is `test_in_threads_a_handle_that_both_ends_had_is_dropped_like_any_other`, which is expected to fail.

@@ -18,7 +18,7 @@ The same goes for a pickling that fails or is thrown away, as the first is if th
 **Cost.** Each such handle takes two tickets, and each load of it sends a cancel that nobody waits for. One is an open ticket, so it needs a backup, even for an addressed `dumps`. A value that has such a handle is searched, and its compressed parts unpacked, until all are found.
 An inner pickle that is loaded after the outer one works any number of times, but only while the value is held, as it is by the container. Its form has changed.
 
-**Test.** `test_a_handle_in_an_inner_pickle_is_held_for_every_load` and `test_a_pickle_that_is_no_part_of_a_put_keeps_its_own_ticket` in `tests/test_nests.py`.
+**Test.** `test_a_handle_in_an_inner_pickle_is_held_for_every_load` and `test_a_pickle_that_is_no_part_of_a_put_keeps_its_own_ticket` in `tests/api/test_nests.py`.
 
 `test_an_inner_pickle_that_is_kept_aside_holds_its_value_though_the_put` has a put that fails, and one that pickles twice.
 

@@ -11,7 +11,7 @@ the same from inside, and may have written the ticket before it fails. [The othe
 
 **Cost.** None.
 
-**Test.** `test_a_plain_pickle_that_fails_keeps_nothing` in `tests/test_unfinished_tickets.py` is expected to fail.
+**Test.** `test_a_plain_pickle_that_fails_keeps_nothing` in `tests/api/test_unfinished_tickets.py` is expected to fail.
 
 **Given up.** Any plain pickling that fails after it has reached a handle.
 

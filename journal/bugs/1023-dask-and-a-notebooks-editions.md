@@ -20,7 +20,7 @@ The first two deny the third. Each attempt gave up one of those two, which fail 
 So it does if a member of an enumeration has a list or the like that a method also uses as a global, once cloudpickle has filled that class in twice. Cloudpickle keeps the old members, so in its copy the two are no longer one object.
 That now holds for a function's enumeration too, which used to be trusted.
 
-**Test.** `test_a_stored_object_does_not_take_the_edition_that_cloudpickle_has_brought` and `test_nor_one_that_cloudpickle_has_written_over_its_own` in `tests/test_notebooks.py`.
+**Test.** `test_a_stored_object_does_not_take_the_edition_that_cloudpickle_has_brought` and `test_nor_one_that_cloudpickle_has_written_over_its_own` in `tests/integrations/test_notebooks.py`.
 `test_cloudpickle_does_not_change_an_object_that_was_fetched_before` is expected to fail.
 `test_a_functions_enumeration_keeps_its_edition_beside_cloudpickles` in `tests/test_editions.py`, and the two after it, show the enumeration.
 

@@ -8,6 +8,6 @@
 
 **Still open.** This is a late free. Nothing has been tried. The scheduler could load a class of its own, but Dask in threads would then give back instances of that other class.
 
-**Test.** `test_the_dropped_handle_of_a_scripts_class_lets_go_once_its_task_has` in `tests/test_dask.py` is expected to fail.
+**Test.** `test_the_dropped_handle_of_a_scripts_class_lets_go_once_its_task_has` in `tests/integrations/test_dask.py` is expected to fail.
 
 **Since.** [The Dask adapter's last rules](../dask-stops-growing.md) says what became of this, and of its tests.

@@ -14,7 +14,7 @@ We first held that no fix was possible. A tester showed that to be wrong for lis
 
 **Cost.** None.
 
-**Test.** The last case of bug 1422's test. `test_nor_does_it_if_the_error_is_not_raised_by_a_handle` in `tests/test_numpy.py` is expected to fail.
+**Test.** The last case of bug 1422's test. `test_nor_does_it_if_the_error_is_not_raised_by_a_handle` in `tests/integrations/test_numpy.py` is expected to fail.
 
 **Attacked.** A tester saw the new case fail on the code before, and found more that still says False: a list of handles to NumPy scalars or Python numbers, a list whose first element is no handle, two lists of handles, and a broadcast (bug 1612). The argument does not hold for lists, since NumPy calls the `__array__` of each handle from the comparison, and then the `__eq__` of one that gave an array of objects. The argument about xarray was only read.
 

@@ -8,6 +8,6 @@
 
 **Given up.** By argument, as for bug 1400. A host that has not answered may already have told the holder that it was replaced, which is final. So the name can't go back, and the call could only ignore Ctrl-C until silent hosts answer. Take the name over again.
 
-**Test.** `test_a_take_over_that_is_interrupted_once_announced_is_undone` in `tests/test_late_claims.py` is expected to fail.
+**Test.** `test_a_take_over_that_is_interrupted_once_announced_is_undone` in `tests/faults/test_late_claims.py` is expected to fail.
 
 **Attacked.** A tester read the argument and found no flaw in it. The test failed as expected in every run beside load.

@@ -8,4 +8,4 @@
 
 **Still open.** It is untried to leave that wait out of a `timeout`. That must not let a call hang while its node stays stopped. The fix of bug 800 stays, since that bug was a wrong answer.
 
-**Test.** `test_a_short_fetch_does_not_wait_for_a_host_that_is_still_suspended`, in `tests/test_suspension.py`, is expected to fail.
+**Test.** `test_a_short_fetch_does_not_wait_for_a_host_that_is_still_suspended`, in `tests/faults/test_suspension.py`, is expected to fail.

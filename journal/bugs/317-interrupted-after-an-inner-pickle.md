@@ -18,7 +18,7 @@ From protocol 4, an unpickler remembers the name of each module that it has look
 And the hook tagged the frame of an overriding `find_class`, such as dill's, which ends at once (bug 523). It now passes over frames of that name.
 The hook stays for all its cost, since it is what keeps these values from being freed early, and nothing else shows an unpickler that is written in C.
 
-**Test.** `test_an_interrupted_pickle_has_not_spent_the_tickets_of_those_inside_it` in `tests/test_interruptions.py`. `test_an_unpickler_that_has_ended_does_not_delay_the_loads_of_what_it_feeds` and the two after it guard against late frees.
+**Test.** `test_an_interrupted_pickle_has_not_spent_the_tickets_of_those_inside_it` in `tests/api/test_interruptions.py`. `test_an_unpickler_that_has_ended_does_not_delay_the_loads_of_what_it_feeds` and the two after it guard against late frees.
 
 **Given up: an early free.** The hook can't hear of what was looked up before Moorings was imported. So if the outer load itself is what imports it, only `__setstate__` is known, until the next look-up.
 `test_a_pickle_that_imports_moorings_has_not_spent_the_tickets_of_those_inside_it` is expected to fail. By reading, the same goes for an unpickler that is used again from another line, and remembers the function from its last pickle.

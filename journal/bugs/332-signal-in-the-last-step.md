@@ -12,7 +12,7 @@ The pending call now comes after the program's next call, which may wait for lon
 **Cost.** A small `send` takes 1.7 µs and its `recv` 1.5, where they took 0.6 and 0.4 before this and the fix of bug 234. That is the best of 200 rounds, on a busy machine.
 If a message with a class in it is thrown away unread, its values stay until the program's next call has returned.
 
-**Test.** `test_a_signal_after_the_last_look_comes_when_the_program_has_the_result` in `tests/test_signals.py`. `test_a_handle_that_is_thrown_away_is_dropped_before_the_programs_next_call` guards against the late free.
+**Test.** `test_a_signal_after_the_last_look_comes_when_the_program_has_the_result` in `tests/api/test_signals.py`. `test_a_handle_that_is_thrown_away_is_dropped_before_the_programs_next_call` guards against the late free.
 
 **What remains.** The signal is raised at the program's next look, so the program must store the result first.
 

@@ -19,7 +19,7 @@ At first only an instruction that had asked for the array got the element. But `
 - Integers and reals need `__int__` and `__float__`. On every handle those caused bug 560. A class that has them only for a single element was tried too, as a model: `pd.isna` of its NaN is false, and true without them. So an error would again become a wrong answer. A model that is also a sequence satisfies pandas, but NumPy then refuses to set a text element from it, which works now.
 - For the rest no fix is possible. NumPy takes such an element exactly only from its own arrays and scalars, or from `bytes`, a tuple or a date, and asks no other object for one.
 
-**Test.** In `tests/test_numpy.py`, from `test_a_list_of_handles_to_single_elements_is_their_data` to `test_pandas_takes_a_handle_for_its_array`. Those that are marked `not_taken` are expected to fail.
+**Test.** In `tests/integrations/test_numpy.py`, from `test_a_list_of_handles_to_single_elements_is_their_data` to `test_pandas_takes_a_handle_for_its_array`. Those that are marked `not_taken` are expected to fail.
 
 **Attacked.** A tester reran the case, and saw its tests fail without the fix. Of 2,601 lists of two such handles, with nine dtypes, those of one kind or with no dtype given were compared with the arrays' own, and no result differed, though some raise. But the fix made pandas take every handle for a scalar, so `pd.isna(handle)` was false for an array with NaNs: bug 560.
 

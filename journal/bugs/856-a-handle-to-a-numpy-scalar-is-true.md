@@ -15,7 +15,7 @@ A second attempt had `bool` and `str` go by the value only while the running ins
 **Given up: a wrong answer.** Unless its value is an array of no dimensions, a handle is stored as true in one element of a Boolean array, and as it prints in one of a text array. Assign `handle.fetch()`.
 NumPy makes the same call of the handle as `if handle:` or `print(handle)` does, and no other. For a handle to `np.False_` or `False`, the one needs false or an error, and the other true, as the reference says. No answer serves both.
 
-**Test.** In `tests/test_numpy.py`, the false cases of `test_a_handle_to_a_numpy_scalar_or_one_element_sets_a_flag_as_that_does`, and `test_no_other_handle_is_misread_as_one_element`, are expected to fail.
+**Test.** In `tests/integrations/test_numpy.py`, the false cases of `test_a_handle_to_a_numpy_scalar_or_one_element_sets_a_flag_as_that_does`, and `test_no_other_handle_is_misread_as_one_element`, are expected to fail.
 
 **Attacked.** This was before the fix was undone. A tester reran the case, and saw four cases of its test fail without the fix. Five kinds of handle to one element went 27 ways through Moorings, asyncio, a process pool and Dask, and nothing asked for their truth. No saved promise or line of the API speaks of it, but a program's own `if handle:` or `if message.body:` now silently takes the other branch for a NumPy zero. The old test was not wrong for the rule of its day, and the new ones are as strict for the new rule.
 

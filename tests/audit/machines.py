@@ -13,8 +13,8 @@ import threading
 import time
 from multiprocessing.managers import BaseManager
 
-from network import shell
 from support import eventually
+from support.network import shell
 
 from . import record
 from .stage import ARBITERS, Stage

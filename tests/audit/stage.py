@@ -19,10 +19,10 @@ import time
 from pathlib import Path
 from types import SimpleNamespace
 
-from faults import paused
 from moorings_check.machine import Starvation
-from network import SWITCH, add_host, shell
 from support import MOORINGS, eventually, shared_bytes
+from support.faults import paused
+from support.network import SWITCH, add_host, shell
 
 from . import archive, crowd
 from .client import NAMES

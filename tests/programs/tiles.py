@@ -9,7 +9,7 @@ import numpy as np
 import moorings.mpi
 
 sys.path.append(str(Path(__file__).parents[1]))
-from tilings import offset_of, random_boxes
+from support.tilings import offset_of, random_boxes
 
 
 def bounds(box):

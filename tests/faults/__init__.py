@@ -1,0 +1,1 @@
+"""Nodes, workers and links that are killed, paused, cut off and restarted."""

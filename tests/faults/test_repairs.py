@@ -1,0 +1,315 @@
+"""A value that has lost a keeper gets another, whatever else the hosts are doing."""
+
+import collections
+import contextlib
+import json
+import math
+import random
+import subprocess
+import threading
+
+import pytest
+
+import moorings
+from moorings_check import disk
+from support import MB, MOORINGS, arbiter, await_stats, command, eventually
+from support.faults import Saved, keepers, paused
+
+REPAIR_SECONDS = 40
+
+
+def await_repair(worker, short=0):
+    def is_repaired():
+        return worker.stats()["under_replicated"] <= short
+
+    eventually(is_repaired, REPAIR_SECONDS, lambda: worker.stats()["repairs"])
+
+
+def lose(node, witness):
+    node.kill()
+    command("expel", node.id, "--dead", node=witness)
+
+
+@contextlib.contextmanager
+def repeatedly(*actions):
+    def repeat(action):
+        while not stopping.wait(0.002):
+            action()
+
+    stopping = threading.Event()
+    threads = [threading.Thread(target=repeat, args=(action,)) for action in actions]
+    for thread in threads:
+        thread.start()
+    try:
+        yield
+    finally:
+        stopping.set()
+        for thread in threads:
+            thread.join()
+
+
+def test_a_repair_gets_the_room_of_spares_while_fetches_make_more(start, connect):
+    cluster = start(2, memory=256 * MB)
+    writer = connect(cluster.nodes[0])
+    large = [Saved.put(writer, 8 * MB) for _ in range(3)]
+    sources = [connect(cluster.add_node(memory=256 * MB)) for _ in range(2)]
+    reader = connect(cluster.add_node(memory=32 * MB))
+    small = []
+    while len(small) < 48:
+        saved = Saved.put(sources[0], MB, to=sources[1])
+        if keepers(saved.handle, cluster) == cluster.nodes[2:4]:
+            small.append(saved.hand(sources[0], reader))
+    for saved in small:
+        saved.check()
+    # Drafts fill the other two, so that only the reader's host has room.
+    drafts = [source.create(200 * MB, "u1") for source in sources]
+    with repeatedly(lambda: random.choice(small).handle.fetch(timeout=20)):
+        lose(cluster.nodes[1], cluster.nodes[0])
+        eventually(lambda: cluster.nodes[4] in keepers(large[0].handle, cluster), REPAIR_SECONDS)
+    del drafts
+
+
+def test_a_repair_gets_room_on_a_host_that_spills_while_puts_go_on(start, connect, tmp_path):
+    cluster = start(2, memory=64 * MB, spill_directory=tmp_path)
+    writer = connect(cluster.nodes[0])
+    large = Saved.put(writer, 24 * MB)
+    busy = [connect(cluster.add_node()) for _ in range(2)]
+    large = large.hand(writer, busy[0])
+    alive = collections.deque(maxlen=200)
+
+    def put():
+        for worker in busy:
+            alive.append(worker.put(bytes(MB), to=[other.id for other in busy], timeout=30))
+
+    for _ in range(50):
+        put()
+    with repeatedly(put):
+        lose(cluster.nodes[1], cluster.nodes[0])
+        eventually(lambda: len(keepers(large.handle, cluster)) == 2, REPAIR_SECONDS)
+    lose(cluster.nodes[0], cluster.nodes[2])
+    large.check(timeout=30)
+
+
+def test_a_worker_may_fetch_a_small_value_that_its_full_host_is_to_repair(start, connect):
+    cluster = start(2, memory=64 * MB)
+    writer = connect(cluster.nodes[0])
+    small = [Saved.put(writer, 16 << 10) for _ in range(4)]
+    reader = connect(cluster.add_node(memory=8 * MB))
+    small = [saved.hand(writer, reader) for saved in small]
+    own = [Saved.put(reader, MB, to=writer) for _ in range(8)]
+    lose(cluster.nodes[1], cluster.nodes[0])
+    eventually(lambda: writer.stats()["repairs"], REPAIR_SECONDS)
+    for saved in small + own:
+        saved.check()
+
+
+def test_a_repair_ends_on_a_host_whose_tickets_share_one_values_bytes(start, connect):
+    cluster = start(2, memory=64 * MB)
+    writer = connect(cluster.nodes[0])
+    saved = Saved.put(writer, MB)
+    worker = connect(cluster.add_node(memory=2 * MB))
+    small = Saved.put(worker, 16 << 10)
+    small.check()
+    for _ in range(128):
+        worker.dumps(small.handle, timeout=10)
+    lose(cluster.nodes[1], cluster.nodes[0])
+    eventually(lambda: len(keepers(saved.handle, cluster)) == 2, REPAIR_SECONDS)
+
+
+def test_both_copies_leave_one_rack_when_the_other_answers_again(start, connect):
+    cluster = start(2, memory=64 * MB, carry_limit=1, rack="east")
+    west = [cluster.add_node(rack="west")]
+    east = cluster.nodes[:2]
+    worker = connect(east[0])
+    eventually(lambda: len(worker.stats()["hosts"]) == 3)
+    saved = Saved.put(worker, MB, timeout=30)
+    eventually(lambda: keepers(saved.handle, cluster)[1:] == west, REPAIR_SECONDS)
+    with paused(west[0].pid):
+        eventually(lambda: keepers(saved.handle, cluster) == east, REPAIR_SECONDS)
+    eventually(lambda: keepers(saved.handle, cluster)[1:] == west, REPAIR_SECONDS)
+    assert keepers(Saved.put(worker, MB).handle, cluster)[1:] == west
+
+
+def test_values_on_a_hung_disk_do_not_hold_up_the_repair_of_another_group(tmp_path):
+    with contextlib.ExitStack() as stack:
+        join = stack.enter_context(arbiter(tmp_path)).listen
+
+        def start(name, memory, *words, **options):
+            words = [
+                MOORINGS,
+                "node",
+                "--listen=127.0.0.1:0",
+                f"--socket={tmp_path}/{name}",
+                *words,
+            ]
+            words += [f"--join={join}", f"--memory={memory}"]
+            node = stack.enter_context(subprocess.Popen(words, stdout=subprocess.PIPE, **options))
+            stack.callback(node.kill)
+            node.id, node.address = json.loads(node.stdout.readline())["node"], f"{tmp_path}/{name}"
+            return node, stack.enter_context(moorings.connect(node.address))
+
+        faulty = disk.Disk(tmp_path / "disk")
+        threading.Thread(target=faulty.serve, daemon=True).start()
+        sick, here = start(
+            "a", 16 * MB, f"--spill-directory={tmp_path}/disk", preexec_fn=faulty.enter
+        )
+        doomed, there = start("b", 64 * MB)
+        eventually(lambda: len(here.stats()["hosts"]) == 2)
+        # The first host's group is the older, and so is repaired first.
+        spilled = [Saved.put(here, 3 * MB) for _ in range(2)]
+        here.create(16 * MB - MB // 2, "u1")
+        sound = [Saved.put(there, MB).hand(there, here) for _ in range(5)]
+        assert here.stats()["spilled_bytes"] == 6 * MB
+        faulty.delay_s = lambda: math.inf
+        stack.callback(setattr, faulty, "delay_s", lambda: 0)
+        lose(doomed, sick)
+        await_stats(here, under_replicated=len(spilled + sound))
+
+        _, reader = start("c", 64 * MB)
+        await_repair(reader, short=len(spilled))
+        faulty.delay_s = lambda: 0
+        await_repair(reader)
+
+
+def fill_evenly(start, connect, hosts, kept, memory):
+    """Each host aims all its puts at the next, which makes the groups as large as they can be."""
+    cluster = start(hosts, memory=memory, carry_limit=1)
+    workers = [connect(node) for node in cluster.nodes]
+    held = []
+    for index, worker in enumerate(workers):
+        neighbour = (index + 1) % hosts
+        wanted = [cluster.nodes[index], cluster.nodes[neighbour]]
+
+        def has_a_group(worker=worker, to=workers[neighbour], wanted=wanted):
+            with Saved.put(worker, 8, to=to).handle as handle:
+                return keepers(handle, cluster) == wanted
+
+        eventually(has_a_group, REPAIR_SECONDS)
+        for _ in range(kept // 2 // MB):
+            while (
+                keepers((saved := Saved.put(worker, MB, to=workers[neighbour])).handle, cluster)
+                != wanted
+            ):
+                saved.handle.drop()
+            held.append(saved if index == 0 else saved.hand(worker, workers[0]))
+    await_stats(workers[0], stored_bytes=hosts * kept)
+    return cluster, workers[0], held
+
+
+def test_the_room_that_the_guide_asks_for_is_enough_for_a_repair(start, connect):
+    hosts, kept = 6, 8 * MB
+    memory = kept + kept // 2 + kept // (hosts - 2)
+    cluster, reader, held = fill_evenly(start, connect, hosts, kept, memory)
+    assert reader.stats()["irreplaceable"] == []
+    lose(cluster.nodes[2], cluster.nodes[0])
+    await_repair(reader)
+    lose(cluster.nodes[3], cluster.nodes[0])
+    for saved in held:
+        saved.check()
+
+
+@pytest.mark.slow
+def test_a_hosts_copies_are_repaired_onto_many_hosts_that_have_little_room_each(start, connect):
+    """The guide asks for a sixth of what is kept, and a sixteenth of the store."""
+    cluster, reader, held = fill_evenly(start, connect, 8, kept=16 * MB, memory=20 * MB)
+    lose(cluster.nodes[2], cluster.nodes[0])
+    await_repair(reader)
+    lose(cluster.nodes[3], cluster.nodes[0])
+    for saved in held:
+        saved.check()
+
+
+def test_status_says_when_the_room_adds_up_but_no_host_has_enough_for_a_group(start, connect):
+    cluster, reader, _ = fill_evenly(start, connect, 6, kept=8 * MB, memory=11 * MB)
+    assert set(reader.stats()["irreplaceable"]) == {node.id for node in cluster.nodes}
+    assert "no room to repair the loss of" in command("status", node=cluster.nodes[0]).stdout
+
+
+def two_keepers_and_a_third(start, connect, count, size, **third):
+    cluster = start(2, memory=32 * MB)
+    worker = connect(cluster.nodes[0])
+    held = [worker.put(bytes(size)) for _ in range(count)]
+    node = cluster.add_node(**third)
+    eventually(lambda: node.id in worker.stats()["hosts"])
+    return cluster, worker, held
+
+
+def fetch_elsewhere(handle, giver, reader):
+    handle = reader.loads(giver.dumps(handle, to=reader.id))
+    return handle, handle.fetch()
+
+
+def assert_is_replaceable(cluster, reader):
+    eventually(lambda: reader.stats()["irreplaceable"] == [])
+    lose(cluster.nodes[0], cluster.nodes[2])
+    await_repair(reader)
+
+
+@pytest.mark.parametrize("has_disk", [False, True])
+def test_status_counts_no_room_that_fetched_arrays_take(start, connect, tmp_path, has_disk):
+    """Bug 1042. A disk makes up for that, until the arrays have taken all of the memory."""
+    spill = {"spill_directory": tmp_path} if has_disk else {}
+    cluster, worker, _held = two_keepers_and_a_third(start, connect, 8, MB, memory=16 * MB, **spill)
+    reader, arrays = connect(cluster.nodes[2]), []
+    for _ in range(17 if has_disk else 12):
+        with worker.put(bytes(MB)) as handle:
+            theirs, array = fetch_elsewhere(handle, worker, reader)
+            theirs.drop()
+        arrays.append(array)
+    await_stats(reader, values=8)
+    assert set(reader.stats()["irreplaceable"]) == {node.id for node in cluster.nodes[:2]}
+    del arrays[: 5 if has_disk else 6]
+    assert_is_replaceable(cluster, reader)
+
+
+@pytest.mark.parametrize("keeps_arrays", [False, True])
+def test_status_needs_no_second_room_for_what_a_host_has_fetched(start, connect, keeps_arrays):
+    cluster, worker, held = two_keepers_and_a_third(start, connect, 12, MB, memory=16 * MB)
+    reader = connect(cluster.nodes[2])
+    _fetched = [fetch_elsewhere(handle, worker, reader)[: 1 + keeps_arrays] for handle in held]
+    assert_is_replaceable(cluster, reader)
+
+
+@pytest.mark.parametrize(
+    ("size", "has_disk", "fits"),
+    [(4096, False, True), (4200, False, False), (20_000, True, True), (16_000, True, False)],
+)
+def test_status_counts_whole_pages_and_no_disk_for_small_values(
+    start, connect, tmp_path, size, has_disk, fits
+):
+    """Bug 1042."""
+    spill = {"spill_directory": tmp_path} if has_disk else {}
+    cluster, _, _held = two_keepers_and_a_third(start, connect, 750, size, memory=4 * MB, **spill)
+    reader = connect(cluster.nodes[2])
+    if fits:
+        assert_is_replaceable(cluster, reader)
+    else:
+        assert set(reader.stats()["irreplaceable"]) == {node.id for node in cluster.nodes[:2]}
+
+
+@pytest.mark.parametrize("size", [20_000, 16_000])
+def test_status_needs_no_second_room_for_small_values_that_a_host_has_read(start, connect, size):
+    """Bug 1300. The larger values are just over the carry limit."""
+    cluster, worker, held = two_keepers_and_a_third(start, connect, 600, size, memory=16 * MB)
+    reader = connect(cluster.nodes[2])
+    worker.publish("state", held)
+    theirs = reader.lookup("state")
+    for handle in theirs:
+        handle.fetch()
+    warned = reader.stats()["irreplaceable"]
+    lose(cluster.nodes[0], cluster.nodes[2])
+    await_repair(reader)
+    assert not warned, "the repair found room"
+
+
+def test_status_counts_no_room_for_carried_values(start, connect):
+    """The third host has room for 1,024, and fetches 600 of the 900."""
+    cluster, worker, held = two_keepers_and_a_third(start, connect, 900, 16_000, memory=16 * MB)
+    reader = connect(cluster.nodes[2])
+    theirs = reader.loads(worker.dumps(held[600:] + held[300:600], to=reader.id))
+    for handle in theirs:
+        handle.fetch()
+    for handle in held[600:]:
+        handle.drop()
+    await_stats(reader, values=900 - sum(handle.carried for handle in theirs))
+    assert_is_replaceable(cluster, reader)

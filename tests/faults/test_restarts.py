@@ -1,0 +1,35 @@
+"""Restarts in a cluster on one arbiter. `test_founding.py` has those of hosts that vote."""
+
+import pytest
+
+from support.faults import Estate
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.mark.parametrize(("hosts", "copies"), [(2, 2), (5, 2), (3, 3)])
+def test_nodes_that_are_restarted_in_turn_lose_nothing(start, hosts, copies):
+    cluster = start(hosts, copies=copies, memory="256MiB")
+    estate = Estate(cluster.nodes)
+    for node in cluster.nodes * 2:
+        node.restart()
+    estate.check(cluster.nodes[0])
+
+
+def test_hosts_that_a_launcher_has_added_can_be_replaced_in_turn(start):
+    base = start(1, memory="256MiB")
+    joining = {"join": base.join, "secret_file": base.secret_file, "memory": "256MiB"}
+    parts = [start(1, **joining), start(1, **joining)]
+    estate = Estate([part.nodes[0] for part in parts])
+    for part in parts:
+        part.close()
+        start(1, **joining)
+    estate.check(base.nodes[0])
+
+
+def test_a_node_with_no_room_for_the_repairs_is_ready_and_says_so(start):
+    cluster = start(2, memory="256MiB")
+    Estate(cluster.nodes[:1])
+    cluster.nodes[1].kill()
+    with pytest.warns(RuntimeWarning, match="short of a backup, since no host has room"):
+        start(1, join=cluster.join, secret_file=cluster.secret_file, memory="16MiB")

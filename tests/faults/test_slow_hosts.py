@@ -1,0 +1,259 @@
+"""A host whose link is slow, in network namespaces. Each test counts the bytes on the links."""
+
+import json
+import re
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import moorings
+from support import MB, MOORINGS, eventually, noise
+from support.network import PORT, Hosts, isolated, shell
+
+pytestmark = pytest.mark.slow
+
+SLOW_MBIT = 16
+
+
+class Host:
+    def __init__(self, hosts, number):
+        self.number, self.socket = number, f"/run/{number}.sock"
+        self.address, self.worker = hosts.addresses[number][0], hosts.workers[number]
+        self.node = hosts.nodes[number]
+        self.enter = ["ip", "netns", "exec", f"h{number}"]
+
+    def limit(self, mbit=SLOW_MBIT):
+        rule = f"root tbf rate {mbit}mbit burst 128kb latency 30ms"
+        shell(f"tc qdisc replace dev v{self.number} {rule}")
+        shell(f"tc -n h{self.number} qdisc replace dev eth0 {rule}")
+
+    def heal(self):
+        shell(f"tc qdisc del dev v{self.number} root; tc -n h{self.number} qdisc del dev eth0 root")
+
+    def traffic(self, way):
+        words = f"ip -n h{self.number} -j -s link show eth0".split()
+        return json.loads(subprocess.check_output(words))[0]["stats64"][way]["bytes"]
+
+    def sent(self):
+        return self.traffic("tx")
+
+    def received(self):
+        return self.traffic("rx")
+
+    def ask(self, *words):
+        return subprocess.check_output([MOORINGS, *words, "--node", self.socket], text=True)
+
+    def slow_hosts(self):
+        hosts = self.worker.stats()["hosts"].values()
+        return [host["address"].split(":")[0] for host in hosts if host["slow"]]
+
+    def backup_of(self, handle):
+        backup = json.loads(self.ask("why", "--json", handle.id))["value"]["backups"][0]
+        return self.worker.stats()["hosts"][backup]["address"].split(":")[0]
+
+    def hand(self, handle, to):
+        self.worker.send(to.worker.id, handle)
+        return to.worker.recv(timeout=30).body
+
+
+def start_hosts(directory, count):
+    hosts = Hosts(directory, flags=["--http=8000"], count=count)
+    return [Host(hosts, number) for number in range(count)]
+
+
+def at(hosts, address):
+    return next(host for host in hosts if host.address == address)
+
+
+METRICS = """
+import urllib.request
+print(urllib.request.urlopen("http://127.0.0.1:8000/metrics").read().decode())
+"""
+
+
+@isolated
+def test_puts_go_round_a_slow_backup_which_is_named_until_it_recovers(tmp_path):
+    owner, *others = hosts = start_hosts(tmp_path, 4)
+    # A long value goes where the last was freed.
+    with owner.worker.put(noise(9 * MB)) as handle:
+        slow = at(hosts, owner.backup_of(handle))
+    eventually(lambda: owner.worker.stats()["values"] == 0)
+    slow.limit()
+    before, data = slow.received(), noise(64 * MB)
+    with owner.worker.put(data) as handle:
+        assert MB < slow.received() - before < 16 * MB
+        assert np.array_equal(
+            owner.hand(handle, next(h for h in others if h is not slow)).fetch(), data
+        )
+
+    def backups():
+        return {owner.backup_of(owner.worker.put(noise(MB))) for _ in range(8)}
+
+    assert slow.address not in backups()
+    eventually(lambda: all(host.slow_hosts() == [slow.address] for host in hosts))
+    assert f"({slow.address}:7400), as seen from n" in slow.ask("status")
+    metrics = subprocess.check_output([*others[-1].enter, sys.executable, "-c", METRICS], text=True)
+    assert re.findall(r'host_slow\{.*address="(.*):.* 1', metrics) == [slow.address]
+
+    slow.heal()
+    eventually(lambda: not owner.slow_hosts() and slow.address in backups(), 30)
+
+
+@isolated
+def test_a_put_goes_round_a_slow_consumer(tmp_path):
+    owner, *_ = hosts = start_hosts(tmp_path, 4)
+    with owner.worker.put(noise(9 * MB)) as handle:
+        slow = at(hosts, owner.backup_of(handle))
+    slow.limit()
+    before = slow.received()
+    with owner.worker.put(noise(64 * MB), to=slow.worker.id) as handle:
+        assert MB < slow.received() - before < 16 * MB
+        assert owner.backup_of(handle) != slow.address
+
+
+@isolated
+def test_a_slow_host_with_a_long_listing_is_not_taken_for_silent(tmp_path):
+    slow, asked, _ = start_hosts(tmp_path, 3)
+    handles = [slow.worker.put(b"tide") for _ in range(3000)]
+    slow.limit(1)
+    values = json.loads(asked.ask("ls", "--json", "--limit=3000"))["values"]
+    assert len(values) == len(handles)
+    assert not any(value["under_replicated"] or value["silent_keepers"] for value in values)
+
+
+@isolated
+def test_a_host_whose_answer_does_not_come_is_late_while_it_lives_and_then_silent(tmp_path):
+    asked, owner, _ = hosts = start_hosts(tmp_path, 3)
+    handles, kept = [], set()
+
+    def each_backs_up_some():
+        """After a stall, puts go round one of them for a while."""
+        handles.append(owner.hand(owner.worker.put(noise(MB)), asked))
+        if asked.backup_of(handles[-1]) == asked.address:
+            kept.add(handles[-1].id)
+        return len(handles) >= 8 and 0 < len(kept) < len(handles)
+
+    eventually(each_backs_up_some)
+    ids = {h["address"].split(":")[0]: id for id, h in asked.worker.stats()["hosts"].items()}
+    others = [ids[host.address] for host in hosts[1:]]
+    for host in hosts[1:]:
+        asked.hand(None, host)
+    # Its links stay, but it has no port left to ask a question from.
+    shell("ip netns exec h0 sh -c 'echo 1-65535 > /proc/sys/net/ipv4/ip_local_reserved_ports'")
+
+    status = asked.worker.stats()
+    assert [id for id, host in status["hosts"].items() if host["late"]] == others
+    assert (status["values"], status["undescribed"]) == (len(kept), len(handles) - len(kept))
+    assert (status["under_replicated"], status["unavailable"]) == (0, 0)
+    assert f"{others[0]} is alive, but did not answer in time" in asked.ask("status")
+    with pytest.raises(subprocess.CalledProcessError):
+        asked.ask("expel", others[0], "--dead")
+    with pytest.raises(moorings.Timeout):
+        asked.worker.workers(timeout=3)
+
+    owner.node.kill()
+    listed = json.loads(asked.ask("ls", "--json", "--limit=1000"))
+    assert (listed["late_hosts"], listed["unavailable"]) == (others[1:], [])
+    assert {v["id"] for v in listed["values"]} | {*listed["undescribed"]} == {h.id for h in handles}
+    for value in listed["values"]:
+        # The repair starts with the same verdict, and may be over already.
+        living = {value["owner"], *value["backups"]} - {others[0]}
+        assert value["under_replicated"] == (len(living) < 2)
+
+
+@isolated
+def test_a_fetch_leaves_a_slow_source_and_carries_on_from_where_it_was(tmp_path):
+    owner, *_ = hosts = start_hosts(tmp_path, 4)
+    data = noise(60 * MB)
+    handle = owner.worker.put(data)
+    keepers = [owner, at(hosts, owner.backup_of(handle))]
+    consumer = next(host for host in hosts if host not in keepers)
+    # Slow enough to be caught halfway.
+    for keeper in keepers:
+        keeper.limit(400)
+    before = {host: (host.sent(), host.received()) for host in hosts}
+    with ThreadPoolExecutor() as pool:
+        fetch = pool.submit(owner.hand(handle, consumer).fetch)
+        source = eventually(lambda: [k for k in keepers if k.sent() - before[k][0] > 20 * MB])[0]
+        source.limit()
+        assert np.array_equal(fetch.result(), data)
+    assert source.sent() - before[source][0] < 50 * MB
+    assert consumer.received() - before[consumer][1] < 75 * MB
+
+
+@isolated
+def test_those_behind_a_slow_host_in_a_broadcast_go_round_it(tmp_path):
+    owner, *_ = hosts = start_hosts(tmp_path, 6)
+    data = noise(60 * MB)
+    handle = owner.worker.put(data)
+    keepers = [owner, at(hosts, owner.backup_of(handle))]
+    slow, *others = (host for host in hosts if host not in keepers)
+    slow.limit()
+    before, pool = slow.sent(), ThreadPoolExecutor()
+    first = pool.submit(owner.hand(handle, slow).fetch)
+    eventually(lambda: slow.received() > MB)
+    for array in pool.map(lambda handle: handle.fetch(), [owner.hand(handle, h) for h in others]):
+        assert np.array_equal(array, data)
+    assert not first.done() and slow.sent() - before < 20 * MB
+    slow.heal()
+    assert np.array_equal(first.result(), data)
+
+
+@isolated
+def test_a_repair_fills_another_host_in_place_of_a_slow_one(tmp_path):
+    owner, *_ = hosts = start_hosts(tmp_path, 4)
+    data = noise(100 * MB)
+    handle = owner.worker.put(data)
+    backup = at(hosts, owner.backup_of(handle))
+    spares = [host for host in hosts if host not in (owner, backup)]
+    for host in spares:
+        host.limit(400)
+    backup.node.kill()
+    slow = eventually(lambda: [host for host in spares if host.received() > 10 * MB])[0]
+    slow.limit()
+    (other,) = (host for host in spares if host is not slow)
+    eventually(lambda: other.received() > 100 * MB and owner.backup_of(handle) == other.address, 30)
+    assert slow.received() < 80 * MB
+    assert np.array_equal(owner.hand(handle, other).fetch(), data)
+
+
+@pytest.mark.parametrize(("size_mb", "count"), [(1, 12), (4, 3), (12, 1)])
+@isolated
+def test_nothing_is_sent_twice_when_every_link_is_as_slow(tmp_path, size_mb, count):
+    owner, *_ = hosts = start_hosts(tmp_path, 4)
+    for host in hosts:
+        host.limit(32)
+    before = owner.sent()
+    puts = [owner.worker.put_async(noise(size_mb * MB)) for _ in range(count)]
+    handles = [put.result() for put in puts]
+    assert owner.sent() - before < 1.35 * sum(handle.nbytes for handle in handles)
+    assert owner.slow_hosts() == []
+
+
+@isolated
+def test_a_fetch_does_not_queue_behind_a_repair_whose_sources_have_changed(tmp_path):
+    source, newcomer, dead = hosts = start_hosts(tmp_path, 3)
+    count, size = 1000, 30_000
+    held = []
+    while len(held) < count:
+        puts = (source.worker.put(noise(size), to=dead.worker.id) for _ in range(50))
+        batch = [source.hand(handle, newcomer) for handle in puts]
+        # After a stall, puts go round that host for a while.
+        if source.backup_of(batch[-1]) == dead.address:
+            held += batch
+    kept = [handle for handle in held[::-50] if source.backup_of(handle) == dead.address]
+    source.limit()
+    before = newcomer.received()
+    dead.node.kill()
+    eventually(lambda: newcomer.received() > before + MB)
+    newcomer.ask("expel", f"{dead.address}:{PORT}", "--dead")
+    eventually(lambda: len(newcomer.worker.stats()["hosts"]) < len(hosts))
+
+    # The newest value's turn comes last.
+    before = newcomer.received()
+    assert kept[0].fetch(timeout=60).nbytes == size
+    assert newcomer.received() - before < count * size // 10
+    assert newcomer.worker.stats()["repairs"]

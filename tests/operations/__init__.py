@@ -1,0 +1,1 @@
+"""Installing, starting, running and watching a cluster."""

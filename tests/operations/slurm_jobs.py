@@ -1,0 +1,123 @@
+"""Jobs in a real Slurm. test_slurm.py runs this file, in namespaces of its own."""
+
+import os
+import re
+import sys
+
+import pytest
+
+from support import MB, MOORINGS, eventually
+from support.slurm import Slurm, output
+from support.toolchain import PROGRAMS
+
+RUN = f"{MOORINGS} run --directory=/run/local"
+RANK = f"{sys.executable} {PROGRAMS}/rank_and_node.py"
+COUNT_RUNS = PROGRAMS / "count_runs.py"
+
+
+@pytest.fixture(scope="module")
+def slurm(tmp_path_factory):
+    assert os.getpid() == 1, "this changes the host's name and network; run test_slurm.py"
+    return Slurm(tmp_path_factory.mktemp("slurm"))
+
+
+def ranks(said):
+    """Each one's host, the number of nodes that it sees, and whether it has MOORINGS_NODE."""
+    return sorted(re.findall(r"^rank on (\w+) sees (\d+) nodes, told (\w+)", said, re.MULTILINE))
+
+
+@pytest.mark.parametrize(
+    "options, each",
+    [
+        ("--nodes=2 --ntasks-per-node=3", 3),
+        ("--nodes=2 --gpus-per-node=2", 1),
+        ("--nodes=2 --gpus=4 --ntasks-per-gpu=1", 2),
+        ("--nodes=2 --gpus-per-node=2 --cpus-per-gpu=2", 1),
+        ("--nodes=2 --ntasks-per-node=2 --gpus-per-task=1", 2),
+        ("--nodes=2 --gres=gpu:2 --mem-per-gpu=500", 1),
+        ("--nodes=2 --exclusive --mem=0 --hint=nomultithread --distribution=cyclic", 1),
+    ],
+)
+def test_every_rank_of_a_job_has_its_node(slurm, options, each):
+    said = slurm.batch(options, f"{RUN} -- srun {RANK}")
+    assert ranks(said) == [(host, "2", "True") for host in ("c1", "c2") for _ in range(each)], said
+
+
+def test_the_ranks_have_the_jobs_gpus(slurm):
+    said = slurm.batch("-N2 --gpus-per-node=2", f"{RUN} -- srun printenv CUDA_VISIBLE_DEVICES")
+    assert said.splitlines().count("0,1") == 2
+
+
+def test_what_a_script_sets_for_its_own_steps_leaves_the_nodes_all_its_processors(slurm):
+    settings = "SRUN_CPUS_PER_TASK=1 SLURM_EXACT=1 SLURM_DISTRIBUTION=plane=2 SLURM_LABELIO=1"
+    settings += " SLURM_MEM_PER_CPU=100 SLURM_TIMELIMIT=1 SLURM_HOSTFILE=none SLURM_GPUS=1"
+    script = f"export {settings}\n{RUN} -- scontrol --oneliner show step"
+    said = slurm.batch("--nodes=2 --ntasks-per-node=4 --cpus-per-task=1", script)
+    (step,) = (line.split() for line in said.splitlines() if "Name=moorings" in line)
+    assert {"CPUs=8", "Nodes=2", "Tasks=2", "TimeLimit=UNLIMITED"} <= set(step)
+
+
+@pytest.mark.parametrize(
+    "job, before, step, is_told",
+    [
+        ("--export=NONE", "", "", True),
+        ("", "SRUN_EXPORT_ENV=HOME", "", True),
+        ("", "", "--export=NONE", False),
+    ],
+)
+def test_ranks_find_their_node_whatever_is_exported(slurm, job, before, step, is_told):
+    said = slurm.batch(f"--nodes=2 {job}", f"{before} {RUN} -- srun {step} {RANK}")
+    assert ranks(said) == [(host, "2", str(is_told)) for host in ("c1", "c2")], said
+
+
+def test_only_an_old_slurm_has_the_jobs_own_steps_overlap(slurm, tmp_path):
+    (old := tmp_path / "srun").write_text(
+        '#!/bin/sh\n[ "$1" = --version ] && echo slurm 21.08.8 || exec srun "$@"\n'
+    )
+    old.chmod(0o755)
+    show = "sh -c 'echo overlap is ${SLURM_OVERLAP:-off}'"
+    said = slurm.batch("--nodes=1", f"{RUN} --launcher={old} -- {show}\n{RUN} -- {show}")
+    assert re.findall(r"overlap is (\w+)", said) == ["1", "off"]
+
+
+def memory_by_host(said):
+    return {host: int(n) // MB for host, n in re.findall(r"rank on (\w+) .* room (\d+)", said)}
+
+
+def test_each_part_of_a_heterogeneous_job_has_nodes_sized_for_it(slurm):
+    options = "-N1 -n2 --mem=1000 --gpus-per-node=1 : -N2 -n2 --cpus-per-task=2 --mem=600"
+    said = slurm.batch(options, f"{RUN} -- srun --het-group=0,1 {RANK}")
+    assert ranks(said) == [(host, "3", "True") for host in ("c1", "c1", "c2", "c3")], said
+    assert memory_by_host(said) == {"c1": 500, "c2": 300, "c3": 300}
+
+
+def test_each_node_takes_half_of_what_the_job_has_on_its_host(slurm):
+    said = slurm.batch("--nodes=2 --ntasks=5 --mem-per-cpu=200", f"{RUN} -- srun {RANK}")
+    assert memory_by_host(said) == {"c1": 400, "c2": 100}
+
+
+def test_more_memory_than_the_job_has_is_warned_of(slurm):
+    said = slurm.batch("--mem=200", f"{RUN} --memory=1GiB true")
+    assert "above the 200.0 MiB that this job has" in said
+
+
+def test_a_cluster_for_each_task_is_refused(slurm):
+    said = slurm.batch("--ntasks=2", f"srun {RUN} true", code=125)
+    assert "its own cluster" in said
+
+
+@pytest.mark.parametrize("whom", [["--batch"], []], ids=["B:USR1", "USR1"])
+def test_a_job_that_is_warned_saves_and_the_next_goes_on_with_other_hosts(slurm, tmp_path, whom):
+    """scancel sends what `--signal` would, for which Slurm looks only every 30 s."""
+    run = f"{RUN} --checkpoint={tmp_path}/saves -- srun -N1 -n1 {sys.executable} {COUNT_RUNS}"
+    (said := tmp_path / "output").touch()
+    job = output("sbatch", "--parsable", "-N3", f"--output={said}", f"--wrap=exec {run} wait")
+    eventually(lambda: "run 1" in said.read_text(), 90, said.read_text)
+    output("scancel", *whom, "--signal=USR1", job)
+    eventually(lambda: "saved 1 name" in said.read_text(), 90, said.read_text)
+    assert "run 2" in slurm.batch("-N2", f"{run} 0")
+
+
+def test_a_checkpoint_that_the_hosts_do_not_share_is_refused_at_the_start(slurm):
+    said = slurm.batch("-N2", f"{RUN} --checkpoint=/run/local/saves echo has begun", code=125)
+    assert "a directory that all hosts share" in said and "has begun" not in said

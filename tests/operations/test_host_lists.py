@@ -1,0 +1,78 @@
+"""`moorings run` with a list of hosts, under each version of Open MPI."""
+
+import os
+import sys
+from pathlib import Path
+
+import pytest
+
+import moorings
+from moorings.run.host_lists import host_names
+from support import ROOT, command, leave_out
+from support.network import SWITCH, add_host, isolated, shell
+from support.toolchain import MPI_SETTINGS, PROGRAMS, need
+
+OPEN_MPI_5 = ROOT / ".tools" / "open-mpi-5" / "bin"
+# Like ssh, it passes no variables on.
+SSH = """#!/bin/sh
+while [ "${1#-}" != "$1" ]; do shift; done
+exec env -i PATH="$PATH" HOME="$HOME" TMPDIR=/run/own nsenter --net=/run/netns/$1 \\
+    unshare --mount --uts sh -c 'hostname $0 && mount --bind /run/$0 /run/own && eval "$*"' "$@"
+"""
+# The job's variables, its mpirun's options, and the versions that then set MOORINGS_NODE itself.
+WAYS_TO_PASS_ON = {
+    "-x": ({}, ["-x", "TIDE"], [4, 5]),
+    "a list in the environment": ({"OMPI_MCA_mca_base_env_list": "TIDE"}, [], [4, 5]),
+    "a list in the command": ({}, ["--mca", "mca_base_env_list", "TIDE"], [5]),
+}
+
+
+@pytest.mark.parametrize(
+    "lines, names",
+    [
+        (["c[1-2]"], "c1 c2"),
+        (["c[08-10,20]-ib,login, gpu[7]"], "c08-ib c09-ib c10-ib c20-ib login gpu7"),
+        (["r[1-2]n[1,3]"], "r1n1 r1n3 r2n1 r2n3"),
+        (["c[1-2] slots=4  # c3, c4", "", "c2:4", "a", "a"], "c1 c2 a"),
+    ],
+)
+def test_a_list_gives_each_host_once(lines, names):
+    assert host_names(lines) == names.split()
+
+
+@pytest.mark.parametrize("text", ["", "c[1-", "c[2-1]", "c[a-b]", "c[]", "c[1-99999999999]"])
+def test_a_list_that_cannot_be_read_is_refused(text):
+    with pytest.raises(moorings.Refused, match="hosts"):
+        host_names([text])
+
+
+@pytest.mark.parametrize("way", WAYS_TO_PASS_ON)
+@pytest.mark.parametrize("version", [4, 5])
+def test_ranks_find_their_node_beside_the_jobs_own_variables(tmp_path, monkeypatch, version, way):
+    need("mpirun")
+    if version == 5:
+        if not OPEN_MPI_5.exists():
+            leave_out("needs Open MPI 5, which `make test` installs with micromamba")
+        monkeypatch.setenv("PATH", f"{OPEN_MPI_5}:{os.environ['PATH']}")
+    run_ranks(tmp_path=tmp_path, version=version, way=way)
+
+
+@isolated
+def run_ranks(tmp_path, version, way):
+    variables, options, versions = WAYS_TO_PASS_ON[way]
+    add_host(1), add_host(2)
+    shell("mkdir /run/own /run/h1 /run/h2; ip link set switch down name eth0; ip link set eth0 up")
+    (ssh := Path("/run/ssh")).write_text(SSH)
+    ssh.chmod(0o755)
+    # As an editor on Windows saves it.
+    Path("/run/hosts").write_bytes(b"\xef\xbb\xbfh[1-2] slots=1\r\n")
+    os.environ |= MPI_SETTINGS | variables | {"HOME": "/run", "TIDE": "high"}
+    os.environ |= dict.fromkeys(["OMPI_MCA_plm_rsh_agent", "PRTE_MCA_plm_ssh_agent"], str(ssh))
+    os.environ |= {"OMPI_MCA_oob_tcp_if_include": f"{SWITCH}/24"}
+    os.environ |= {"OMPI_MCA_if_base_do_not_resolve": "1"}
+    words = ["--hostfile=~/hosts", "--directory=~/own", "--interface=eth0", "--memory=64MiB"]
+    options = ["--host", "h1,h2", "--map-by", "node", *options]
+    ranks = ["mpirun", *options, sys.executable, PROGRAMS / "rank_and_node.py"]
+    said = command("run", *words, "--", *ranks).stdout
+    for host in "h1", "h2":
+        assert f"{host} sees 2 nodes, told {version in versions} with high" in said

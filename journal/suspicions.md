@@ -28,7 +28,7 @@ Two threads fare the same. A flush that waited for such sends would hang on a na
 
 ## Two cases of `tests/faults/test_paused_workers.py` failed under overload
 
-With four of them and 24 busy loops on one core, one case in eight failed: `test_so_does_the_room_of_a_fetch_that_another_thread_has_overtaken`. The fault was the test's. It sent to its program by name without waiting for that to connect,
+With four of them and 24 busy loops on one core, one case in eight failed: `test_the_room_of_a_fetch_that_another_thread_has_overtaken_comes_back`. The fault was the test's. It sent to its program by name without waiting for that to connect,
 and `send` rightly raised `PeerGone` when Python took longer to start than a send waits for a name. [It now waits](test-changes.md#a-send-to-a-program-that-had-yet-to-connect).
 The file's other cases passed there, and with 28 loops on four cores. The first failures' output was not kept, so they may have had another cause.
 

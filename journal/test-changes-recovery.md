@@ -241,7 +241,7 @@ A pull now needs a source that is awake, reachable and has the bytes. It used to
 | --- | --- | --- |
 | `a_gap_closes_although_its_keepers_were_expelled_in_successive_views` | `pairs::a_cancelled_ticket_expires_although_its_keepers_were_expelled_in_successive_views` | `Down` in place of `ValueLost`. |
 | `a_cancel_that_a_new_backup_has_not_confirmed_frees_no_contents` | `pairs::an_unconfirmed_cancel_leaves_the_whole_nest_or_nothing` | A cancel that has begun may now take effect in part. The load must give the whole nest, or `Expired` and free the rest if the contents' group was retired. |
-| `nor_does_one_whose_backup_was_expelled_before_it_could` | `pairs::so_does_a_cancel_whose_backup_was_expelled_before_it_could_confirm` | The same. |
+| `nor_does_one_whose_backup_was_expelled_before_it_could` | `pairs::a_cancel_whose_backup_was_expelled_before_it_could_confirm_leaves_all_or_nothing` | The same. |
 | `nor_one_that_the_view_has_recorded_and_the_new_backup_has_not_heard_of` | `pairs::a_cancel_that_has_retired_a_group_stands_however_little_the_newcomer_has_heard` | It allowed either outcome, and now demands `Expired`. |
 
 #### From `probation.rs`

@@ -579,7 +579,7 @@ A second tester checked that change, and ran it. Both old cases remain, with the
 ## A failed disk is no proof of loss
 
 The case `[every block]` of `test_a_last_copy_that_never_reads_keeps_no_other_value_from_its_backup` was the expected failure of [bug 9](bugs/009-read-errors.md). It shared the demand of `[one block]` that the unreadable value raise `ValueLost` while its host lives.
-That would be wrong: the disk may come back, as `test_a_long_outage_of_the_whole_disk_is_not_taken_for_a_bad_block` shows. `test_nor_does_a_last_keepers_whole_disk` replaces the case. It gives the backup the same 15 s, with three unreadable values in place of one, and a hung disk too.
+That would be wrong: the disk may come back, as `test_a_long_outage_of_the_whole_disk_is_not_taken_for_a_bad_block` shows. `test_a_last_keepers_bad_disk_keeps_no_other_value_from_its_backup` replaces the case. It gives the backup the same 15 s, with three unreadable values in place of one, and a hung disk too.
 It demands `Unavailable` meanwhile, `ValueLost` once that host is dead, and every value if the disk recovers first. The case `[one block]` is as it was.
 
 A tester checked this. The old demand contradicts that test, and the new one keeps the limit, the death of the owner and the check of the sound value. It is as strict.
@@ -621,7 +621,7 @@ The tests that call `dask_on` make that check themselves.
 ## Drafts and enumerations (bugs 61 and 40)
 
 Two tests of windows in `crates/shm/tests/fork.rs` now call `seal`, since nothing reaches the store before it: one in place of `detach`, which has gone, and one before it reads the store.
-`test_nor_can_one_whose_ring_only_another_process_has` lost two skips, which kept it to processes in which the first fix saw no registration.
+`test_a_buffer_whose_ring_only_another_process_has_cannot_write_to_a_sealed_draft` lost two skips, which kept it to processes in which the first fix saw no registration.
 `test_an_enumeration_is_known_again_though_its_values_print_differently` gained three cases.
 
 A tester finds them as strict. Every assertion is as it was, and a child's write that reached its parent's window would still be sealed and seen. The second now runs in more places, and the third keeps both of its old cases.
@@ -707,7 +707,7 @@ The bug is fixed, and the test is as it first was. It had failed 15 runs of 30 o
 
 ## A send to a program that had yet to connect
 
-`test_so_does_the_room_of_a_fetch_that_another_thread_has_overtaken` started a program and sent to its name at once. On a crowded core the program had not connected in time, and the send raised `PeerGone`, as it should.
+`test_the_room_of_a_fetch_that_another_thread_has_overtaken_comes_back` started a program and sent to its name at once. On a crowded core the program had not connected in time, and the send raised `PeerGone`, as it should.
 The program now prints a line when it has connected, and the test reads that first, as the file's other test does. No limit, load or check has changed.
 A tester who did not write it checked this change. It adds only a wait for the program's first line, before any fault: the sizes, limits and assertions are as they were, so the test is as strict. It passes.
 

@@ -10,6 +10,6 @@
 
 **Cost.** A link that has reconnected several times in vain waits longer, at most 128 s, before it dials again on the same path. The search for another path is as prompt as before.
 
-**Test.** `test_a_message_that_needs_seconds_to_cross_is_not_started_again`. The second rule has `test_nor_is_one_that_its_senders_socket_has_taken_whole`.
+**Test.** `test_a_message_that_needs_seconds_to_cross_is_not_started_again`. The second rule has `test_a_message_that_its_senders_socket_has_taken_whole_is_not_started_again`.
 
 **Attacked.** A second reader wrote that test, with a socket's buffer that takes the whole frame. It passes, and fails if the limit does not double.

@@ -17,4 +17,4 @@ leaves its session mapped. A program must still not close our descriptors while 
 **Test.** `test_a_worker_leaves_alone_the_files_that_take_its_descriptors_numbers` and `test_a_worker_that_takes_anothers_descriptors_numbers_is_unharmed` in `tests/api/test_inherited_arrays.py`.
 
 **Attacked.** A second reader gave the numbers to sockets and to eventfds, with and without a fork, and then used and closed the worker. None was closed, but the doorbell was rung on the
-program's own eventfd. It too is now trusted only while the socket is ours: `test_nor_does_it_ring_an_eventfd_that_takes_the_doorbells_number`.
+program's own eventfd. It too is now trusted only while the socket is ours: `test_a_worker_rings_no_eventfd_that_takes_the_doorbells_number`.

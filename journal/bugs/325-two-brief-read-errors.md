@@ -11,7 +11,7 @@
 **Cost.** A last copy on a bad block raises `ValueLost` only once somebody has waited for it for `expel_after`. Shorter fetches that are far apart go on raising `Unavailable` or `Timeout`.
 So may dozens of such values that are read at once, since each then waits longer for its turn.
 
-**Test.** `test_nor_are_two_brief_errors_of_one_block`.
+**Test.** `test_two_brief_errors_of_one_block_are_not_taken_for_a_bad_block`.
 
 **Attacked.** A tester reran the case, and found on real nodes that a block which is slow to fail was never given up: [bug 360](360-a-bad-block-that-fails-slowly.md).
 Of ten values on bad blocks that were fetched at once, all raised `ValueLost`. Of sixty, all raised `Unavailable`, as the cost says. No sound copy was given up.

@@ -11,6 +11,6 @@ It took that host's place at once, and the value raised `ValueLost`.
 
 **Cost.** Its spilled values are copied again, as they are when it reads the earlier view.
 
-**Test.** `nor_does_one_that_was_expelled_and_first_hears_of_itself_as_the_newcomer` in `crates/protocol/tests/unreadable.rs`. On real nodes the value was lost in four runs of four, and in none of two with the fix.
+**Test.** `an_expelled_keeper_that_first_hears_of_itself_as_the_newcomer_confirms_no_old_copy` in `crates/protocol/tests/unreadable.rs`. On real nodes the value was lost in four runs of four, and in none of two with the fix.
 
 **Attacked.** A tester reran the case on real nodes, and read the change: a host that returns as a keeper is treated as before. A newcomer that is not expelled could still pass by the rule: [bug 361](361-a-newcomer-sleeps-through-its-promotion.md).

@@ -14,7 +14,7 @@ It treats its copies as spares, as it would have if it had read that view, and s
 
 **Cost.** The view has one more number for each group. Such a newcomer copies its spilled values again. One that was named throughout keeps them, however many views it skips.
 
-**Test.** `nor_does_a_newcomer_that_slept_through_its_promotion_and_its_replacement` and `nor_does_one_that_slept_through_being_dismissed_and_named_again`, in `crates/protocol/tests/unreadable.rs`, fail without the fix.
+**Test.** `a_newcomer_that_slept_through_its_promotion_and_its_replacement_confirms_no_old_copy` and `a_newcomer_that_slept_through_being_dismissed_and_named_again_confirms_no_old_copy`, in `crates/protocol/tests/unreadable.rs`, fail without the fix.
 `a_newcomer_that_was_named_throughout_keeps_its_copy_though_it_skips_views` guards the other side.
 
 **Attacked.** A tester rebuilt the case on four real nodes with etcd. The value was lost in two runs of two without the fix. With it, in four runs of four, the newcomer copied the value again and the drain ended. Both new tests, and those of bugs 270 and 326, fail if the rule is taken out.

@@ -16,7 +16,7 @@ It still never calls `suspect`, `shun` or `spilled` in a trial.
 
 **Cost.** None.
 
-**Test.** `a_slow_keeper_that_lacks_a_value_is_not_named_as_the_newcomer` and `nor_does_a_view_name_a_keeper_so_if_it_is_asked_to`, in `crates/protocol/tests/unreadable.rs`, fail without the fix.
+**Test.** `a_slow_keeper_that_lacks_a_value_is_not_named_as_the_newcomer` and `a_view_names_no_keeper_as_the_newcomer_if_it_is_asked_to`, in `crates/protocol/tests/unreadable.rs`, fail without the fix.
 So does seed 126 of `--slow --ambush --actions 1000`, which `slow_hosts_whose_repairs_stall_harm_nobody` runs.
 
 **Attacked.** A tester reran the case in its four forms, and in four more with an aimed put or a fourth host that joins. No node ended, and the value stayed. Thirty random churns with slow links, cuts, pauses, drains and kills, through 5,315 views, lost nothing, and neither did three runs each of the two seeds that had hit this bug. With only the owner's half of the fix taken out, the tests run for ever instead of failing.

@@ -12,7 +12,7 @@
 
 **Test.** `test_a_directory_that_was_tidied_away_is_made_again`, in `tests/operations/test_spill_directory.py`, fails without the fix. The test after it has the unmounted disk.
 
-A tester found that a directory which was named by a symbolic link was not made again, since the link dangled. The link is now followed once, at the start. `test_so_is_one_that_was_named_by_a_link` fails without that.
+A tester found that a directory which was named by a symbolic link was not made again, since the link dangled. The link is now followed once, at the start. `test_a_directory_that_was_named_by_a_link_is_made_again` fails without that.
 
 **Attacked.** A tester reran the first case, and saw the test fail on the code before the fix. Four nodes also went on spilling for 25 s while their directory and its parent were removed again and again. But a directory that is named by a symbolic link is not made again once its target has gone (bug 584).
 

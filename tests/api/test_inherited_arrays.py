@@ -145,7 +145,7 @@ def test_an_array_outlasts_its_processs_descriptors(node, other, who):
 
 
 @pytest.mark.parametrize("who", CLOSERS)
-def test_and_then_its_nodes_death(node, other, who):
+def test_an_array_outlasts_its_processs_descriptors_and_then_its_nodes_death(node, other, who):
     with program(node, CLOSERS[who]) as process:
         process.stdout.readline()
         node.kill()
@@ -387,7 +387,7 @@ def test_a_worker_leaves_alone_the_files_that_take_its_descriptors_numbers(node,
         assert process.communicate(timeout=30)[0] == "True\n0\n"
 
 
-def test_nor_does_it_ring_an_eventfd_that_takes_the_doorbells_number(node):
+def test_a_worker_rings_no_eventfd_that_takes_the_doorbells_number(node):
     source = f"""
         import select
 
@@ -520,7 +520,9 @@ def test_the_room_of_a_paused_workers_unfinished_call_comes_back_from_a_killed_n
                 assert os.fstat(pages.fileno()).st_blocks * 512 <= 20 * MB
 
 
-def test_so_does_that_of_a_value_that_it_was_lent_and_has_not_taken(start, connect):
+def test_the_room_of_a_value_that_a_paused_worker_was_lent_and_has_not_taken_comes_back(
+    start, connect
+):
     """The call has the large value at once, and waits for the other, whose host is paused."""
     cluster = start(1, memory=64 * MB, copies=1)
     far, node = cluster.nodes[0], cluster.add_node()

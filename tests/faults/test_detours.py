@@ -249,7 +249,7 @@ def test_a_message_that_needs_seconds_to_cross_is_not_started_again(tmp_path):
 
 
 @isolated
-def test_nor_is_one_that_its_senders_socket_has_taken_whole(tmp_path):
+def test_a_message_that_its_senders_socket_has_taken_whole_is_not_started_again(tmp_path):
     """The sender sees no progress then, and only its longer patience lets the frame end."""
     hosts = Hosts(tmp_path, count=2)
     a, b = hosts.workers

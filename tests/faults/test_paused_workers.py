@@ -105,7 +105,7 @@ OVERTAKEN = """
 """
 
 
-def test_so_does_the_room_of_a_fetch_that_another_thread_has_overtaken(start, connect):
+def test_the_room_of_a_fetch_that_another_thread_has_overtaken_comes_back(start, connect):
     """The call has the large value at once, and waits for the other, whose hosts are paused."""
     cluster = start(2, memory=MEMORY, expel_after=EXPEL_AFTER_SECONDS)
     writer, sources = connect(cluster.nodes[0]), [node.pid for node in cluster.nodes]

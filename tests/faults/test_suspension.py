@@ -184,7 +184,7 @@ def test_a_worker_is_expelled_though_its_node_was_stopped_for_part_of_its_pause(
             pytest.fail("a pause of over the limit is survived")
 
 
-def test_so_is_one_that_is_paused_before_its_heartbeat_thread_has_run(start):
+def test_a_worker_that_is_paused_before_its_heartbeat_thread_has_run_is_expelled(start):
     program = """
         import os, signal, sys, moorings
         # So that a new thread waits for its turn.

@@ -70,7 +70,7 @@ def test_a_registered_buffer_cannot_write_to_a_sealed_draft(a, b, tmp_path):
         assert np.array_equal(copy.fetch(), np.ones(MB - 5, "u1"))
 
 
-def test_nor_can_one_whose_ring_only_another_process_has(a, tmp_path):
+def test_a_buffer_whose_ring_only_another_process_has_cannot_write_to_a_sealed_draft(a, tmp_path):
     (tmp_path / "twos").write_bytes(b"\2" * MB)
     draft = a.create(MB - 5, "u1")
     try:
@@ -88,7 +88,9 @@ def test_nor_can_one_whose_ring_only_another_process_has(a, tmp_path):
     assert not handle.fetch().any()
 
 
-def test_nor_to_the_value_that_gets_a_dropped_drafts_room(start, connect, tmp_path):
+def test_a_registered_buffer_cannot_write_to_the_value_that_gets_a_dropped_drafts_room(
+    start, connect, tmp_path
+):
     worker = connect(start(1, memory=64 * MB, copies=1).nodes[0])
     (tmp_path / "twos").write_bytes(b"\2" * MB)
     draft = worker.create(MB, "u1")

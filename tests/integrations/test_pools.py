@@ -350,7 +350,7 @@ def test_a_queue_loses_no_item_whose_handle_cannot_be_pickled(start, connect, ca
                     use(passed_on)
 
 
-def test_nor_does_a_managers_queue(start, connect, monkeypatch):
+def test_a_managers_queue_loses_no_item_whose_handle_cannot_be_pickled(start, connect, monkeypatch):
     maker, managers, _ = start(3, carry_limit=1).nodes
     monkeypatch.setenv("MOORINGS_NODE", managers.address)
     handle = connect(maker).put(np.ones(SIZE))

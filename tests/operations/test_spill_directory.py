@@ -69,7 +69,7 @@ def test_a_directory_that_was_tidied_away_is_made_again(start, connect, tmp_path
     assert all(handle.fetch() == bytes([index]) * MB for index, handle in enumerate(held))
 
 
-def test_so_is_one_that_was_named_by_a_link(start, connect, tmp_path):
+def test_a_directory_that_was_named_by_a_link_is_made_again(start, connect, tmp_path):
     directory, link = tmp_path / "spill", tmp_path / "link"
     directory.mkdir()
     link.symlink_to(directory)
@@ -80,7 +80,7 @@ def test_so_is_one_that_was_named_by_a_link(start, connect, tmp_path):
 
 
 @isolated
-def test_but_not_on_the_disk_beneath_one_that_was_unmounted(tmp_path):
+def test_no_directory_is_made_on_the_disk_beneath_one_that_was_unmounted(tmp_path):
     directory = small_disk(tmp_path / "disk") / "spill"
     with moorings.LocalCluster(1, copies=1, memory=4 * MB, spill_directory=directory) as cluster:
         shell(f"umount {directory.parent}")

@@ -292,7 +292,7 @@ def test_old_copies_that_fill_a_disk_do_not_keep_out_their_replacements(start, c
     assert all(v.matches(h.fetch(timeout=10)) for v, h in zip(values, mine, strict=True))
 
 
-def test_so_does_one_that_has_no_room_to_keep_it(spilling, connect, directory):
+def test_a_drain_waits_until_the_reader_of_the_last_good_copy_has_room(spilling, connect, directory):
     cluster = spilling(2)
     a, b = map(connect, first_two := list(cluster.nodes))
     value = Saved.put(a, 2 * MB)
@@ -373,7 +373,7 @@ def test_that_copy_does_not_keep_out_its_replacement(start, connect):
     assert value.matches(mine.fetch(timeout=10))
 
 
-def test_nor_does_it_keep_out_another_group_that_fits(start, connect):
+def test_a_repair_that_waits_for_room_keeps_out_no_other_group_that_fits(start, connect):
     cluster = start(2, memory=4 * MEMORY)
     a, b = map(connect, first_two := list(cluster.nodes))
     large, small = Saved.put(a, 10 * MB), Saved.put(b, 3 * MB)
@@ -524,7 +524,9 @@ def test_a_last_copy_that_never_reads_keeps_no_other_value_from_its_backup(tmp_p
 
 @pytest.mark.parametrize("fault", ["fails", "hangs"])
 @pytest.mark.parametrize("end", ["dies", "recovers"])
-def test_nor_does_a_last_keepers_whole_disk(tmp_path, directory, fault, end):
+def test_a_last_keepers_bad_disk_keeps_no_other_value_from_its_backup(
+    tmp_path, directory, fault, end
+):
     with contextlib.ExitStack() as stack:
         hosts = (start_on_faulty_disk(stack, tmp_path, directory, index) for index in range(3))
         (a, faulty, first), (b, _, second) = next(hosts), next(hosts)
@@ -637,7 +639,9 @@ def id_of_node(worker):
 
 
 @pytest.mark.parametrize("end", ["dies", "recovers", "the other returns"])
-def test_nor_does_a_whole_disk_beside_an_absent_keeper(tmp_path, directory, end):
+def test_a_bad_disk_beside_an_absent_keeper_keeps_no_other_value_from_its_backup(
+    tmp_path, directory, end
+):
     with contextlib.ExitStack() as stack:
         hosts = (
             start_on_faulty_disk(stack, tmp_path, directory, index, "--expel-after=4")
@@ -690,7 +694,7 @@ def test_a_long_outage_of_the_whole_disk_is_not_taken_for_a_bad_block(tmp_path, 
         value.check()
 
 
-def test_nor_are_two_brief_errors_of_one_block(tmp_path, directory):
+def test_two_brief_errors_of_one_block_are_not_taken_for_a_bad_block(tmp_path, directory):
     with contextlib.ExitStack() as stack:
         flags = ["--copies=1", "--expel-after=4"]
         a, faulty, _ = start_on_faulty_disk(stack, tmp_path, directory, 0, *flags)

@@ -215,7 +215,7 @@ fn a_keeper_that_is_named_again_as_the_newcomer_confirms_no_copy_on_its_disk() {
 }
 
 #[test]
-fn nor_does_one_that_was_expelled_and_first_hears_of_itself_as_the_newcomer() {
+fn an_expelled_keeper_that_first_hears_of_itself_as_the_newcomer_confirms_no_old_copy() {
     let mut k = Nodes::new(3, 2, 1);
     let (v, b) = (k.handles[0].value, k.group().keepers[1]);
     let c = *k.all.keys().find(|node| !k.group().names(**node)).unwrap();
@@ -239,7 +239,7 @@ fn nor_does_one_that_was_expelled_and_first_hears_of_itself_as_the_newcomer() {
 
 /// It never learns that it was a keeper.
 #[test]
-fn nor_does_a_newcomer_that_slept_through_its_promotion_and_its_replacement() {
+fn a_newcomer_that_slept_through_its_promotion_and_its_replacement_confirms_no_old_copy() {
     let mut k = Nodes::new(3, 2, 1);
     let (v, b) = (k.handles[0].value, k.group().keepers[1]);
     let c = *k.all.keys().find(|node| !k.group().names(**node)).unwrap();
@@ -279,7 +279,7 @@ fn wake_a_newcomer_after(k: &mut Nodes, steps: impl Fn(NodeId) -> [Step; 2]) -> 
 }
 
 #[test]
-fn nor_does_one_that_slept_through_being_dismissed_and_named_again() {
+fn a_newcomer_that_slept_through_being_dismissed_and_named_again_confirms_no_old_copy() {
     let mut k = Nodes::new(3, 2, 1);
     let [b, _] = wake_a_newcomer_after(&mut k, |c| [None, Some(c)].map(Step::Recruit));
     assert_eq!(k.group().keepers[..], [O, b]);
@@ -335,7 +335,7 @@ fn a_newcomer_that_lacks_a_value_replaces_nobody() {
 }
 
 #[test]
-fn nor_does_one_that_finds_a_copy_damaged_while_it_fills() {
+fn a_newcomer_that_finds_a_copy_damaged_while_it_fills_replaces_nobody() {
     let mut k = Nodes::new(3, 2, 2);
     let ([v, last], b) = ([0, 1].map(|n| k.handles[n].value), k.group().keepers[1]);
     k.stuck.extend([(O, last), (b, last)]);
@@ -424,7 +424,7 @@ fn a_backup_that_is_drained_is_replaced_by_one_that_lacks_no_more() {
 }
 
 #[test]
-fn but_not_if_it_has_got_the_value_meanwhile() {
+fn a_drained_backup_that_has_got_a_value_is_not_replaced_by_one_that_lacks_it() {
     let mut k = Nodes::new(4, 2, 2);
     let ([backup, _], v) = (drain_a_backup_that_lacks_a_value(&mut k), k.handles[0].value);
     k.stuck.clear();
@@ -495,7 +495,7 @@ fn a_slow_keeper_that_lacks_a_value_is_not_named_as_the_newcomer() {
 }
 
 #[test]
-fn nor_does_a_view_name_a_keeper_so_if_it_is_asked_to() {
+fn a_view_names_no_keeper_as_the_newcomer_if_it_is_asked_to() {
     let mut k = Nodes::new(3, 2, 1);
     k.step(Step::Recruit(Some(k.group().keepers[1])));
     assert_eq!(k.group().newcomer, None);
@@ -533,7 +533,7 @@ fn a_backup_that_never_gets_a_value_is_replaced_though_it_is_not_found_slow() {
 }
 
 #[test]
-fn so_is_one_that_gets_a_value_now_and_then() {
+fn a_backup_that_gets_a_value_only_now_and_then_is_replaced() {
     let mut k = Nodes::new(4, 2, 2);
     let [v, w] = [0, 1].map(|n| k.handles[n].value);
     k.stuck.extend([(O, v), (O, w)]);

@@ -197,7 +197,7 @@ fn freed_pages_wait_for_the_next_value_and_are_back_within_10_s() {
 }
 
 #[test]
-fn they_go_at_once_when_memory_is_short() {
+fn warm_pages_go_at_once_when_memory_is_short() {
     static IS_SHORT: AtomicBool = AtomicBool::new(false);
     let is_memory_short = Box::new(|| IS_SHORT.load(Relaxed));
     let warmth = Warmth { is_memory_short, ..Warmth::default() };
@@ -212,7 +212,7 @@ fn they_go_at_once_when_memory_is_short() {
 }
 
 #[test]
-fn and_so_do_those_that_keep_a_store_beyond_its_capacity() {
+fn warm_pages_that_keep_a_store_beyond_its_capacity_go_at_once() {
     let store = Store::new(100 * MIB).unwrap();
     let _full = saved(&store, 100 * MIB);
     drop(filled(&store, 100 * MIB, Room::Fetched, 1).unwrap());

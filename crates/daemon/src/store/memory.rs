@@ -174,7 +174,7 @@ mod tests {
     }
 
     #[test]
-    fn or_of_a_jobs_in_either_version_not_counting_cached_files() {
+    fn a_jobs_memory_is_short_in_either_version_of_cgroups_not_counting_cached_files() {
         for (membership, folder, limit, usage, cache) in [
             ("0::/job/step", "job", "max", "current", "inactive_file"),
             (

@@ -206,7 +206,7 @@ fn a_lone_host_makes_no_open_ticket() {
 }
 
 #[test]
-fn nor_does_one_whose_backup_dies_while_it_waits() {
+fn a_host_whose_backup_dies_while_it_waits_makes_no_open_ticket() {
     for is_expelled_first in [false, true] {
         let (mut k, [o, b]) = cluster();
         let v = k.put(o, &[]);
@@ -226,7 +226,7 @@ fn nor_does_one_whose_backup_dies_while_it_waits() {
 }
 
 #[test]
-fn nor_does_one_beside_a_drained_host() {
+fn a_host_beside_a_drained_one_makes_no_open_ticket() {
     let (mut k, [o, b, drained]) = lean(&[[1, 2]]);
     let v = k.put(o, &[]);
     k.step(Step::Drain(drained.node));
@@ -238,7 +238,7 @@ fn nor_does_one_beside_a_drained_host() {
 }
 
 #[test]
-fn but_a_backup_that_is_being_drained_still_counts() {
+fn a_backup_that_is_being_drained_counts_for_an_open_ticket() {
     let (mut k, [o, b]) = cluster();
     let v = k.put(o, &[]);
     k.step(Step::Drain(b.node));

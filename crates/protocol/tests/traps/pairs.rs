@@ -90,7 +90,7 @@ fn an_unconfirmed_cancel_leaves_the_whole_nest_or_nothing() {
 }
 
 #[test]
-fn so_does_a_cancel_whose_backup_was_expelled_before_it_could_confirm() {
+fn a_cancel_whose_backup_was_expelled_before_it_could_confirm_leaves_all_or_nothing() {
     for is_retired in [false, true] {
         let (mut k, [o, b], ticket, nest) = pair_with_nest();
         k.begin(o, Op::Cancel(ticket.clone()));

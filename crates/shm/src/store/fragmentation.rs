@@ -135,7 +135,7 @@ fn small_values_that_outlive_large_ones_leave_room_for_the_next() {
 /// The worst that is known for any allocator: fill the store, keep only enough to leave no gap for
 /// the next size, and fill it with that.
 #[test]
-fn nor_does_a_program_that_keeps_just_the_values_in_the_way() {
+fn a_program_that_keeps_just_the_values_in_the_way_leaves_room_for_the_next() {
     let (capacity, mut live) = (512 * MB, Vec::new());
     let mut host = Host::new(capacity);
     for len in (0..=(capacity / PAGE).ilog2()).map(|doublings| PAGE << doublings) {

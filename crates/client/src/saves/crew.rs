@@ -23,7 +23,7 @@ const GREETINGS_WITHIN: Duration = Duration::from_secs(15);
 const LOOK_FOR_LOSSES_EVERY: Duration = Duration::from_millis(50);
 
 /// A task has one value, or else stays within these.
-const MOST_TASK_VALUES: usize = 64;
+pub(super) const MOST_TASK_VALUES: usize = 64;
 const MOST_TASK_BYTES: u64 = 1 << 20;
 
 /// A scribe has one task, or else its tasks pin at most one part in this many of its store.

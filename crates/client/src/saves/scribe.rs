@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     UNTIL_CLOSED,
+    crew::MOST_TASK_VALUES,
     files::{self, Opened},
     manifest::Stored,
     npy,
@@ -35,6 +36,9 @@ pub(super) fn tag() -> Tag {
 
 /// Returns once the employer has gone. The process should then exit, since threads may be stuck on a disk.
 pub fn work_as_scribe(address: &Path, employer: WorkerId) -> Result<()> {
+    // Once there are threads, each doubling of the table of open files stops them all for some
+    // milliseconds. So it is grown first.
+    _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), (THREADS * MOST_TASK_VALUES) as i32);
     let scribe = Worker::connect(Some(address), None, UNTIL_CLOSED)?;
     let start = |_: &usize| {
         let scribe = scribe.clone();

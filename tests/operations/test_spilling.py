@@ -292,7 +292,9 @@ def test_old_copies_that_fill_a_disk_do_not_keep_out_their_replacements(start, c
     assert all(v.matches(h.fetch(timeout=10)) for v, h in zip(values, mine, strict=True))
 
 
-def test_a_drain_waits_until_the_reader_of_the_last_good_copy_has_room(spilling, connect, directory):
+def test_a_drain_waits_until_the_reader_of_the_last_good_copy_has_room(
+    spilling, connect, directory
+):
     cluster = spilling(2)
     a, b = map(connect, first_two := list(cluster.nodes))
     value = Saved.put(a, 2 * MB)

@@ -44,7 +44,7 @@ Of the 158 promises, 75 held, 4 held but for a limit, 14 are broken, and 65 have
 ## Everywhere
 
 - **P12.** An error or an expulsion needs a cause. One that no fault explains breaks the promises. [promises, brief]
-  - **Broken** in run B, by [a plan's `Refused`](#what-the-judges-objected-to), and in a known case by bug [155](bugs/155-sixty-nodes-on-four-cores-congest.md). It held in run A. Audit: *errors have causes*.
+  - **Broken** in run B, by [a plan's `Refused`](#what-the-judges-objected-to) that has since been documented, and in a known case by bug [155](bugs/155-sixty-nodes-on-four-cores-congest.md). It held in run A. Audit: *errors have causes*.
 - **P13.** Every error derives from `moorings.Error`, and says what happened and what to do. [api]
   - **Held** in run A. The wording of messages was not judged. Audit: *the run ends*.
 - **P14.** If a node's process dies, its workers are expelled: their calls raise `Expelled`, and they can connect again. [promises, api]
@@ -160,7 +160,7 @@ Of the 158 promises, 75 held, 4 held but for a limit, 14 are broken, and 65 have
 - **P153.** A message with a put's future arrives in its order, once the value is saved, with that value's handle. `flush` waits for it, and closing or exiting does not stop it. [api]
   - **Held** in run A. Audit: *exact bytes*, *messages arrive*, *once and in order*.
 - **P154.** If that put fails, the message still arrives, and its handle raises the put's error. [api]
-  - **Held** in runs B and D. The audit met only two such handles. Audit: *a failed put fails its handle*. Scenes: `fused`.
+  - **Held** in runs B and D. The audit made only four fetches of such handles. Audit: *a failed put fails its handle*. Scenes: `fused`.
 
 ## Arrays that span hosts
 
@@ -426,7 +426,7 @@ The audit's cuts drop every packet, so they stop the workers' datagrams too. The
 | run | objection | cause |
 | --- | --- | --- |
 | B, `three-hosts` | Four values were still held at the end, 31 s late. | A fault of the store. The future of a container's `put_async` that had failed still held the values inside it. Raising its error puts that future in a cycle, so it lasted until Python's collector ran. |
-| B, `spill-full` | Three runs of a plan raised `Refused`. | Another rank's store was full, as the message said. The documents give `Refused` only for wrong arguments. |
+| B, `spill-full` | Three runs of a plan raised `Refused`. | Another rank's store was full, as the message said. The documents gave `Refused` only for wrong arguments. The guide was changed, and not the store. The judge now allows it if another rank's put failed in the same step. |
 | B, `suspended` | 59 calls took 5 to 8 s, with no fault just then. None failed. | Probably the machine. The stage's own sampler stood still for 6.5 s too, and in that half minute the wall clock jumped two minutes ahead of the monotonic one. The run is not clean, and was not repeated. |
 | D, `voters-lost` | A load of an expired ticket raised `Unavailable`, "in doubt". | The judge knew nothing of this documented error. The load fell between `recover` and its `--accept`, and its retry gave `HandleExpired`. In that span the judge now takes the one as it would the other, so a live ticket still breaks the promise. |
 | Three runs before B | Reads of global arrays had the wrong shape. | A mistake in the new load, which sized some rows by a tile that was no array. |

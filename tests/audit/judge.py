@@ -171,6 +171,10 @@ class Judge:
                 return is_full and history.own_trouble(call) and is_prompt
             case "NotFound":
                 return call.op in ("lookup", "load")
+            case "Refused" if call.op == "transpose":
+                # That rank's own error needs a cause too.
+                ranks = (c for c in self.of[call.op] if (c.turn, c.step) == (call.turn, call.step))
+                return any(each.error in PUT_ERRORS and each.start < call.end for each in ranks)
             case "Refused":
                 is_named = call.op == "publish" and history.workers[call.worker].name
                 rivals = names.successors(history, call.worker) if is_named else []

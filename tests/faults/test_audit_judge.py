@@ -84,6 +84,7 @@ def version(number):
         ({"transpose": {"digest": "other"}}, "exact elements"),
         ({"transpose": {"error": "PeerGone"}}, "errors have causes"),
         ({"transpose": {"error": "Timeout"}}, "errors have causes"),
+        ({"transpose": {"error": "Refused"}}, "errors have causes"),
         ({"next save": {"error": "Timeout"}}, "errors have causes"),
         ({"next save": {"error": "ValueLost"}}, "saved values survive"),
         ({"next save": {"error": None}}, "a finished save is kept"),

@@ -50,9 +50,7 @@ pub struct Daemon {
 impl Daemon {
     /// Starts to listen. Nothing is answered until [`Self::run`].
     pub fn start(config: Config) -> io::Result<Self> {
-        if crate::pacing::trial!("T_LOOP_ONLY", 0) == 0 {
-            moorings_shm::ask_for_short_turns();
-        }
+        moorings_shm::ask_for_short_turns();
         let poll = Poll::new()?;
         let (inbox, inputs) = Inbox::new(&poll)?;
         let (poller, doorbell) = (Poller::of(&poll)?, Doorbell::new()?);
@@ -134,7 +132,6 @@ impl Daemon {
     }
 
     fn take_turns(&mut self, announce: impl Fn(String, SocketAddr, Stage)) -> io::Result<()> {
-        moorings_shm::ask_for_short_turns();
         let mut events = Events::with_capacity(MOST_EVENTS);
         while self.dispatcher.is_running() {
             match self.await_work(&mut events) {

@@ -15,15 +15,6 @@ const REST_PER_PASS: u32 = 4;
 /// ...unless it seemed long, which may only mean that the process had to wait for a core.
 const LONGEST_REST: Duration = Duration::from_millis(500);
 
-/// A number from the environment, for the trials in journal/burst.md.
-macro_rules! trial {
-    ($name:literal, $usual:expr) => {{
-        static VALUE: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($usual, |it| it.parse().unwrap()))
-    }};
-}
-pub(crate) use trial;
-
 pub struct Share(Instant);
 
 impl Share {

@@ -59,11 +59,6 @@ const SHORT_TURN: Duration = Duration::from_micros(500);
 /// no more CPU, but when it wakes it need not wait for a simulation to finish a turn of 3 ms.
 /// It needs no privilege, and does nothing before Linux 6.12.
 pub fn ask_for_short_turns() {
-    ask_for_turns(SHORT_TURN);
-}
-
-/// For trials.
-pub fn ask_for_turns(turn: Duration) {
     // SAFETY: the structure is plain integers, and each call is given its true size.
     unsafe {
         let mut wishes: libc::sched_attr = std::mem::zeroed();
@@ -71,7 +66,7 @@ pub fn ask_for_turns(turn: Duration) {
         if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut wishes, size, 0) == 0
             && wishes.sched_policy == libc::SCHED_OTHER as u32
         {
-            wishes.sched_runtime = turn.as_nanos() as u64;
+            wishes.sched_runtime = SHORT_TURN.as_nanos() as u64;
             libc::syscall(libc::SYS_sched_setattr, 0, &raw const wishes, 0);
         }
     }

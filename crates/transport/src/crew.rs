@@ -143,12 +143,7 @@ fn have_work(members: &[Arc<Member>]) -> bool {
 fn start_thread(name: &str, stopped: CancellationToken) -> io::Result<(Handle, JoinHandle<()>)> {
     // The thread comes first, since a runtime can't be dropped on a thread that is running another.
     let (sender, built) = mpsc::channel::<Runtime>();
-    let run = move || {
-        if std::env::var_os("T_LOOP_ONLY").is_some() {
-            moorings_shm::ask_for_turns(Duration::from_millis(3));
-        }
-        built.into_iter().for_each(|runtime| runtime.block_on(stopped.cancelled()))
-    };
+    let run = move || built.into_iter().for_each(|runtime| runtime.block_on(stopped.cancelled()));
     let thread = thread::Builder::new().name(name.into()).spawn(run)?;
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let handle = runtime.handle().clone();

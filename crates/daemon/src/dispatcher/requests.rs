@@ -52,7 +52,7 @@ impl Dispatcher {
             self.workers.waker.is_loop_behind = false;
             return;
         }
-        let most_open = self.calls.count() + crate::pacing::trial!("T_CALLS", MOST_CALLS_OF_A_TURN);
+        let most_open = self.calls.count() + MOST_CALLS_OF_A_TURN;
         self.host.node_mut().into_iter().for_each(|node| node.set_puts_together(true));
         Share::spend(|| self.serve_next() && self.calls.count() < most_open);
         self.host.node_mut().into_iter().for_each(|node| node.set_puts_together(false));

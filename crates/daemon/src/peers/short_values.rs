@@ -13,8 +13,7 @@ use rustc_hash::FxHashMap;
 const MOST_BACKLOG_BYTES: usize = 2 << 20;
 
 pub fn fits_on_link(size: u64, peer: NodeId, host: &Host) -> bool {
-    size <= MAX_INLINE_BODY as u64
-        && host.backlog(peer) < crate::pacing::trial!("T_BACKLOG", MOST_BACKLOG_BYTES)
+    size <= MAX_INLINE_BODY as u64 && host.backlog(peer) < MOST_BACKLOG_BYTES
 }
 
 /// For each peer, what puts have shown to reach it.

@@ -49,10 +49,7 @@ impl LinkPulls {
         host: &mut Host,
     ) -> Result<(), BlobMut> {
         let len = room.len();
-        if !(1..=crate::pacing::trial!("T_FETCH", MOST_BYTES_AT_ONCE as usize) as u64
-            / (self.open.len() as u64 + 1))
-            .contains(&len)
-        {
+        if !(1..=MOST_BYTES_AT_ONCE / (self.open.len() as u64 + 1)).contains(&len) {
             return Err(room);
         }
         let choice = self.transport.prompt_source(sources, len);

@@ -75,10 +75,7 @@ impl Waker {
 
     pub fn wake_all(&mut self) {
         let is_few = self.sleepers.len() < LEAST_HANDED_OVER;
-        if crate::pacing::trial!("T_HAND_OVER", 0) == 0
-            && !self.is_loop_behind
-            && (is_few || self.takes_time_for_them())
-        {
+        if !self.is_loop_behind && (is_few || self.takes_time_for_them()) {
             return self.sleepers.clear();
         }
         while !self.sleepers.is_empty() {

@@ -83,6 +83,38 @@ Three runs in turn on an AMD EPYC, before delivery with a pin, and before the lo
 
 So a tenth less CPU, in the last pair, did nothing for the plain p99. What is left to try is the loop: its links' sealing and sockets on another thread (a sixth of it), and then one loop for each share of the workers.
 
+## A third look, which changed nothing
+
+**The target is still missed: 243 ms, or 3.1 times the sockets, and fused 122 ms, or 2.7,** as last timed on 32 cores. Plain would have to lose half its wait.
+
+This is a profile of 6.3 s of warm steps, on eight cores of a busy Xeon with no link-time optimisation. Of its 21,337 samples the workers had 48%, the transport 29% and the four loops 19%.
+
+| the loops' 4,114 samples | % |
+| --- | --- |
+| `memmove` | 11 |
+| the links' `send` and `recv` | 6 |
+| their cipher | 3 |
+| B-trees, at least | 9 |
+| hash tables, at least | 4 |
+| page faults | 4 |
+| `futex` and `epoll` | 3 |
+| looking through the workers' rings for work | 2 |
+
+We had hoped for system calls, page faults and wake-ups. **With none of them at all, the loop would lose an eighth of its time.** It ran for about 108 ms of each step, and the target allows some 118 for the whole wait.
+So no local change can meet it. That takes several loops for a host.
+
+One wrong guess was timed. The allocator gives back what has lain free for 1 s, which is just the period of the steps, so we blamed it for the faults.
+With 10 s the p99 was 381 ms, between runs of 358 and 386 without, and the loops had 17.4% of the samples, against 17.5 and 18.2.
+
+These were **built and not timed.** They are in "Switch the loop's share of a burst by the environment, for trials", with a script that prints how long the loops ran and how long they waited for a core. The next commit removes them.
+
+| switch | the question |
+| --- | --- |
+| `T_FETCH`, `T_BACKLOG` | Do the fields do better on the transport's threads, where each host has eight cores? |
+| `T_CALLS` | Are 32 calls a turn too many, or too few? |
+| `T_HAND_OVER` | Should the loop never wake a worker itself? |
+| `T_LOOP_ONLY` | Does it get a core sooner if the transport's threads don't ask for short turns too? |
+
 ## A host that fails at full load
 
 `counts` for 17 s on that machine, with the fault after 3 s, in one run each. None held the rate: they passed 173,000 to 193,000 handoffs a second.
@@ -94,3 +126,7 @@ So a tenth less CPU, in the last pair, did nothing for the plain p99. What is le
 | 4 nodes, one paused for 10 s | 479 |
 
 All are within 1 s, so nothing was changed. On 4 nodes the fullest store reached its limit. A pause of 20 s there [does not fit](four-hosts.md#the-load-does-not-fit), and was not run again.
+
+We looked for a rule again, by reading only, and found no safe one. The three other stores have 12,288 MiB, and must keep 11,800 before any rounding or unevenness. Of that, 3,100 is on its way to the paused host's workers, and
+the third promise keeps it until they are expelled, after 30 s. The rest is two copies of each live value. So a put can be spared its wait only by leaving saved values with one copy that answers, or by passing `--memory`.
+Even backups, the one safe gain known, left waits of 2.3 to 5.2 s.

@@ -107,3 +107,11 @@ Both oracles let a sent put end once its sender and its receiver have gone, whic
 
 An interior was packed into a fresh array, and then put: 250 ms for 256 MB, against 61 to 75, in an earlier measurement. Its runs are now the put's parts.
 In five turns after a first to warm up, a whole array took 40 to 45 ms, an interior 39 to 58, and a fetch into that interior on the same host 46 to 50. Runs of under 128 bytes are still packed.
+
+## A failed container's future
+
+The audit saw values freed 31 s late. The future of a put that has failed keeps its pledge, so that it can still be sent, and a container's pledge holds all that is in it.
+Nothing can drop a future, and `result()` leaves it in a cycle through its error's traceback. So the contents waited for Python's collector.
+
+To break that cycle would not do, since a program may keep the future or the error. To drop the pledge would make a later send fail, where an earlier one arrives.
+So a future that learns of its failure swaps its pledge for a duplicate with no nest.

@@ -38,6 +38,7 @@ class PutFuture(Sendable, asyncio.Future[Handle]):
         if task.cancelled() or self.done():
             self.cancel()
         elif error:
+            self._let_go_of_contents()
             self.set_exception(error)
             return
         else:

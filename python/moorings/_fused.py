@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+import contextlib
 import threading
 from typing import Any
 
 from . import _pickling
 from ._native import Handle
-from .errors import Refused
+from .errors import Error, Refused
 
 
 class _Thread(threading.local):
@@ -25,6 +26,13 @@ class Sendable:
 
     def _stand_in(self) -> Handle:
         raise NotImplementedError
+
+    def _let_go_of_contents(self) -> None:
+        """For a put that has failed. Its error's traceback may keep this future for long."""
+        # A worker that has ended holds nothing. A send on another thread keeps the old pledge.
+        with contextlib.suppress(Error):
+            if self._pledge is not None:
+                self._pledge = self._pledge._bare()
 
     def __reduce__(self) -> tuple[Any, ...]:
         if not _thread.is_sending:

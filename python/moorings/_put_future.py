@@ -31,6 +31,7 @@ class PutFuture(Sendable, Future[Handle]):
             self._pledge = None
             model.set_result(outcome)
         else:
+            self._let_go_of_contents()
             model.set_exception(outcome)
         for attribute in vars(model).items():
             vars(self).setdefault(*attribute)
@@ -40,6 +41,10 @@ class PutFuture(Sendable, Future[Handle]):
         self._saved = result
         self._pledge = None
         super().set_result(result)
+
+    def set_exception(self, exception: BaseException | None) -> None:
+        self._let_go_of_contents()
+        super().set_exception(exception)
 
     def _stand_in(self) -> Handle:
         pledge = self._pledge

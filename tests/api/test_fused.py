@@ -12,7 +12,7 @@ import pytest
 
 import moorings
 import moorings.aio
-from support import await_empty
+from support import await_empty, command, eventually
 from support.faults import control_thread, loop_slowed, pause, paused
 
 
@@ -128,6 +128,59 @@ def test_the_handle_of_a_failed_put_arrives_and_raises_its_error(start, connect)
                 use(void)
         void.drop()
     await_empty(worker)
+
+
+def left_alone_with_a_value(start, connect):
+    """Every later put fails, for want of a second host."""
+    cluster = start(1, copies=2)
+    worker, other = connect(cluster.nodes[0]), cluster.add_node()
+    eventually(lambda: len(worker.stats()["hosts"]) == 2)
+    value = worker.put(bytes(99_999))
+    other.kill()
+    expel = "expel", other.id, "--dead"
+    eventually(lambda: command(*expel, node=cluster.nodes[0], check=False).returncode == 0, 90)
+    return worker, value
+
+
+def fail_while_watched(worker, value):
+    wait([future := worker.put_async(value)])
+    return future
+
+
+def fail_before_the_first_look(worker, value):
+    worker.send(worker, future := worker.put_async(value))
+    worker.recv().body.drop()
+    return future
+
+
+@pytest.mark.parametrize("fail", [fail_while_watched, fail_before_the_first_look])
+def test_the_future_of_a_failed_container_holds_none_of_its_contents(start, connect, fail):
+    worker, inner = left_alone_with_a_value(start, connect)
+    future = fail(worker, [inner])
+    with pytest.raises(moorings.NotSaved):
+        future.result()
+    inner.drop()
+    await_empty(worker)
+    worker.send(worker, future)
+    with pytest.raises(moorings.NotSaved, match="its put failed"):
+        worker.recv().body.fetch()
+
+
+def test_the_asyncio_future_of_a_failed_container_holds_none_of_its_contents(start, connect):
+    worker, inner = left_alone_with_a_value(start, connect)
+
+    async def main():
+        sender = moorings.aio.Worker(worker)
+        future = sender.put_async([inner])
+        with pytest.raises(moorings.NotSaved):
+            await future
+        inner.drop()
+        await asyncio.to_thread(await_empty, worker)
+        await sender.send(worker, future)
+        with pytest.raises(moorings.NotSaved, match="its put failed"):
+            worker.recv().body.fetch()
+
+    asyncio.run(main())
 
 
 def test_only_send_takes_a_future(a):

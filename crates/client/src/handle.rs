@@ -262,7 +262,7 @@ impl Handle {
     }
 
     /// A duplicate for all the stored bytes and no nest, so it costs one handoff at any depth.
-    pub(crate) fn bare(&self) -> Result<Self> {
+    pub fn bare(&self) -> Result<Self> {
         let mut bare = self.duplicate()?;
         bare.tail = Tail::default();
         if std::mem::take(&mut bare.is_container) {

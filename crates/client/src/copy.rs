@@ -73,22 +73,14 @@ fn copy_in_pieces(
     let unstarted = Mutex::new(in_turn.into_iter());
     let next = || unstarted.lock().expect("copying does not panic").next();
     let progress = Mutex::new(Progress::new(len));
-    let note = |index: usize, written: usize, sum: Option<Sum>| {
+    let note = |index, written| {
         let mut progress = progress.lock().expect("copying does not panic");
-        let (so_far, end) = (progress.note(index, written), (index * PIECE_BYTES + written) as u64);
-        if sum.is_some() && so_far.end != end {
-            on_progress(end..end, sum);
-        }
-        on_progress(so_far.clone(), sum.filter(|_| so_far.end == end));
+        on_progress(progress.note(index, written), None);
     };
     let write = |index, place: Piece, piece: &[&[u8]]| match index % per_stripe {
         // A connection is waiting for these bytes. After them the copy stays ahead of it.
-        n if stripes::trial('w') || (n > 0 && stripes::trial('l')) => place.write(piece, |so_far| {
-            let last = so_far.chunks(sums::PIECE_BYTES).last();
-            note(index, so_far.len(), last.map(|last| Sum::Keyed(sums::keyed(last))))
-        }),
-        n if n == 0 || stripes::trial('c') => place.write(piece, |so_far| note(index, so_far.len(), None)),
-        _ => place.write_uncached(piece).map(|()| note(index, total_len(piece) as usize, None)),
+        0 => place.write(piece, |so_far| note(index, so_far.len())),
+        _ => place.write_uncached(piece).map(|()| note(index, total_len(piece) as usize)),
     };
     let copy = |between_pieces: &mut dyn FnMut() -> Result<()>| loop {
         let Some((index, (place, piece))) = next() else { return Ok(()) };

@@ -16,7 +16,6 @@ const LONGEST_IN_FOUR_BYTES: usize = 64 << 20;
 pub fn len_for(whole_len: usize) -> usize {
     let count = match whole_len {
         ..=LONGEST_UNCUT_BYTES => 1,
-        _ if trial('e') => 8,
         len if len <= LONGEST_IN_FOUR_BYTES => 4,
         _ => 8,
     };
@@ -27,10 +26,4 @@ pub fn len_for(whole_len: usize) -> usize {
 pub fn of(whole_len: usize) -> impl ExactSizeIterator<Item = Range<usize>> {
     let len = len_for(whole_len);
     (0..whole_len.max(1)).step_by(len).map(move |start| start..whole_len.min(start + len))
-}
-
-/// For timing only.
-pub fn trial(letter: char) -> bool {
-    static ON: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    ON.get_or_init(|| std::env::var("TRIAL").unwrap_or_default()).contains(letter)
 }

@@ -115,15 +115,6 @@ impl Socket {
         interest: Interest,
         mut call: impl FnMut(BorrowedFd) -> Result<usize, Errno>,
     ) -> io::Result<usize> {
-        if moorings_shm::stripes::trial('s') && std::thread::current().name() == Some("transport-long") {
-            let began = std::time::Instant::now();
-            while began.elapsed().as_micros() < 200 {
-                match call(self.fd()?) {
-                    Err(Errno::AGAIN) => std::thread::yield_now(),
-                    outcome => return Ok(outcome?),
-                }
-            }
-        }
         loop {
             if let Self::Watched(stream) = self {
                 return stream.async_io(interest, || Ok(call(stream.as_fd())?)).await;

@@ -49,7 +49,7 @@ impl Outbox {
 
     #[inline]
     pub fn let_go(&mut self, handle: Handle) -> Result<()> {
-        self.push(&Request::Drop(handle), handle.size >= LARGE_BYTES || moorings_shm::stripes::trial('d'))
+        self.push(&Request::Drop(handle), handle.size >= LARGE_BYTES)
     }
 
     /// Lets go of the handles that `change` finds spare.

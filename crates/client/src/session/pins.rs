@@ -142,7 +142,7 @@ impl Session {
     pub(super) fn unpin(&self, pin: Pin) {
         if !self.is_disconnected() {
             let request = Request::Unpin(pin.id);
-            let _ = self.with_outbox(|outbox| outbox.push(&request, pin.len >= LARGE_BYTES || moorings_shm::stripes::trial('d')));
+            let _ = self.with_outbox(|outbox| outbox.push(&request, pin.len >= LARGE_BYTES));
         }
     }
 

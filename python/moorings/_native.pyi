@@ -1,8 +1,8 @@
 import os
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future
 from pathlib import Path
-from typing import Any, Generic, Self, TypeAlias, TypeVar, final
+from typing import Any, Generic, Literal, Self, TypeAlias, TypeVar, final, overload
 
 import numpy
 
@@ -347,16 +347,72 @@ class Reading:
     def start(self, worker: Worker, timeout: float | None) -> Call[None]: ...
 
 @final
+class Ready(Generic[_Result]):
+    @property
+    def result(self) -> _Result: ...
+
+@final
 class Team:
     def __new__(cls, worker: Worker, ids: tuple[str, ...]) -> Self: ...
-    def gather_tiles(self, tile: Any, root: int, timeout: float | None, is_async: bool) -> Any: ...
-    def plan(self, boxes: Any, timeout: float | None, is_async: bool) -> Any: ...
+    @overload
+    def put_global(
+        self,
+        given: Any,
+        finish: Callable[[Any, Any], _Result],
+        timeout: float | None,
+        is_async: Literal[False],
+        /,
+    ) -> Ready[_Result]: ...
+    @overload
+    def put_global(
+        self,
+        given: Any,
+        finish: Callable[[Any, Any], _Result],
+        timeout: float | None,
+        is_async: Literal[True],
+        /,
+    ) -> Call[Ready[_Result]]: ...
+    @overload
+    def plan(
+        self,
+        given: Any,
+        finish: Callable[[Any, Any], _Result],
+        timeout: float | None,
+        is_async: Literal[False],
+        /,
+    ) -> Ready[_Result]: ...
+    @overload
+    def plan(
+        self,
+        given: Any,
+        finish: Callable[[Any, Any], _Result],
+        timeout: float | None,
+        is_async: Literal[True],
+        /,
+    ) -> Call[Ready[_Result]]: ...
 
 @final
 class Plan:
     @property
     def shape(self) -> list[int] | None: ...
-    def run(self, given: Any, timeout: float | None, is_async: bool) -> Any: ...
+    @overload
+    def run(
+        self,
+        given: Any,
+        finish: Callable[[Any, Any], _Result],
+        timeout: float | None,
+        is_async: Literal[False],
+        /,
+    ) -> Ready[_Result]: ...
+    @overload
+    def run(
+        self,
+        given: Any,
+        finish: Callable[[Any, Any], _Result],
+        timeout: float | None,
+        is_async: Literal[True],
+        /,
+    ) -> Call[Ready[_Result]]: ...
 
 @final
 class Collector:

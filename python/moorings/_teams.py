@@ -2,18 +2,17 @@
 
 from __future__ import annotations
 
-import contextlib
 import operator
-import threading
+import signal
 from typing import TYPE_CHECKING, Any, TypeAlias
 
 from . import _global_array, _native, _parts, _values
 from ._global_array import GlobalArray, lengths
 from ._worker import _site
-from .errors import BadIndex, NotSaved, Refused, Timeout, Unavailable
+from .errors import BadIndex, Timeout, Unavailable
 
 if TYPE_CHECKING:
-    from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
+    from collections.abc import Callable, Coroutine, Iterable, Sequence
 
     from numpy.typing import ArrayLike, NDArray
 
@@ -25,28 +24,8 @@ if TYPE_CHECKING:
     _Wanted: TypeAlias = slice | Sequence[slice] | None
 
 
-class _Share:
-    """A rank's arguments, for a `with` block that makes the call.
-
-    A rank that can't make them still takes part, so that no other waits, and then raises why.
-    """
-
-    def __init__(self, make: Callable[..., Any], *given: Any) -> None:
-        self.error: Exception | None = None
-        try:
-            self.arguments = make(*given)
-        except (Timeout, Unavailable):
-            raise
-        except Exception as error:
-            self.arguments, self.error = str(error), error
-
-    def __enter__(self) -> Any:
-        return self.arguments
-
-    def __exit__(self, _kind: object, raised: object, _traceback: object) -> None:
-        error, self.error = self.error, None
-        if error and isinstance(raised, Refused):
-            raise error from None
+# Each call ends by reading a `result`, which is what makes it over. Python runs no signal's handler
+# between that and the return, so nothing may be put there: not even the end of a `with`.
 
 
 class _Members:
@@ -56,31 +35,15 @@ class _Members:
         self._native = _native.Team(worker, self.ids)
         self.rank: int = self.ids.index(worker.id)
         self.size: int = len(self.ids)
-        self._calling = threading.Lock()
-
-    @contextlib.contextmanager
-    def _turn(self) -> Iterator[None]:
-        """It covers a call's put too, since two puts may end in another order on each rank."""
-        if not self._calling.acquire(blocking=False):
-            raise Refused("another thread or task is in a call of this team; make them in turn")
-        try:
-            yield
-        finally:
-            self._calling.release()
-
-    def _root(self, root: int) -> int:
-        if not 0 <= root < self.size:
-            raise Refused(f"{root} is not a rank of a team of size {self.size}")
-        return root
 
 
 class Team(_Members):
     """Workers that make the same calls in the same order. `ids` has each one's id, by rank.
 
-    `moorings.mpi.connect` makes one of a communicator. If a rank's arguments are wrong, it raises
-    its own error, and those who were waiting for it raise `Refused`. A call that raises `Timeout`
-    or `Unavailable`, or is interrupted while it waits, is not over: repeat it to carry it on.
-    Every rank makes each team once. A new team hears nothing that was sent to an earlier one.
+    `moorings.mpi.connect` makes one of a communicator. A call that raises `Timeout` or
+    `Unavailable`, or is interrupted, is not over: repeat it to carry it on. An error that the ranks
+    might not share ends the team and its plans, and every rank raises. They can then make a new
+    team, which hears nothing that was sent to an earlier one. Every rank makes each team once.
     """
 
     def __init__(self, worker: Worker, ids: Iterable[str]) -> None:
@@ -95,25 +58,17 @@ class Team(_Members):
         *,
         root: int = 0,
         fill_value: Any = None,
+        step: int | None = None,
         timeout: float | None = None,
     ) -> GlobalArray | None:
         """Puts each rank's tile. It gives the `GlobalArray` on `root`, and `None` elsewhere.
 
-        It is collective. A rank that has no tile gives `None`.
+        It is collective. A rank that has no tile gives `None`. `step` is as in `Plan.run`.
         """
-        root, site, deadline = self._root(root), _site(), _parts.Deadline(timeout)
-
-        def put() -> Handle | None:
-            packed = _packed(tile, site)
-            with _repeatable_after(deadline):
-                return packed and held.enter_context(self.worker._put(packed, timeout))
-
-        with (
-            self._turn(),
-            contextlib.ExitStack() as held,
-            _Share(_tile, put, offset, shape, fill_value) as given,
-        ):
-            return _array(self._native.gather_tiles(given, root, deadline(), False), fill_value)
+        given = tile, offset, shape, root, fill_value, step, _site()
+        return self._native.put_global(
+            _or_error(_tile, *given), lambda _, it: _array(it, fill_value), timeout, False
+        ).result
 
     def plan(
         self,
@@ -130,8 +85,12 @@ class Team(_Members):
         It is collective. `wanted` is a tuple of slices. A rank that has nothing, or wants nothing,
         gives `None` for that. The field ends where its last tiles do, unless `shape` is given.
         """
-        with self._turn(), _Share(_boxes, offset, tile_shape, wanted, shape, fill_value) as given:
-            return Plan(self._native.plan(given, timeout, False), given, fill_value)
+        return self._native.plan(
+            _or_error(_boxes, offset, tile_shape, wanted, shape, fill_value),
+            lambda boxes, native: Plan(native, boxes, fill_value),
+            timeout,
+            False,
+        ).result
 
 
 class AsyncTeam(_Members):
@@ -149,26 +108,19 @@ class AsyncTeam(_Members):
         *,
         root: int = 0,
         fill_value: Any = None,
+        step: int | None = None,
         timeout: float | None = None,
     ) -> Coroutine[Any, Any, GlobalArray | None]:
         """Puts each rank's tile. It gives the `GlobalArray` on `root`, and `None` elsewhere."""
-        root, site, run = self._root(root), _site(), self.worker._run
+        given = tile, offset, shape, root, fill_value, step, _site()
+
+        def start() -> _native.Call[_native.Ready[GlobalArray | None]]:
+            return self._native.put_global(
+                _or_error(_tile, *given), lambda _, it: _array(it, fill_value), timeout, True
+            )
 
         async def put_global() -> GlobalArray | None:
-            import asyncio
-
-            deadline, put = _parts.Deadline(timeout), asyncio.Future[Any]()
-            with self._turn(), contextlib.ExitStack() as held:
-                try:
-                    packed = _packed(tile, site)
-                    saving = packed and run(self.worker._put(packed, timeout))
-                    with _repeatable_after(deadline):
-                        put.set_result(saving and held.enter_context(await saving))
-                except Exception as error:
-                    put.set_exception(error)
-                with _Share(_tile, put.result, offset, shape, fill_value) as given:
-                    gathering = self._native.gather_tiles(given, root, deadline(), True)
-                    return _array(await run(gathering), fill_value)
+            return (await self.worker._run(start())).result
 
         return put_global()
 
@@ -183,9 +135,13 @@ class AsyncTeam(_Members):
         timeout: float | None = None,
     ) -> AsyncPlan:
         """Works out how to move a field from the box that each rank has to the one it wants."""
-        with self._turn(), _Share(_boxes, offset, tile_shape, wanted, shape, fill_value) as given:
-            native = await self.worker._run(self._native.plan(given, timeout, True))
-            return AsyncPlan(native, given, fill_value, self.worker)
+        call = self._native.plan(
+            _or_error(_boxes, offset, tile_shape, wanted, shape, fill_value),
+            lambda boxes, native: AsyncPlan(native, boxes, fill_value, self.worker),
+            timeout,
+            True,
+        )
+        return (await self.worker._run(call)).result
 
 
 class _Routes:
@@ -196,7 +152,7 @@ class _Routes:
         steps = (-1 if (step or 1) < 0 else 1 for _, _, step in boxes[1] or ())
         self._ascending: Any = (*(slice(None, None, step) for step in steps), ...)
 
-    def _arrays(self, tile: Any, out: Any, site: str) -> tuple[Any, ...]:
+    def _arrays(self, tile: Any, out: Any, step: Any, site: str) -> tuple[Any, ...]:
         """What the native run takes, the last of which is what to return."""
         import numpy
 
@@ -210,7 +166,7 @@ class _Routes:
             out = numpy.empty_like(tile, shape=self.shape)
         into = None if out is None else _plain(out, "`out`")[self._ascending]
         fill = None if out is None else _global_array.element(self._fill_value, dtype)
-        return tile, into, str(dtype) if dtype.kind == "V" else dtype.str, fill, site, out
+        return tile, into, str(dtype) if dtype.kind == "V" else dtype.str, fill, step, site, out
 
 
 class Plan(_Routes):
@@ -221,16 +177,18 @@ class Plan(_Routes):
         tile: ArrayLike | None,
         *,
         out: NDArray[Any] | None = None,
+        step: int | None = None,
         timeout: float | None = None,
     ) -> Any:
         """Gives the parts of `tile` to those who want them, and returns what this rank wants.
 
         It is collective, and can be called at every step, with any dtype. `out` is an array or a
         view to fill, and `tile` may be a view of it. A rank with no tile gives `None`, and `out`.
+        `step` is the program's own number for the call. If the ranks' differ, the team ends.
         """
-        with _Share(self._arrays, tile, out, _site()) as given:
-            self._native.run(given, timeout, False)
-        return given[-1]
+        return self._native.run(
+            _or_error(self._arrays, tile, out, step, _site()), _filled, timeout, False
+        ).result
 
 
 class AsyncPlan(_Routes):
@@ -247,28 +205,45 @@ class AsyncPlan(_Routes):
         tile: ArrayLike | None,
         *,
         out: NDArray[Any] | None = None,
+        step: int | None = None,
         timeout: float | None = None,
     ) -> Coroutine[Any, Any, Any]:
         """Returns what this rank wants. `tile` must not change until then."""
         site = _site()
 
         async def run() -> Any:
-            with _Share(self._arrays, tile, out, site) as given:
-                await self._worker._run(self._native.run(given, timeout, True))
-            return given[-1]
+            call = self._native.run(
+                _or_error(self._arrays, tile, out, step, site), _filled, timeout, True
+            )
+            return (await self._worker._run(call)).result
 
         return run()
 
 
-@contextlib.contextmanager
-def _repeatable_after(deadline: _parts.Deadline) -> Iterator[None]:
-    """A put that runs out of time has told no other rank, so its call can be repeated."""
+def _or_error(make: Callable[..., Any], *given: Any) -> Any:
+    """A rank's arguments, or why it has none. It takes part even then, so that no other waits."""
     try:
-        yield
-    except NotSaved as error:
-        if (left := deadline()) is None or left > 0:
+        return make(*given)
+    except Exception as error:
+        if isinstance(error, Timeout | Unavailable) or _is_from_a_handler(error):
             raise
-        raise Timeout(str(error)) from None
+        return error
+
+
+def _is_from_a_handler(error: Exception) -> bool:
+    """A signal's handler is known by its code, or by being given the frame that it interrupted."""
+    handlers = {getattr(signal.getsignal(n), "__code__", None) for n in signal.valid_signals()}
+    trace = error.__traceback__
+    while trace and (trace := trace.tb_next):
+        frame = trace.tb_frame
+        held = (it[-1] if type(it) is tuple and it else it for it in frame.f_locals.values())
+        if frame.f_code in handlers or any(it is frame.f_back is not None for it in held):
+            return True
+    return False
+
+
+def _filled(arrays: tuple[Any, ...], _: None) -> Any:
+    return arrays[-1]
 
 
 def _plain(array: Any, name: str) -> NDArray[Any]:
@@ -283,13 +258,16 @@ def _packed(tile: Any, site: str) -> Any:
     return None if tile is None else (*_values.pack(_plain(tile, "the tile")), site, [])
 
 
-def _tile(put: Callable[[], Any], offset: Any, shape: Any, fill_value: Any) -> tuple[Any, ...]:
-    if (handle := put()) is None:
-        return None, (), (), ("", 0), None
-    dtype = _global_array.common_dtype([handle])
-    element = _global_array.code_in(handle._meta), dtype.itemsize
+def _tile(
+    tile: Any, offset: Any, shape: Any, root: Any, fill_value: Any, step: Any, site: str
+) -> tuple[Any, ...]:
+    if (packed := _packed(tile, site)) is None:
+        return None, root, step, (), (), ("", 0), None
+    parts, _, meta, *_ = packed
+    code, dtype = _global_array.code_in(meta), _values.layout(meta).dtype
     place = lengths(offset, "the offset"), lengths(shape, "the shape")
-    return handle, *place, element, _global_array.element(fill_value, dtype)
+    own = parts[0] if parts else b"", meta, site
+    return own, root, step, *place, (code, dtype.itemsize), _global_array.element(fill_value, dtype)
 
 
 def _array(

@@ -242,7 +242,8 @@ extern "C" {
 
 // Makes a team of the workers with these ids, by rank, of which `worker` is one. Each of them must
 // do the same, and then make the same collective calls in the same order. One that fails with
-// MOORINGS_TIMEOUT or MOORINGS_UNAVAILABLE is not over: repeat it. The team ends with its worker.
+// MOORINGS_TIMEOUT or MOORINGS_UNAVAILABLE is not over: repeat it. Any other failure of a run ends
+// the team on every rank, and so does MOORINGS_PEER_GONE: make a new one. It is freed with its worker.
 moorings_status moorings_team_up(moorings_worker worker,
                                  const char *const *ids,
                                  size_t count,

@@ -8,8 +8,8 @@ use std::{
 };
 
 use moorings_client::{
-    self as client, ErrorKind, Handle, Value,
-    arrays::{Contribution, Cut, Dims, Field, Region, Source, Span, Team, Tiling, Wish},
+    self as client, ErrorKind, Handle,
+    arrays::{Contribution, Cut, Dims, Field, Region, Span, Team, Tile, Tiling, Wish},
 };
 
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
     elements::moorings_section,
     layout::{MOORINGS_MAX_RANK, moorings_layout},
     messages::{moorings_body, moorings_message, unpack_tagged},
-    status::{Out, Result, answer, guard, moorings_status, moorings_status::*, refused},
+    status::{Out, Result, answer, guard, moorings_status, refused},
     tables::{moorings_plan_t, moorings_team, moorings_worker},
 };
 
@@ -46,25 +46,14 @@ impl moorings_box {
 }
 
 /// A rank whose arguments are wrong still takes part, so that no other waits for it.
-fn take_part<A, T>(
-    own: Result<A>,
-    call: impl FnOnce(client::Result<&A>) -> Result<T>,
-) -> Result<T> {
-    let own = match own {
-        Err(error) if matches!(error.status, MOORINGS_TIMEOUT | MOORINGS_UNAVAILABLE) => {
-            return Err(error);
-        }
-        own => own,
-    };
-    match call(own.as_ref().map_err(|why| client::Error::new(ErrorKind::Refused, &why.message))) {
-        Err(error) if matches!(error.status, MOORINGS_REFUSED) => own.and(Err(error)),
-        outcome => outcome,
-    }
+fn take_part<A>(own: Result<A>) -> client::Result<A> {
+    own.map_err(|why| client::Error::new(ErrorKind::Refused, why.message))
 }
 
 /// Makes a team of the workers with these ids, by rank, of which `worker` is one. Each of them must
 /// do the same, and then make the same collective calls in the same order. One that fails with
-/// MOORINGS_TIMEOUT or MOORINGS_UNAVAILABLE is not over: repeat it. The team ends with its worker.
+/// MOORINGS_TIMEOUT or MOORINGS_UNAVAILABLE is not over: repeat it. Any other failure of a run ends
+/// the team on every rank, and so does MOORINGS_PEER_GONE: make a new one. It is freed with its worker.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn moorings_team_up(
     worker: moorings_worker,
@@ -97,41 +86,23 @@ pub unsafe extern "C" fn moorings_put_global(
     timeout: f64,
     global: *mut moorings_message,
 ) -> moorings_status {
-    let wait = wait(timeout);
-    let put = || {
+    let own = || {
         let Region { offset, shape } = required(place, "place")?.region()?;
-        let mut own = Contribution { shape, offset, dtype: Default::default(), fill: None };
+        let (root, dtype) = (root.into(), Default::default());
+        let mut own = Contribution { root, shape, offset, dtype, fill: None, step: None };
         let Some(tile @ moorings_section { layout, .. }) = tile else { return Ok((own, None)) };
         let ((code, item_bytes), meta) = (layout.element()?, layout.description()?.to_meta());
         own.dtype = (code.into(), item_bytes as usize);
         // SAFETY: the caller's promise.
-        let (tile, site) = unsafe {
+        let (elements, site) = unsafe {
             own.fill = element(fill, layout)?.map(Vec::from);
             (tile.elements()?, c_string(site).map(CStr::to_string_lossy).unwrap_or_default())
         };
-        let worker = team.worker()?;
-        let handle = Source::joined(&[tile], layout.order()?, |parts| {
-            worker.put(Value { meta: &meta, site: &site, ..Value::new(parts) }, wait)
-        });
-        // A put that runs out of time has told no other rank, so the call can be repeated.
-        let handle = handle.map_err(|error| match error.kind {
-            ErrorKind::NotSaved if wait.has_run_out() => {
-                client::Error::new(ErrorKind::Timeout, error.message)
-            }
-            _ => error,
-        });
-        Ok((own, Some(handle?)))
+        Ok((own, Some(Tile { elements, order: layout.order()?, meta, site: site.into() })))
     };
     // SAFETY: the caller's promise.
     answer(unsafe { Out::new(global) }, || {
-        let root = usize::try_from(root).map_err(|_| refused(format!("{root} is not a rank")))?;
-        // The team is taken before the put, or two threads' calls could change places on one rank.
-        let gathered = team.with(|team| {
-            Ok(take_part(put(), |own| {
-                let own = own.map(|(tile, handle)| (tile.clone(), handle.as_ref()));
-                Ok(team.gather_tiles(own, root, wait)?)
-            }))
-        })??;
+        let gathered = team.get()?.put_global(take_part(own()), wait(timeout))?.take()?;
         gathered.map_or(Ok(Default::default()), |(tiling, handles)| {
             unpack_tagged(body::encode(Some(tiling.text()), handles.len()), handles, "", None)
         })
@@ -242,8 +213,7 @@ pub unsafe extern "C" fn moorings_plan(
     };
     // SAFETY: the caller's promise.
     answer(unsafe { Out::new(plan) }, || {
-        let plan =
-            take_part(wish(), |own| team.with(|team| team.plan(own.cloned(), wait(timeout))))?;
+        let plan = team.get()?.plan(take_part(wish()), wait(timeout))?.take()?;
         Ok(moorings_plan_t::new(&team.worker()?, plan))
     })
 }
@@ -268,14 +238,15 @@ pub unsafe extern "C" fn moorings_run(
                 return Err(refused("the tile and the array to fill have different types"));
             }
             Ok(Field {
-                dtype: layout.element()?.0,
+                dtype: layout.element()?.0.into(),
                 tile: tile.map(|tile| tile.elements()).transpose()?,
                 into: into.map(|into| into.elements()).transpose()?,
-                fill: element(fill, &layout)?,
-                site: &site,
+                fill: element(fill, &layout)?.map(Vec::from),
+                site: site.into(),
+                step: None,
             })
         };
-        take_part(field(), |own| plan.with(|plan| plan.run(own, wait(timeout))))
+        Ok(plan.get()?.run(take_part(field()), wait(timeout))?.take()?)
     })
 }
 

@@ -10,7 +10,7 @@ use std::{
 };
 
 use moorings_client::{
-    self as client, Handle, Worker,
+    Handle, Worker,
     arrays::{Plan, Team},
     postpone_forks,
 };
@@ -94,8 +94,8 @@ impl moorings_id {
 static WORKERS: Table<Worker> = Table::new();
 static HANDLES: Table<Arc<Handle>> = Table::new();
 static REQUESTS: Table<Request> = Table::new();
-static TEAMS: Table<Exclusive<Team>> = Table::new();
-static PLANS: Table<Exclusive<Plan>> = Table::new();
+static TEAMS: Table<(Worker, Team)> = Table::new();
+static PLANS: Table<(Worker, Plan)> = Table::new();
 static PINS: Table<Box<dyn Any + Send>> = Table::new();
 
 /// Nothing waits, and nothing is dropped, under a table's lock. No child is forked with it held.
@@ -123,20 +123,11 @@ impl<T> Table<T> {
     }
 }
 
-/// What only one thread at a time may use, with its worker.
-type Exclusive<T> = Arc<(Worker, Mutex<T>)>;
-
-impl<T> Table<Exclusive<T>> {
-    fn get(&self, number: u64) -> Result<Exclusive<T>> {
+impl<T: Clone> Table<(Worker, T)> {
+    fn get(&self, number: u64) -> Result<(Worker, T)> {
         let found = self.with(|all| all.get(&number).cloned());
         found
             .ok_or_else(|| refused("this team or plan was never made, or has been freed or closed"))
-    }
-
-    fn lend<R>(&self, number: u64, call: impl FnOnce(&mut T) -> client::Result<R>) -> Result<R> {
-        let found = self.get(number)?;
-        let own = found.1.try_lock();
-        Ok(call(&mut *own.map_err(|_| refused("another thread is in this collective call"))?)?)
     }
 
     fn remove_all_of(&self, worker: &Worker) {
@@ -146,25 +137,25 @@ impl<T> Table<Exclusive<T>> {
 
 impl moorings_team {
     pub fn new(worker: &Worker, team: Team) -> Self {
-        Self { number: TEAMS.insert(Arc::new((worker.clone(), team.into()))) }
+        Self { number: TEAMS.insert((worker.clone(), team)) }
     }
 
     pub fn worker(self) -> Result<Worker> {
-        Ok(TEAMS.get(self.number)?.0.clone())
+        Ok(TEAMS.get(self.number)?.0)
     }
 
-    pub fn with<R>(self, call: impl FnOnce(&mut Team) -> client::Result<R>) -> Result<R> {
-        TEAMS.lend(self.number, call)
+    pub fn get(self) -> Result<Team> {
+        Ok(TEAMS.get(self.number)?.1)
     }
 }
 
 impl moorings_plan_t {
     pub fn new(worker: &Worker, plan: Plan) -> Self {
-        Self { number: PLANS.insert(Arc::new((worker.clone(), plan.into()))) }
+        Self { number: PLANS.insert((worker.clone(), plan)) }
     }
 
-    pub fn with<R>(self, call: impl FnOnce(&mut Plan) -> client::Result<R>) -> Result<R> {
-        PLANS.lend(self.number, call)
+    pub fn get(self) -> Result<Plan> {
+        Ok(PLANS.get(self.number)?.1)
     }
 
     pub fn forget(self) {

@@ -42,6 +42,7 @@ pub(crate) fn copy_in(
     follower: Option<(OnProgress, SumOf)>,
 ) -> Result<()> {
     let len = total_len(parts) as usize;
+    let wait = if wait.spares_copies { wait.without_deadline() } else { wait };
     let (whole, loan) = room.whole();
     if len > stripes::LONGEST_UNCUT_BYTES {
         let on_progress = follower.map_or::<OnProgress, _>(&|_, _| (), |(told, _)| told);

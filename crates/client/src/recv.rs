@@ -71,6 +71,10 @@ pub(crate) enum Look {
 enum Looking {
     First,
     Further,
+    /// It takes none, and copies no longer body out of the store.
+    ToSort {
+        longest: u64,
+    },
 }
 
 impl Worker {
@@ -93,7 +97,7 @@ impl Worker {
         if inbox.aside.oldest(wanted).is_some_and(|place| inbox.aside.is_wrapped(place)) {
             return None;
         }
-        match self.look_as(inbox, Some(wanted), Looking::Further) {
+        match Self::look_as(self.session(), inbox, Some((self, wanted)), Looking::Further) {
             Ok(Look::Found(message)) => return Some(message),
             Ok(_) => {}
             Err(error) => inbox.failure = Some(error),
@@ -118,25 +122,27 @@ impl Worker {
     /// Reads the ring once at most, so that a flood can't keep it from returning. With nothing
     /// `wanted`, it sets every message aside.
     pub(crate) fn look(&self, inbox: &mut Inbox, wanted: Option<&Filter>) -> Result<Look> {
-        self.look_as(inbox, wanted, Looking::First)
+        Self::look_as(self.session(), inbox, wanted.map(|it| (self, it)), Looking::First)
     }
 
     fn look_as(
-        &self,
+        session: &Arc<Session>,
         inbox: &mut Inbox,
-        wanted: Option<&Filter>,
+        wanted: Option<(&Self, &Filter)>,
         looking: Looking,
     ) -> Result<Look> {
         if let Some(error) = inbox.failure.take() {
             return Err(error);
         }
+        let longest = if let Looking::ToSort { longest } = looking { longest } else { u64::MAX };
         if !inbox.aside.is_empty() {
-            self.session().copy_out(inbox, u64::MAX);
-            if let Some(place) = wanted.and_then(|wanted| inbox.aside.oldest(wanted)) {
-                return self.take_from_aside(inbox, place);
+            session.copy_out(inbox, longest);
+            if let Some((taker, wanted)) = wanted
+                && let Some(place) = inbox.aside.oldest(wanted)
+            {
+                return taker.take_from_aside(inbox, place);
             }
         }
-        let session = self.session();
         let garbled = || {
             session.disconnect();
             session.check().expect_err("it has just ended")
@@ -179,7 +185,7 @@ impl Worker {
                 }
                 None if inbox.to_copy_out.is_empty() => return Ok(Look::Nothing),
                 None => {
-                    session.copy_out(inbox, u64::MAX);
+                    session.copy_out(inbox, longest);
                     return Ok(Look::Nothing);
                 }
             };
@@ -205,9 +211,9 @@ impl Worker {
             if let Some((name, claim)) = name {
                 session.notices().peers.note_holder(name, sender, Rank::Claimed(claim));
             }
-            let is_match = wanted.is_some_and(|wanted| wanted.matches(sender, &tag));
-            if is_match && !is_wrapped && !is_stripped {
-                let (handles, body) = unpack(self, &handles, bytes, layout)?;
+            let taker = wanted.filter(|(_, wanted)| wanted.matches(sender, &tag)).map(|it| it.0);
+            if let Some(taker) = taker.filter(|_| !is_wrapped && !is_stripped) {
+                let (handles, body) = unpack(taker, &handles, bytes, layout)?;
                 let body = Body(Bytes::Copied(SmallVec::from_slice(body)));
                 let place = inbox.aside.next_place();
                 return Ok(Look::Found(Message { sender, tag, body, handles, place }));
@@ -218,15 +224,15 @@ impl Worker {
                 None => Content::Inline(bytes.to_vec()),
             };
             let letter = Letter { sender, tag, handles, layout, content };
-            if is_match {
+            if let Some(taker) = taker {
                 let is_an_error = matches!(letter.content, Content::TooLong);
                 let place = inbox.aside.push(letter);
                 if is_an_error && looking == Looking::Further {
                     return Ok(Look::Nothing);
                 }
-                return self.take_from_aside(inbox, place);
+                return taker.take_from_aside(inbox, place);
             }
-            inbox.pass_over(letter, wanted, session);
+            inbox.pass_over(letter, wanted.map(|it| it.1), session);
         }
     }
 
@@ -262,6 +268,11 @@ impl Worker {
 }
 
 impl Session {
+    /// Sets aside all that has come. Any failure is left for the next receive.
+    pub(crate) fn sort_mail(self: &Arc<Self>, inbox: &mut Inbox, longest: u64) {
+        inbox.failure = Worker::look_as(self, inbox, None, Looking::ToSort { longest }).err();
+    }
+
     /// Takes the letter's content, if that is at hand. If not, asks the node for it.
     fn body_of(self: &Arc<Self>, letter: &mut Letter) -> Result<Option<Body>> {
         let session = self;

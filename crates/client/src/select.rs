@@ -238,7 +238,8 @@ impl Worker {
         {
             called = format!("{name:?} ({called})");
             let inbox = session.inbox();
-            if inbox.aside.weight_of(sender) == 0 {
+            // A team's letters don't count, since no `recv` can take them.
+            if inbox.aside.oldest(&Filter { sender: Some(sender), tag: None }).is_none() {
                 session.notices().peers.forget_holder(name, sender);
             }
         }

@@ -22,8 +22,13 @@ impl StartedPut {
 
     /// Returns once the value is saved. Giving up is the same as dropping this.
     pub fn finish(mut self, wait: Wait) -> Result<Handle> {
+        self.await_end(wait)?
+    }
+
+    /// Gives the put's result inside, once. A wait that fails can be repeated.
+    pub(crate) fn await_end(&mut self, wait: Wait) -> Result<Result<Handle>> {
         let answer = self.worker.session().await_detached(self.call, WHAT, wait)?;
-        answer.and_then(self.take_ending())
+        Ok(answer.and_then(self.take_ending()))
     }
 
     /// The same if it has ended already. Otherwise it gives itself back.

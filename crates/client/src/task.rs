@@ -148,6 +148,14 @@ pub(crate) fn pause(longest: Duration, is_due: &mut dyn FnMut() -> bool) -> Resu
     paused.unwrap_or(Ok(()))
 }
 
+/// Runs `step` as a thread would. If this is a task, it holds up the event loop, and so can't be cancelled.
+pub(crate) fn without_pausing<T>(step: impl FnOnce() -> T) -> T {
+    let running = RUNNING.replace(ptr::null());
+    let result = step();
+    RUNNING.set(running);
+    result
+}
+
 /// Sleeps, or pauses if this is a task.
 pub(crate) fn sleep(duration: Duration) -> Result<()> {
     if is_running() {

@@ -16,14 +16,16 @@ pub(crate) const GRACE: Duration = Duration::from_millis(100);
 pub struct Wait<'a> {
     deadline: Option<Duration>,
     interrupted: Option<&'a dyn Fn() -> bool>,
+    /// The deadline does not stop a put's copy once it has begun.
+    pub(crate) spares_copies: bool,
 }
 
 impl<'a> Wait<'a> {
     /// No deadline of the caller's. The node still bounds puts, fetches and waits for a name.
-    pub const FOREVER: Self = Self { deadline: None, interrupted: None };
+    pub const FOREVER: Self = Self { deadline: None, interrupted: None, spares_copies: false };
 
     pub fn at_most(timeout: Duration) -> Self {
-        Self { deadline: awake_time().checked_add(timeout), interrupted: None }
+        Self { deadline: awake_time().checked_add(timeout), ..Self::FOREVER }
     }
 
     pub fn new(timeout: Option<Duration>) -> Self {
@@ -63,6 +65,10 @@ impl<'a> Wait<'a> {
 
     pub(crate) fn without_deadline(self) -> Self {
         Self { deadline: None, ..self }
+    }
+
+    pub(crate) fn but_for_copies(self) -> Self {
+        Self { spares_copies: true, ..self }
     }
 
     /// With a new deadline, and the same interruptions.

@@ -1,72 +1,136 @@
 //! What `moorings.Team` and its plans are built on.
 //!
-//! Each call takes its arguments, or else a text that says why this rank has none. With `is_async`, it gives a
-//! [`Call`] in place of its result.
+//! Each call is `given` its arguments, or else the exception that making them raised. `finish` makes what Python
+//! returns, of those and the native result. A call gives a [`Ready`], or with `is_async` a [`Call`] that gives one.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 
 use moorings_client::{
-    self as client, ErrorKind, To, Wait,
-    arrays::{self, Contribution, Cut, Field, Region, Wish},
+    self as client, ErrorKind, Order, To, Wait,
+    arrays::{self, Contribution, Cut, Field, Region, Tile, Turn, Wish},
 };
-use pyo3::{IntoPyObjectExt, prelude::*, types::PyString};
+use pyo3::{IntoPyObjectExt, exceptions::PyBaseException, prelude::*};
 
 use crate::{
     arrays::Tiling,
     buffers::elements_of,
     call::Call,
-    errors::{blocking, raise},
+    errors::{Refused, blocking, duration, raise},
     handle::Handle,
     worker::Worker,
 };
 
-/// What only one call at a time may use.
-struct Exclusive<T> {
-    worker: client::Worker,
-    state: Arc<Mutex<T>>,
+/// A call that has its result. It is not over until that is read, so a signal can't part the two.
+#[pyclass(frozen, module = "moorings._native")]
+pub struct Ready(Mutex<Option<Unread>>);
+
+struct Unread {
+    native: PyResult<Py<PyAny>>,
+    turn: Turn<'static>,
+    /// After `turn`, which may read their memory as it is dropped.
+    arguments: Arguments,
 }
 
-impl<T: Send + 'static> Exclusive<T> {
-    fn new(worker: &client::Worker, state: T) -> Self {
-        Self { worker: worker.clone(), state: Arc::new(Mutex::new(state)) }
-    }
+struct Arguments {
+    /// It has every array that the call uses.
+    given: Py<PyAny>,
+    finish: Py<PyAny>,
+}
 
-    fn call<A: Sync + 'static, R: Send + 'static + for<'py> IntoPyObject<'py>>(
-        &self,
-        py: Python,
-        (timeout, is_async): (Option<f64>, bool),
-        kept: A,
-        run: impl FnOnce(&mut T, &A, Wait) -> client::Result<R> + Send + 'static,
-    ) -> PyResult<Py<PyAny>> {
-        let state = self.state.clone();
-        let run = move |kept: &A, wait: Wait| match state.try_lock() {
-            Ok(mut state) => run(&mut state, kept, wait),
-            Err(_) => Err(refused("another thread or task is in this collective call".into())),
+#[pymethods]
+impl Ready {
+    /// An attribute, since Python looks for signals after a call and not after this.
+    #[getter]
+    fn result(&self, py: Python) -> PyResult<Py<PyAny>> {
+        let unread = self.0.lock().ok().and_then(|mut it| it.take());
+        let Unread { arguments, turn, native } = unread.expect("a result is read once");
+        let result = match native.map(|it| arguments.finish.call1(py, (&arguments.given, it))) {
+            Ok(Err(error)) if error.is_instance_of::<Refused>(py) => {
+                turn.fail(&cause_of(py, &error));
+                return Err(error);
+            }
+            Ok(Err(interruption)) => return Err(interruption),
+            Ok(result) => result,
+            Err(error) => Err(error),
         };
-        match is_async {
-            true => Call::new(Some(&self.worker), timeout, kept, run, |_, _, result| Ok(result))?
-                .into_py_any(py),
-            false => blocking(py, timeout, |wait| run(&kept, wait))?.into_py_any(py),
+        py.check_signals()?;
+        turn.close();
+        result
+    }
+}
+
+/// Only a refusal is sure to come again with the same arguments.
+fn cause_of(py: Python, error: &PyErr) -> client::Error {
+    let is_refusal = error.is_instance_of::<Refused>(py);
+    let kind = if is_refusal { ErrorKind::Refused } else { ErrorKind::NotSaved };
+    client::Error::new(kind, error.value(py).to_string())
+}
+
+/// `given`, `finish`, `timeout` and `is_async`.
+type Request<'py> = (Bound<'py, PyAny>, Py<PyAny>, Bound<'py, PyAny>, bool);
+
+/// Whatever is wrong with the request, the rank takes part in the call.
+fn collective<'py, A: Send + 'static, T: Send + 'static, R: for<'any> IntoPyObject<'any>>(
+    worker: &client::Worker,
+    (given, finish, timeout, is_async): Request<'py>,
+    parse: impl FnOnce(&Bound<'py, PyAny>) -> PyResult<A>,
+    run: impl FnOnce(client::Result<A>, Wait) -> client::Result<arrays::Ready<'static, T>>
+    + Send
+    + 'static,
+    convert: impl FnOnce(T) -> R + 'static,
+) -> PyResult<Py<PyAny>> {
+    let py = given.py();
+    let seconds = timeout.extract().and_then(|seconds| duration(seconds).map(|_| seconds));
+    let timeout = *seconds.as_ref().unwrap_or(&None);
+    let own = match given.is_instance_of::<PyBaseException>() {
+        true => Err(PyErr::from_value(given.clone())),
+        false => parse(&given).map_err(|error| Refused::new_err(error.to_string())),
+    };
+    let (own, failure) = match seconds.and(own) {
+        Ok(own) => (Ok(own), None),
+        Err(error) => {
+            let cause = cause_of(py, &error);
+            (Err(cause.clone()), Some((cause, error)))
         }
+    };
+    let kept = (Arguments { given: given.unbind(), finish }, failure);
+    let ready = |py: Python, kept: &(Arguments, Option<(client::Error, PyErr)>), ready| {
+        let ((Arguments { given, finish }, failure), arrays::Ready { result, turn }) =
+            (kept, ready);
+        let native = match (result, failure) {
+            (Ok(result), _) => convert(result).into_py_any(py),
+            (Err(error), Some((cause, own))) if error.message == cause.message => {
+                Err(own.clone_ref(py))
+            }
+            (Err(error), _) => Err(raise(error)),
+        };
+        let arguments = Arguments { given: given.clone_ref(py), finish: finish.clone_ref(py) };
+        Ok(Ready(Mutex::new(Some(Unread { native, turn, arguments }))))
+    };
+    if is_async {
+        return Call::new(Some(worker), timeout, kept, |_, wait| run(own, wait), ready)?
+            .into_py_any(py);
     }
-}
-
-fn refused(why: String) -> client::Error {
-    client::Error::new(ErrorKind::Refused, why)
-}
-
-fn unless_failed<'py, T: FromPyObjectOwned<'py>>(given: &Bound<'py, PyAny>) -> client::Result<T> {
-    match given.cast::<PyString>() {
-        Ok(why) => Err(refused(why.to_string())),
-        Err(_) => given.extract::<T>().map_err(|error| refused(error.into().to_string())),
-    }
+    ready(py, &kept, blocking(py, timeout, |wait| run(own, wait))?)?.into_py_any(py)
 }
 
 #[pyclass(frozen, module = "moorings._native")]
-pub struct Team(Exclusive<arrays::Team>);
+pub struct Team {
+    worker: client::Worker,
+    team: arrays::Team,
+}
 
-/// The handle, its offset, the array's shape, the dtype's code and size, and the fill value.
-type Tile = (Option<Py<Handle>>, Vec<u64>, Vec<u64>, (String, usize), Option<Vec<u8>>);
+/// The tile's bytes, meta and site; the root, the step, its offset, the array's shape, the dtype's code and size,
+/// and the fill value.
+type Share<'py> = (
+    Option<(Bound<'py, PyAny>, Vec<u8>, String)>,
+    i64,
+    Option<i64>,
+    Vec<u64>,
+    Vec<u64>,
+    (String, usize),
+    Option<Vec<u8>>,
+);
 /// The tile's offset and shape, the wanted slices, the field's shape, and whether gaps are filled.
 type Boxes = (Option<[Vec<u64>; 2]>, Option<Vec<[Option<i64>; 3]>>, Option<Vec<u64>>, bool);
 
@@ -75,94 +139,85 @@ impl Team {
     #[new]
     fn new(worker: &Worker, ids: Vec<String>) -> PyResult<Self> {
         let team = arrays::Team::new(&worker.worker, &Vec::from_iter(ids.iter().map(To::from)));
-        Ok(Self(Exclusive::new(&worker.worker, team.map_err(raise)?)))
+        Ok(Self { worker: worker.worker.clone(), team: team.map_err(raise)? })
     }
 
-    fn gather_tiles(
-        &self,
-        tile: &Bound<PyAny>,
-        root: usize,
-        timeout: Option<f64>,
-        is_async: bool,
-    ) -> PyResult<Py<PyAny>> {
-        let (py, tile) = (tile.py(), unless_failed::<Tile>(tile));
-        self.0.call(py, (timeout, is_async), tile, move |team, tile, wait| {
-            let own = tile.as_ref().map(|(handle, offset, shape, dtype, fill)| {
-                let (shape, offset) = (shape[..].into(), offset[..].into());
-                let tile = Contribution { shape, offset, dtype: dtype.clone(), fill: fill.clone() };
-                (tile, handle.as_ref().map(|handle| &handle.get().0))
+    #[pyo3(signature = (*request))]
+    fn put_global<'py>(&self, request: Request<'py>) -> PyResult<Py<PyAny>> {
+        let parse = |given: &Bound<'py, PyAny>| {
+            let (tile, root, step, offset, shape, dtype, fill): Share = given.extract()?;
+            let tile = tile.map(|(bytes, meta, site)| {
+                let elements = elements_of(&bytes, &mut Vec::new());
+                elements.map(|elements| Tile { elements, order: Order::C, meta, site })
             });
-            Ok(team.gather_tiles(own.map_err(Clone::clone), root, wait)?.map(
-                |(tiling, handles)| {
-                    (Tiling(tiling), Vec::from_iter(handles.into_iter().map(Handle)))
-                },
-            ))
-        })
+            let (shape, offset) = (shape.into(), offset.into());
+            Ok((Contribution { root, shape, offset, dtype, fill, step }, tile.transpose()?))
+        };
+        let convert = |array: Option<arrays::Gathered>| {
+            array.map(|(tiling, all)| (Tiling(tiling), Vec::from_iter(all.into_iter().map(Handle))))
+        };
+        let team = self.team.clone();
+        collective(
+            &self.worker,
+            request,
+            parse,
+            move |own, wait| team.put_global(own, wait),
+            convert,
+        )
     }
 
-    fn plan(
-        &self,
-        boxes: &Bound<PyAny>,
-        timeout: Option<f64>,
-        is_async: bool,
-    ) -> PyResult<Py<PyAny>> {
+    #[pyo3(signature = (*request))]
+    fn plan<'py>(&self, request: Request<'py>) -> PyResult<Py<PyAny>> {
         let cut = |[start, stop, step]: [_; 3]| Cut { start, stop, step };
-        let wish = unless_failed::<Boxes>(boxes).map(|(has, wants, shape, fills_gaps)| Wish {
-            has: has.map(|[offset, shape]| Region { offset: offset.into(), shape: shape.into() }),
-            wants: wants.map(|cuts| cuts.into_iter().map(cut).collect()),
-            shape: shape.map(Into::into),
-            fills_gaps,
-        });
-        self.0.call(boxes.py(), (timeout, is_async), self.0.worker.clone(), |team, worker, wait| {
-            let plan = team.plan(wish, wait)?;
-            Ok(Plan {
-                shape: plan.shape().map(|it| it.to_vec()),
-                plan: Exclusive::new(worker, plan),
+        let parse = |given: &Bound<'py, PyAny>| {
+            let (has, wants, shape, fills_gaps): Boxes = given.extract()?;
+            Ok(Wish {
+                has: has.map(|[at, shape]| Region { offset: at.into(), shape: shape.into() }),
+                wants: wants.map(|cuts| cuts.into_iter().map(cut).collect()),
+                shape: shape.map(Into::into),
+                fills_gaps,
             })
-        })
+        };
+        let (team, worker) = (self.team.clone(), self.worker.clone());
+        let convert = |plan| Plan { worker, plan };
+        collective(&self.worker, request, parse, move |wish, wait| team.plan(wish, wait), convert)
     }
 }
 
 #[pyclass(frozen, module = "moorings._native")]
 pub struct Plan {
-    #[pyo3(get)]
-    shape: Option<Vec<u64>>,
-    plan: Exclusive<arrays::Plan>,
+    worker: client::Worker,
+    plan: arrays::Plan,
 }
 
-/// The tile, the array to fill, their dtype, the fill value, the caller's line, and what Python will return.
+/// The tile, the array to fill, their dtype, the fill value, the step, the caller's line, and what Python will
+/// return.
 type Arrays<'py> = (
     Option<Bound<'py, PyAny>>,
     Option<Bound<'py, PyAny>>,
     String,
     Option<Vec<u8>>,
+    Option<i64>,
     String,
     Bound<'py, PyAny>,
 );
 
 #[pymethods]
 impl Plan {
-    fn run(
-        &self,
-        given: &Bound<PyAny>,
-        timeout: Option<f64>,
-        is_async: bool,
-    ) -> PyResult<Py<PyAny>> {
-        let mut kept = Vec::new();
-        let found =
-            unless_failed::<Arrays>(given).and_then(|(tile, into, dtype, fill, site, _)| {
-                let why = |error: PyErr| refused(error.to_string());
-                let tile =
-                    tile.map(|tile| elements_of(&tile, &mut kept)).transpose().map_err(why)?;
-                let into =
-                    into.map(|into| elements_of(&into, &mut kept)).transpose().map_err(why)?;
-                Ok((tile, into, dtype, fill, site))
-            });
-        self.plan.call(given.py(), (timeout, is_async), kept, |plan, _, wait| match found {
-            Ok((tile, into, ref dtype, fill, ref site)) => {
-                plan.run(Ok(&Field { dtype, tile, into, fill: fill.as_deref(), site }), wait)
-            }
-            Err(error) => plan.run(Err(error), wait),
-        })
+    #[getter]
+    fn shape(&self) -> Option<Vec<u64>> {
+        self.plan.shape().map(|it| it.to_vec())
+    }
+
+    #[pyo3(signature = (*request))]
+    fn run<'py>(&self, request: Request<'py>) -> PyResult<Py<PyAny>> {
+        let parse = |given: &Bound<'py, PyAny>| {
+            let (tile, into, dtype, fill, step, site, _): Arrays = given.extract()?;
+            let tile = tile.map(|tile| elements_of(&tile, &mut Vec::new())).transpose()?;
+            let into = into.map(|into| elements_of(&into, &mut Vec::new())).transpose()?;
+            Ok(Field { dtype, tile, into, fill, site, step })
+        };
+        let plan = self.plan.clone();
+        collective(&self.worker, request, parse, move |field, wait| plan.run(field, wait), drop)
     }
 }

@@ -7,19 +7,24 @@
 //! | `parts` | fetching many parts of values into that memory |
 //! | `tiling` | where a global array's tiles lie, and its stored form |
 //! | `team`, `plan` | the collective calls |
+//! | `calls`, `round`, `ranks` | when such a call is over, its messages, and when its team ends |
 
+mod calls;
 mod elements;
 mod parts;
 mod plan;
+mod ranks;
 mod regions;
+mod round;
 mod routes;
 mod team;
 mod tiling;
 
+pub use calls::{Ready, Turn};
 pub use elements::{Elements, Source, Target};
 pub use parts::Part;
 pub use plan::{Field, Plan};
 pub use regions::{Dims, Region, Span};
 pub use routes::{Cut, Wish};
-pub use team::{Contribution, Team};
+pub use team::{Contribution, Gathered, Team, Tile};
 pub use tiling::Tiling;

@@ -67,7 +67,7 @@ impl<'a> Part<'a> {
             .expect("it is part of an array")
     }
 
-    fn cut_up(self, each: &mut impl FnMut(Self)) {
+    pub(super) fn cut_up(self, each: &mut impl FnMut(Self)) {
         let shape = self.into.shape();
         let slowest = fastest_first(shape.len(), self.order).filter(|&axis| shape[axis] > 1).last();
         let pieces = self.into.nbytes().div_ceil(MOST_PIECE_BYTES) as u64;

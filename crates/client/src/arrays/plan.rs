@@ -4,20 +4,22 @@
 //! network once, that transfer is their backup, and each taker copies its part out of its own host's store.
 //! Every neighbour is sent a message in every run, even an empty one, so no rank gets over a run ahead of them.
 
-use std::hash::Hasher;
+use std::{sync::Arc, time::Duration};
 
 use moorings_types::WorkerId;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    calls::{Given, Ready, Series},
     elements::{Source, Target},
     parts::{Part, check_shape},
+    ranks::{Ranks, reported},
     regions::{Dims, Region, Span, are_within, counts, size},
+    round::{Line, may_pass, open, unless_passing},
     routes::{Route, Trade},
-    team::{Member, Round, discard_unheard, may_pass, open, unless_passing},
 };
 use crate::{
-    Description, Error, ErrorKind, Message, Order, Result, StartedPut, Tag, To, Value, Wait,
+    Description, Error, ErrorKind, Handle, Message, Order, Result, StartedPut, To, Value, Wait,
     Worker,
     error::{nonsense, refused},
 };
@@ -28,19 +30,26 @@ const MOST_MAILED_BYTES: usize = 16 << 10;
 /// One rank's arrays for one run. They may share memory, as when a tile's halo is filled.
 pub struct Field<'a> {
     /// Any text, which must be the same for a giver and its taker.
-    pub dtype: &'a str,
+    pub dtype: String,
     /// Each may be absent if it would be empty.
     pub tile: Option<Source<'a>>,
     pub into: Option<Target<'a>>,
     /// One element, for the gaps.
-    pub fill: Option<&'a [u8]>,
+    pub fill: Option<Vec<u8>>,
     /// As in a put.
-    pub site: &'a str,
+    pub site: String,
+    /// The program's own number for this run, which neighbours compare.
+    pub step: Option<i64>,
 }
 
-pub struct Plan {
-    worker: Worker,
-    tag: Tag,
+#[derive(Clone)]
+pub struct Plan(Arc<Routes>);
+
+/// A rank, and its worker.
+type Member = (usize, WorkerId);
+
+struct Routes {
+    runs: Arc<Series>,
     has: Option<Dims<u64>>,
     wanted: Option<Dims<Span>>,
     has_gaps: bool,
@@ -48,20 +57,16 @@ pub struct Plan {
     kept: Option<(Dims<Span>, Dims<Span>)>,
     /// Those of one host are together.
     neighbours: Vec<(Member, Trade)>,
-    run: Run,
-    /// Once a rank has gone, every run fails so.
-    end: Option<Error>,
 }
 
+/// What a run keeps between tries.
 #[derive(Default)]
 struct Run {
-    round: Round,
     puts: Vec<StartedPut>,
-    failure: Option<Error>,
+    /// The pledge of the last of those, until all its takers have been told.
+    unsent: Option<Handle>,
     /// A copy of the part that it keeps, if filling might overwrite that.
     kept: Option<Vec<u8>>,
-    /// Of the tile, when the run was left unfinished.
-    digest: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,17 +90,16 @@ enum Place<'a> {
 
 impl Plan {
     pub(super) fn new(
-        worker: &Worker,
-        tag: Tag,
-        (ids, rank): (&[WorkerId], usize),
+        runs: Arc<Series>,
         has: Option<Dims<u64>>,
         Route { wanted, mut neighbours }: Route,
     ) -> Result<Self> {
+        let Ranks { ref ids, rank, .. } = *runs.ranks;
         let fits = |spans: &Option<Dims<Span>>, shape: Option<&[u64]>| {
             spans.as_ref().is_none_or(|it| shape.is_some_and(|shape| are_within(it, shape)))
         };
         if !neighbours.iter().all(|(&n, it)| n < ids.len() && fits(&it.gives, has.as_deref())) {
-            return Err(refused("an unfinished plan was repeated with another tile; plan again"));
+            return Err(nonsense("a plan"));
         }
         let taken = neighbours.values().filter_map(|trade| trade.takes.as_deref());
         let taken = taken.map(size).fold(0, u64::saturating_add);
@@ -105,53 +109,36 @@ impl Plan {
             Vec::from_iter(neighbours.into_iter().map(|(n, it)| ((n, ids[n]), it)));
         // Each host starts with the next, so that they don't all send to the same one.
         neighbours.sort_by_key(|((_, id), _)| (id.node <= ids[rank].node, id.node));
-        let (worker, run) = (worker.clone(), Run::default());
-        Ok(Self { worker, tag, has, wanted, has_gaps, kept, neighbours, run, end: None })
+        runs.ranks.add_partners(neighbours.iter().map(|((rank, _), _)| *rank));
+        Ok(Self(Arc::new(Routes { runs, has, wanted, has_gaps, kept, neighbours })))
     }
 
     /// Of what this rank wants.
     pub fn shape(&self) -> Option<Dims<u64>> {
-        self.wanted.as_deref().map(counts)
+        self.0.wanted.as_deref().map(counts)
     }
 
     /// Gives this rank's neighbours their parts of its tile, and takes theirs. A rank that has failed gives
-    /// its error, and then its neighbours fail too.
+    /// its error. Some ranks may have finished the run by then, so any failure ends the team.
     ///
     /// After a timeout, an interruption or `Unavailable`, the next call carries on with the same run.
-    pub fn run(&mut self, field: Result<&Field>, wait: Wait) -> Result<()> {
-        self.end.clone().map_or(Ok(()), Err)?;
-        let field = field.and_then(|field| self.check(field).map(|()| field));
-        let digest = || digest_of(field.as_ref().ok().and_then(|field| field.tile.as_ref()));
-        if self.run.digest.is_some_and(|earlier| earlier != digest()) {
-            return Err(refused(
-                "this plan's last run is unfinished; repeat it with the same tile",
-            ));
-        }
-        let outcome = self.give(field.clone(), wait).and_then(|()| self.take(field.clone(), wait));
-        if outcome.as_ref().is_err_and(may_pass) {
-            self.run.digest = Some(digest());
-            return outcome;
-        }
-        let round = std::mem::take(&mut self.run).round;
-        self.end_if_a_rank_has_gone(round, wait).and(outcome)
+    pub fn run<'a>(&self, field: Result<Field<'a>>, wait: Wait) -> Result<Ready<'a, ()>> {
+        let routes = &self.0;
+        let field = field.and_then(|field| routes.check(&field).map(|()| field));
+        let given = field.as_ref().map(|Field { dtype, step, tile, .. }| Given {
+            arguments: dtype.clone().into(),
+            step: *step,
+            tile: tile.clone(),
+        });
+        routes.runs.attempt("run", given, wait, |line, run: &mut Run| {
+            let field = field.as_ref().map_err(Error::clone)?;
+            routes.give(line, run, field)?;
+            routes.take(line, run, field).map(Ok)
+        })
     }
+}
 
-    /// A neighbour may have had all of this run's parts, and would wait for this rank in the next. So it is
-    /// told at once, and tells its own in turn.
-    fn end_if_a_rank_has_gone(&mut self, mut round: Round, wait: Wait) -> Result<()> {
-        let heard = self.neighbours.iter().rev().zip(&round.heard);
-        let mut errors = heard.filter_map(|(it, heard)| open::<Option<Gift>>(it.0.0, heard).err());
-        let Some(end) = errors.find(|it| it.kind == ErrorKind::PeerGone) else { return Ok(()) };
-        for ((_, id), _) in &self.neighbours {
-            _ = round.tell(
-                (&self.worker, &self.tag, wait.with_grace()),
-                *id,
-                Err::<((), _), _>(&end),
-            );
-        }
-        Err(self.end.insert(end).clone())
-    }
-
+impl Routes {
     fn check(&self, Field { tile, into, fill, .. }: &Field) -> Result<()> {
         let filled = |shape: &&[u64]| !shape.contains(&0);
         let (given, planned) = (tile.as_ref().map(Source::shape), self.has.as_deref());
@@ -170,7 +157,7 @@ impl Plan {
             }
             _ => return Ok(()),
         };
-        if self.has_gaps && fill.is_none_or(|fill| fill.len() != into.item_bytes()) {
+        if self.has_gaps && fill.as_ref().is_none_or(|fill| fill.len() != into.item_bytes()) {
             return Err(refused("the plan's fill value is not one element of this type"));
         }
         match tile.as_ref().filter(|_| self.kept.is_some()) {
@@ -181,15 +168,15 @@ impl Plan {
         }
     }
 
-    /// Fails only in a way that may pass.
-    fn give(&mut self, field: Result<&Field>, wait: Wait) -> Result<()> {
-        let Self { worker, tag, neighbours, run, .. } = self;
-        let line = (&*worker, &*tag, wait);
-        run.failure = run.failure.take().or(field.clone().err());
-        let (dtype, site) = field.as_ref().map_or(("", ""), |field| (field.dtype, field.site));
-        let tile = field.ok().and_then(|field| field.tile.as_ref());
-        let order = tile.map_or(Order::C, Source::order);
-        for host in neighbours[run.round.told..].chunk_by(|(a, _), (b, _)| a.1.node == b.1.node) {
+    fn give(&self, line: &mut Line, run: &mut Run, field: &Field) -> Result<()> {
+        let (Field { dtype, site, .. }, tile) = (field, field.tile.as_ref());
+        let (order, mut given) = (tile.map_or(Order::C, Source::order), 0);
+        for host in self.neighbours.chunk_by(|(a, _), (b, _)| a.1.node == b.1.node) {
+            let told = line.round.told - given;
+            given += host.len();
+            if told >= host.len() {
+                continue;
+            }
             let is_stored = |trade: &Trade| {
                 let nbytes =
                     tile.zip(trade.gives.as_ref()).map(|(it, part)| it.section(part).nbytes());
@@ -198,83 +185,100 @@ impl Plan {
             let stored = host.iter().filter(|(_, trade)| is_stored(trade));
             let stored = Vec::from_iter(stored.filter_map(|(_, trade)| trade.gives.as_deref()));
             let (sections, places) = tile.map(|tile| lay_out(tile, &stored)).unwrap_or_default();
-            let (mut value, mut places) = (None, places.into_iter());
-            if run.failure.is_none() && !sections.is_empty() {
+            if run.unsent.is_none() && !sections.is_empty() {
                 let shape = vec![sections.iter().map(|it| it.nbytes() as u64).sum()];
                 let meta = Description::Array { dtype: "|u1", shape, order }.to_meta();
                 let to = &[To::Id(host[0].0.1)];
-                let started = Source::joined(&sections, order, |parts| {
-                    worker.start_put(Value { parts, inner: &[], meta: &meta, site, to }, wait)
-                });
-                match unless_passing(started)? {
-                    Ok((pledge, put)) => {
-                        value = Some(pledge);
-                        run.puts.push(put);
-                    }
-                    Err(error) => run.failure = Some(error),
-                }
+                let (pledge, put) = Source::joined(&sections, order, |parts| {
+                    line.start_put(Value { parts, inner: &[], meta: &meta, site, to })
+                })?;
+                run.unsent = Some(pledge);
+                run.puts.push(put);
             }
-            for ((_, id), trade) in host {
+            let mut places = places.into_iter();
+            host[..told].iter().filter(|(_, it)| is_stored(it)).for_each(|_| _ = places.next());
+            for ((rank, _), trade) in &host[told..] {
                 let bytes;
                 let (place, value) = match tile.zip(trade.gives.as_ref()) {
                     None => (None, None),
-                    Some(_) if is_stored(trade) => (places.next(), value.as_ref()),
+                    Some(_) if is_stored(trade) => (places.next(), run.unsent.as_ref()),
                     Some((tile, part)) => {
                         bytes = tile.section(part).to_vec(order);
                         (Some(Place::Mailed(&bytes)), None)
                     }
                 };
-                let gift = (place.map(|place| Gift { dtype, order, place }), value);
-                run.round.tell(line, *id, run.failure.as_ref().map_or(Ok(gift), Err))?;
+                line.tell(
+                    *rank,
+                    place.map(|place| Gift { dtype, order, place }),
+                    value.as_slice(),
+                )?;
             }
+            run.unsent = None;
         }
         Ok(())
     }
 
-    /// It starts afresh each time, since a run that is carried on may be given another array to fill.
-    fn take(&mut self, field: Result<&Field>, wait: Wait) -> Result<()> {
-        let mut field = self.run.failure.clone().map_or(field, Err);
-        field.iter().for_each(|field| self.fill_from_here(field));
+    /// It fills afresh each time, since a run that is carried on may be given another array to fill.
+    fn take(&self, line: &mut Line, run: &mut Run, field: &Field) -> Result<()> {
         // Each host is first sent to by the one before it.
         let senders = Vec::from_iter(self.neighbours.iter().rev());
-        let (line, round) = ((&self.worker, &self.tag, wait), &mut self.run.round);
-        let mut taken = 0;
-        for host in senders.chunk_by(|(a, _), (b, _)| a.1.node == b.1.node) {
-            round.hear(line, senders[..taken + host.len()].iter().map(|((_, id), _)| *id))?;
-            if let Ok(own) = field {
-                let heard = host.iter().copied().zip(&round.heard[taken..]);
-                field = unless_passing(fill(&self.worker, own, heard, wait))?.and(field);
-            }
-            taken += host.len();
+        let ranks = Vec::from_iter(senders.iter().map(|((rank, _), _)| *rank));
+        let is_in_place = field.tile.as_ref().zip(field.into.as_ref()).is_some_and(share_memory);
+        // Then a try that waits in vain for another rank has copied nothing, and has left the tile as it was.
+        let takes_all_at_once = line.round.is_repeat || is_in_place;
+        if takes_all_at_once {
+            line.hear(&ranks, ranks.len())?;
+            run.await_puts(line.wait)?;
         }
-        while let Some(put) = self.run.puts.pop().filter(|_| field.is_ok()) {
-            put.finish(wait)?;
+        line.round.has_changed_tile = is_in_place;
+        self.fill_from_here(run, field);
+        let (worker, mut taken) = (&line.ranks.worker, 0);
+        for givers in senders.chunk_by(|(a, _), (b, _)| takes_all_at_once || a.1.node == b.1.node) {
+            line.hear(&ranks, taken + givers.len())?;
+            line.copy(|round, wait, patience| {
+                let heard = givers.iter().copied().zip(&round.heard[taken..]);
+                fill(worker, field, heard, wait, patience)
+            })?;
+            taken += givers.len();
         }
-        field.map(drop)
+        run.await_puts(line.wait)
     }
 
     /// The gaps, and the part that this rank keeps.
-    fn fill_from_here(&mut self, Field { tile, into, fill, .. }: &Field) {
+    fn fill_from_here(&self, run: &mut Run, Field { tile, into, fill, .. }: &Field) {
         let Some(into) = into else { return };
         let kept = self.kept.as_ref().zip(tile.as_ref()).map(|((from, to), tile)| {
             let (mut part, order) = (tile.section(from), tile.order());
-            let (own, filled) = (part.addresses(), into.addresses());
-            if own.start < filled.end && filled.start < own.end {
-                let copy = self.run.kept.get_or_insert_with(|| part.to_vec(order));
+            if run.kept.is_some() || share_memory((&part, into)) {
+                let copy = run.kept.get_or_insert_with(|| part.to_vec(order));
                 part = Source::packed(copy, part.item_bytes(), &counts(from), order)
                     .expect("it is a copy of that");
             }
             (part, into.section(to))
         });
-        fill.filter(|_| self.has_gaps).inspect(|fill| into.fill(fill));
+        fill.as_ref().filter(|_| self.has_gaps).inspect(|fill| into.fill(fill));
         kept.inspect(|(part, into)| into.copy_from(part));
     }
 }
 
-impl Drop for Plan {
-    fn drop(&mut self) {
-        discard_unheard(&self.worker, &self.tag);
+impl Run {
+    fn await_puts(&mut self, wait: Wait) -> Result<()> {
+        while let Some(put) = self.puts.last_mut() {
+            let saved = put.await_end(wait)?;
+            self.puts.pop();
+            // Its takers have been sent its pledge, so no repeat can mend it.
+            saved.map_err(|error| match may_pass(&error) {
+                true => Error { kind: ErrorKind::NotSaved, ..error },
+                false => error,
+            })?;
+        }
+        Ok(())
     }
+}
+
+fn share_memory((tile, into): (&Source, &Target)) -> bool {
+    let (own, filled) = (tile.addresses(), into.addresses());
+    own.start < filled.end && filled.start < own.end
 }
 
 /// The sections of the tile that make one host's value, and where each of these parts then lies. The box
@@ -302,13 +306,14 @@ fn lay_out<'a>(tile: &Source<'a>, parts: &[&[Span]]) -> (Vec<Source<'a>>, Vec<Pl
 fn fill<'a>(
     worker: &Worker,
     field: &Field,
-    heard: impl Iterator<Item = (&'a (Member, Trade), &'a Result<Message>)>,
+    heard: impl Iterator<Item = (&'a (Member, Trade), &'a Message)>,
     wait: Wait,
+    patience: Option<Duration>,
 ) -> Result<()> {
     let (mut values, mut parts) = (Vec::new(), Vec::new());
     let garbled = || nonsense("another rank's part");
     for (((rank, _), trade), heard) in heard {
-        let (gift, value) = open::<Option<Gift>>(*rank, heard)?;
+        let (gift, value) = (open::<Option<Gift>>(heard)?, heard.handles.first());
         let Some((spans, into)) = trade.takes.as_ref().zip(field.into.as_ref()) else { continue };
         let (Gift { dtype, order, place }, into) = (gift.ok_or_else(garbled)?, into.section(spans));
         if dtype != field.dtype {
@@ -323,19 +328,20 @@ fn fill<'a>(
                 into.copy_from(&part.ok_or_else(garbled)?);
             }
             Place::Stored { start, shape, spans } => {
-                values.push(value.ok_or_else(garbled)?);
+                let value = value.ok_or_else(garbled)?;
+                // The giver's put may have failed since it was sent.
+                unless_passing(worker.admit(&[value], wait.with_grace()))?
+                    .map_err(|error| reported(*rank, &error))?;
+                values.push(value);
                 parts.push(Part::new((start, &shape, order), &spans, into)?);
             }
         }
     }
-    worker.fetch_parts(&values, &parts, wait)
-}
-
-fn digest_of(tile: Option<&Source>) -> u64 {
-    let mut hasher = crc32fast::Hasher::new();
-    if let Some(tile) = tile {
-        let tiles = std::slice::from_ref(tile);
-        Source::joined(tiles, tile.order(), |parts| parts.iter().for_each(|it| hasher.update(it)));
+    let Some(patience) = patience else { return worker.fetch_parts(&values, &parts, wait) };
+    let mut pieces = Vec::new();
+    for (value, part) in values.into_iter().zip(parts) {
+        part.cut_up(&mut |piece| pieces.push((value, piece)));
     }
-    hasher.finish()
+    let fetch = |(value, piece)| worker.fetch_parts(&[value], &[piece], wait.for_at_most(patience));
+    pieces.into_iter().try_for_each(fetch)
 }

@@ -49,7 +49,7 @@ pub struct Wish {
 }
 
 /// One rank's share of a plan.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Route {
     pub wanted: Option<Dims<Span>>,
     /// Each rank that it gives to or takes from, which may be itself too.

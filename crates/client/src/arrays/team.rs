@@ -1,67 +1,54 @@
 //! Workers that make the same calls in the same order, as the ranks of an MPI job do.
 //!
-//! They speak in messages whose tags no program can give or receive. Invariant: in each call, a rank sends exactly
-//! one to each rank that expects one, even if all it can say is that it has failed. So messages need no numbers,
-//! and a failure leaves the ranks in step. A call that runs out of time is not over: the next one carries it on.
-//! Each team has a tag of its own, so what was sent to one that has been given up reaches no later one.
+//! In each of a team's own calls, every rank puts a question to rank 0, even if all it can say is that it has
+//! failed. Rank 0 decides once, and gives all an answer or all a refusal. So a refusal leaves the ranks in step.
 
-use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
 
 use moorings_ipc::Address;
-use moorings_types::WorkerId;
-use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    calls::{Given, Ready, Series},
+    elements::Source,
     plan::Plan,
+    ranks::{Ranks, reported},
     regions::Dims,
+    round::{Line, open, out_of_step, unless_passing},
     routes::{self, Route, Wish},
     tiling::Tiling,
 };
 use crate::{
-    Error, ErrorKind, Handle, Message, Result, Select, Tag, To, Wait, Worker,
+    Error, Handle, Message, Order, Result, StartedPut, To, Value, Wait, Worker,
     error::{nonsense, refused},
 };
 
-pub struct Team {
-    worker: Worker,
-    ids: Vec<WorkerId>,
-    rank: usize,
-    tag: Tag,
-    unfinished: Option<Unfinished>,
-}
-
-struct Unfinished {
-    /// Its name, and its root.
-    call: (&'static str, usize),
-    round: Round,
-    /// The question and the tile that the root was sent.
-    asked: Option<(Vec<u8>, Option<Handle>)>,
-}
-
-impl Unfinished {
-    /// A repeat that fails by itself must not end the call, which may succeed on every other rank.
-    fn has_asked_otherwise(&self, own: &Own, wait: Wait) -> Result<bool> {
-        let Some((asked, sent)) = &self.asked else { return Ok(false) };
-        let (question, tile) = own.as_ref().map_err(Error::clone)?;
-        if *asked != question.to_bytes()
-            || sent.as_ref().map(Handle::meta) != tile.map(Handle::meta)
-        {
-            return Ok(true);
-        }
-        let Some((sent, tile)) = sent.as_ref().zip(*tile) else { return Ok(false) };
-        Ok(sent.fetch(wait)?.buffer[..] != tile.fetch(wait)?.buffer[..])
-    }
-}
+/// It lasts for as long as any of its plans.
+#[derive(Clone)]
+pub struct Team(Arc<Series>);
 
 /// What one rank brings to a global array.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Contribution {
+    /// The rank that is given the array.
+    pub root: i64,
     pub shape: Dims<u64>,
     pub offset: Dims<u64>,
     /// These are as in [`Tiling::new`], and count only if the rank has a tile.
     pub dtype: (String, usize),
     pub fill: Option<Vec<u8>>,
+    /// The program's own number for this call, which the ranks compare.
+    pub step: Option<i64>,
+}
+
+/// The elements that one rank puts.
+pub struct Tile<'a> {
+    pub elements: Source<'a>,
+    /// In which to pack them.
+    pub order: Order,
+    /// These are as in a put.
+    pub meta: Vec<u8>,
+    pub site: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,101 +57,31 @@ enum Question {
     Plan(Wish),
 }
 
-impl Question {
-    fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("it is plain data")
-    }
+#[derive(Clone, Serialize, Deserialize)]
+enum Answer {
+    Nothing,
+    /// A tiling's text. The message has its tiles.
+    Array(#[serde(with = "serde_bytes")] Vec<u8>),
+    Route(Route),
 }
 
-/// A rank's question and tile, or why it has none.
-type Own<'a> = Result<(Question, Option<&'a Handle>)>;
-
-/// A rank, and its worker.
-pub(super) type Member = (usize, WorkerId);
-
-/// How far one call has come.
+/// What a call keeps between tries.
 #[derive(Default)]
-pub(super) struct Round {
-    pub told: usize,
-    pub heard: Vec<Result<Message>>,
-}
-
-/// Whether a call that fails so is to be carried on.
-pub(super) fn may_pass(error: &Error) -> bool {
-    matches!(error.kind, ErrorKind::Timeout | ErrorKind::Unavailable | ErrorKind::Interrupted)
-}
-
-/// Gives any other error inside.
-pub(super) fn unless_passing<T>(result: Result<T>) -> Result<Result<T>> {
-    match result {
-        Err(error) if may_pass(&error) => Err(error),
-        result => Ok(result),
-    }
-}
-
-impl Round {
-    /// That the receiver has gone is no error here. Listening to it finds that out.
-    pub fn tell(
-        &mut self,
-        (worker, tag, wait): (&Worker, &Tag, Wait),
-        to: WorkerId,
-        word: Result<(impl Serialize, Option<&Handle>), &Error>,
-    ) -> Result<()> {
-        let body = postcard::to_stdvec(&word.as_ref().map(|(word, _)| word));
-        let (body, handle) = (body.expect("it is plain data"), word.ok().and_then(|it| it.1));
-        let sent = worker.send_tagged(To::Id(to), Some(tag), &body, handle.as_slice(), wait);
-        match unless_passing(sent)? {
-            Err(error) if error.kind != ErrorKind::PeerGone => {
-                let body = postcard::to_stdvec(&Err::<(), _>(error)).expect("it is plain data");
-                _ = unless_passing(worker.send_tagged(To::Id(to), Some(tag), &body, &[], wait))?;
-            }
-            _ => {}
-        }
-        self.told += 1;
-        Ok(())
-    }
-
-    pub fn hear(
-        &mut self,
-        (worker, tag, wait): (&Worker, &Tag, Wait),
-        from: impl Iterator<Item = WorkerId>,
-    ) -> Result<()> {
-        for sender in from.skip(self.heard.len()) {
-            let select = Select { sender: Some(To::Id(sender)), tag: Some(tag) };
-            self.heard.push(unless_passing(worker.recv_selected(select, wait))?);
-        }
-        Ok(())
-    }
-}
-
-/// What a rank has said, and the handle that came with it.
-pub(super) fn open<'a, T: Deserialize<'a>>(
-    rank: usize,
-    heard: &'a Result<Message>,
-) -> Result<(T, Option<&'a Handle>)> {
-    let message = heard.as_ref().map_err(|error| match error.kind {
-        ErrorKind::PeerGone => Error::new(
-            error.kind,
-            format!("the worker of rank {rank} has left or was expelled; connect a new team"),
-        ),
-        _ => error.clone(),
-    })?;
-    let word: Result<T> =
-        postcard::from_bytes(&message.body).map_err(|_| nonsense("another rank's message"))?;
-    let failed = |error: Error| match error.kind {
-        ErrorKind::PeerGone => error,
-        _ => refused(format!("rank {rank} reports: {error}")),
-    };
-    Ok((word.map_err(failed)?, message.handles.first()))
-}
-
-fn out_of_step(rank: usize) -> Error {
-    refused(format!("rank {rank} is in another call; all ranks must make the same calls in turn"))
+struct Progress {
+    put: Option<StartedPut>,
+    /// From when it is saved until it is sent.
+    tile: Option<Handle>,
+    /// Why this rank has no question.
+    failure: Option<Error>,
+    /// Rank 0's, for each rank.
+    answers: Option<Result<Vec<Answer>>>,
+    plan: Option<Plan>,
 }
 
 impl Team {
     /// `ids` has each rank's worker, this one among them. Each of those must make the team too, once.
     pub fn new(worker: &Worker, ids: &[To]) -> Result<Self> {
+        worker.check()?;
         let id = |to: &To| match worker.address_of(*to)? {
             Address::Id(id) => Ok(id),
             Address::Name(name) => Err(refused(format!("{name:?} is not a worker's id"))),
@@ -174,112 +91,166 @@ impl Team {
         let are_distinct = rustc_hash::FxHashSet::from_iter(&ids).len() == ids.len();
         let rank = rank.filter(|_| are_distinct);
         let rank = rank.ok_or_else(|| refused("a team has each worker once, this one too"))?;
-        let workers = FxBuildHasher.hash_one(&ids);
-        let tag =
-            Tag::Team(FxBuildHasher.hash_one((workers, worker.session().count_team(workers))));
-        Ok(Self { worker: worker.clone(), ids, rank, tag, unfinished: None })
+        Ok(Self(Series::new(&Ranks::new(worker, ids, rank), None)))
     }
 
-    /// Makes one array of every rank's tile, which only `root` is given. A rank that has failed gives
+    /// Makes one array of every rank's tile, which only the root is given. A rank that has failed gives
     /// its error, and then all fail.
-    pub fn gather_tiles(
-        &mut self,
-        own: Result<(Contribution, Option<&Handle>)>,
-        root: usize,
+    pub fn put_global<'a>(
+        &self,
+        own: Result<(Contribution, Option<Tile<'a>>)>,
         wait: Wait,
-    ) -> Result<Option<(Tiling, Vec<Handle>)>> {
-        let (own, mut array) = (own.map(|(tile, handle)| (Question::Tile(tile), handle)), None);
-        self.consult(("put_global", root), own, wait, |questions| {
-            let answers = vec![(); questions.len()];
-            array = Some(assemble(questions)?);
-            Ok(answers)
-        })?;
-        Ok(array)
+    ) -> Result<Ready<'a, Option<Gathered>>> {
+        let size = self.0.ranks.ids.len();
+        let (question, tile) = match own {
+            Ok((Contribution { root, .. }, _)) if !(0..size as i64).contains(&root) => {
+                (Err(refused(format!("{root} is not a rank of a team of size {size}"))), None)
+            }
+            Ok((own, tile)) => (Ok(Question::Tile(own)), tile),
+            Err(error) => (Err(error), None),
+        };
+        let given = question.as_ref().map(|it| it.given_with(tile.as_ref()));
+        self.0.attempt("put_global", given, wait, |line, progress: &mut Progress| {
+            let text = match progress.consult(line, question.as_ref(), tile.as_ref())? {
+                Ok(Answer::Array(text)) => text,
+                other => return Ok(other.map(|_| None)),
+            };
+            Ok(Ok(Some((Tiling::from_text(&text)?, tiles_heard(line)?))))
+        })
     }
 
     /// Rank 0 works it out, and tells each rank only of its own neighbours.
-    pub fn plan(&mut self, wish: Result<Wish>, wait: Wait) -> Result<Plan> {
+    pub fn plan(&self, wish: Result<Wish>, wait: Wait) -> Result<Ready<'static, Plan>> {
         let has = wish.as_ref().ok().and_then(|wish| Some(wish.has.as_ref()?.shape.clone()));
-        let own = wish.map(|wish| (Question::Plan(wish), None));
-        let (tag, route): (u64, Route) = self.consult(("plan", 0), own, wait, |questions| {
-            let wish = |(rank, (question, _))| match question {
-                Question::Plan(wish) => Ok(wish),
-                Question::Tile(_) => Err(out_of_step(rank)),
-            };
-            let wishes = questions.into_iter().enumerate().map(wish).collect::<Result<Vec<_>>>()?;
-            let tag = RandomState::new().hash_one(());
-            Ok(routes::work_out(&wishes)?.into_iter().map(|route| (tag, route)).collect())
-        })?;
-        Plan::new(&self.worker, Tag::Team(tag), (&self.ids, self.rank), has, route)
-    }
-
-    /// Every rank puts a question to the root, which `decide`s on an answer for each.
-    fn consult<A: Serialize + for<'a> Deserialize<'a>>(
-        &mut self,
-        call @ (_, root): (&'static str, usize),
-        own: Own,
-        wait: Wait,
-        decide: impl FnOnce(Vec<(Question, Option<&Handle>)>) -> Result<Vec<A>>,
-    ) -> Result<A> {
-        let Self { worker, ids, rank, tag, unfinished } = self;
-        let size = ids.len();
-        let beyond = || refused(format!("{root} is not a rank of a team of size {size}"));
-        let (line, roots) = ((&*worker, &*tag, wait), *ids.get(root).ok_or_else(beyond)?);
-        let earlier = unfinished.get_or_insert_with(|| Unfinished {
-            call,
-            round: Round::default(),
-            asked: None,
-        });
-        if earlier.call != call || earlier.has_asked_otherwise(&own, wait)? {
-            return Err(refused(format!(
-                "this team's last {} is unfinished; repeat it with the same arguments",
-                earlier.call.0
-            )));
-        }
-        let Unfinished { round, asked, .. } = earlier;
-        if round.told == 0 {
-            let tile = own.as_ref().ok().and_then(|it| it.1).map(Handle::duplicate).transpose()?;
-            round.tell(line, roots, own.as_ref().map(|(question, handle)| (question, *handle)))?;
-            *asked = own.as_ref().ok().map(|(question, _)| (question.to_bytes(), tile));
-        }
-        let answer = if *rank == root {
-            round.hear(line, ids.iter().copied())?;
-            let questions = round.heard.iter().enumerate().map(|(rank, heard)| open(rank, heard));
-            let answers = questions.collect::<Result<_>>().and_then(decide);
-            for other in (0..size).filter(|&other| other != root).skip(round.told - 1) {
-                round.tell(line, ids[other], answers.as_ref().map(|all| (&all[other], None)))?;
+        let question = wish.map(Question::Plan);
+        let given = question.as_ref().map(|it| it.given_with(None));
+        self.0.attempt("plan", given, wait, |line, progress: &mut Progress| {
+            if let Some(plan) = &progress.plan {
+                return Ok(Ok(plan.clone()));
             }
-            answers.map(|mut all| all.swap_remove(root))
-        } else {
-            round.hear(line, [roots].into_iter())?;
-            open(root, &round.heard[0]).map(|(answer, _)| answer)
+            let route = match progress.consult(line, question.as_ref(), None)? {
+                Ok(Answer::Route(route)) => route,
+                Ok(_) => return Err(nonsense("rank 0's answer")),
+                Err(refusal) => return Ok(Err(refusal)),
+            };
+            let plan = Plan::new(Series::new(&self.0.ranks, Some(line.round.number)), has, route)?;
+            Ok(Ok(progress.plan.insert(plan).clone()))
+        })
+    }
+}
+
+/// A global array, and its tiles.
+pub type Gathered = (Tiling, Vec<Handle>);
+
+impl Question {
+    fn given_with<'a>(&self, tile: Option<&Tile<'a>>) -> Given<'a> {
+        let arguments = postcard::to_stdvec(&(self, tile.map(|it| &it.meta)));
+        Given {
+            arguments: arguments.expect("it is plain data"),
+            step: if let Self::Tile(own) = self { own.step } else { None },
+            tile: tile.map(|it| it.elements.clone()),
+        }
+    }
+}
+
+impl Progress {
+    /// Asks rank 0, which asks itself too, and gives its answer.
+    fn consult(
+        &mut self,
+        line: &mut Line,
+        question: Result<&Question, &Error>,
+        tile: Option<&Tile>,
+    ) -> Result<Result<Answer>> {
+        if line.round.told == 0 {
+            self.failure = self.failure.take().or(question.err().cloned());
+            if let Some(tile) = tile.filter(|_| self.failure.is_none() && self.tile.is_none()) {
+                match unless_passing(self.put(line, tile))? {
+                    Ok(handle) => self.tile = Some(handle),
+                    Err(error) => self.failure = Some(error),
+                }
+            }
+            let word = self.failure.as_ref().map_or(question, Err);
+            line.tell(0, word, self.tile.as_ref().as_slice())?;
+            self.tile = None;
+        }
+        let answer = match line.ranks.rank {
+            0 => self.answer_all(line)?,
+            _ => line.hear(&[0], 1).and_then(|()| open(&line.round.heard[0]))?,
         };
-        *unfinished = None;
-        own.and(answer)
+        Ok(self.failure.clone().map_or(answer, Err))
+    }
+
+    /// Gives rank 0's own answer.
+    fn answer_all(&mut self, line: &mut Line) -> Result<Result<Answer>> {
+        let size = line.ranks.ids.len();
+        line.hear(&Vec::from_iter(0..size), size)?;
+        let answers = &*self.answers.get_or_insert_with(|| decide(&line.round.heard));
+        for rank in line.round.told..size {
+            let answer = answers.as_ref().map(|all| &all[rank]);
+            let tiles = if let Ok(Answer::Array(_)) = answer { tiles_heard(line)? } else { vec![] };
+            line.tell(rank, answer, &Vec::from_iter(&tiles))?;
+        }
+        Ok(answers.as_ref().map(|all| all[0].clone()).map_err(Error::clone))
+    }
+
+    fn put(&mut self, line: &mut Line, tile: &Tile) -> Result<Handle> {
+        let Tile { elements, order, meta, site } = tile;
+        loop {
+            let is_new = self.put.is_none();
+            let put = match &mut self.put {
+                Some(put) => put,
+                none => {
+                    none.insert(Source::joined(std::slice::from_ref(elements), *order, |parts| {
+                        line.start_put(Value { meta, site, ..Value::new(parts) })
+                            .map(|(_, put)| put)
+                    })?)
+                }
+            };
+            let saved = put.await_end(line.wait)?;
+            self.put = None;
+            // What failed an earlier try's put may have passed, and no other rank has heard of it.
+            if is_new || saved.is_ok() {
+                return saved;
+            }
+        }
     }
 }
 
-impl Drop for Team {
-    fn drop(&mut self) {
-        discard_unheard(&self.worker, &self.tag);
-    }
+fn tiles_heard(line: &Line) -> Result<Vec<Handle>> {
+    line.round.heard.iter().flat_map(|message| &message.handles).map(Handle::duplicate).collect()
 }
 
-/// Lets go of what has come, and whatever comes later, for calls that will never be made.
-pub(super) fn discard_unheard(worker: &Worker, tag: &Tag) {
-    // A forked child must not touch the inbox, which another thread may have had locked.
-    if worker.check().is_ok() {
-        worker.session().inbox().ended.insert(tag.clone());
+fn decide(questions: &[Message]) -> Result<Vec<Answer>> {
+    let (mut wishes, mut tiles) = (Vec::new(), Vec::new());
+    for (rank, message) in questions.iter().enumerate() {
+        match open::<Result<_>>(message)?.map_err(|error| reported(rank, &error))? {
+            Question::Plan(wish) if tiles.is_empty() => wishes.push(wish),
+            Question::Tile(tile) if wishes.is_empty() => {
+                tiles.push((tile, message.handles.first()))
+            }
+            _ => return Err(out_of_step(rank)),
+        }
     }
-    while worker.try_recv_more(Select { sender: None, tag: Some(tag) }).is_some() {}
+    let Some(&(Contribution { root, .. }, _)) = tiles.first() else {
+        return Ok(routes::work_out(&wishes)?.into_iter().map(Answer::Route).collect());
+    };
+    if let Some(rank) = tiles.iter().position(|(tile, _)| tile.root != root) {
+        let other = tiles[rank].0.root;
+        return Err(refused(format!(
+            "rank 0 gives the root {root}, and rank {rank} gives {other}"
+        )));
+    }
+    let tiling = assemble(tiles)?;
+    let answer = |rank| match rank as i64 == root {
+        true => Answer::Array(tiling.text().to_vec()),
+        false => Answer::Nothing,
+    };
+    Ok((0..questions.len()).map(answer).collect())
 }
 
-fn assemble(questions: Vec<(Question, Option<&Handle>)>) -> Result<(Tiling, Vec<Handle>)> {
-    let mut tiles = Vec::<(usize, Contribution, &Handle)>::new();
-    for (rank, (question, handle)) in questions.into_iter().enumerate() {
-        let Question::Tile(tile) = question else { return Err(out_of_step(rank)) };
-        tiles.extend(handle.map(|handle| (rank, tile, handle)));
-    }
+fn assemble(all: Vec<(Contribution, Option<&Handle>)>) -> Result<Tiling> {
+    let tiles = all.into_iter().enumerate().filter_map(|(rank, it)| Some((rank, it.0, it.1?)));
+    let tiles = Vec::from_iter(tiles);
     let (first, Contribution { shape, dtype: (dtype, itemsize), .. }, _) =
         tiles.first().ok_or_else(|| refused("no rank has a tile"))?;
     if let Some((rank, other, _)) = tiles.iter().find(|(_, other, _)| other.shape != *shape) {
@@ -293,6 +264,5 @@ fn assemble(questions: Vec<(Question, Option<&Handle>)>) -> Result<(Tiling, Vec<
         return Err(refused(format!("rank {rank} gives another fill value than an earlier rank")));
     }
     let places = tiles.iter().map(|(_, tile, handle)| (tile.offset.clone(), handle.meta()));
-    let tiling = Tiling::new(shape, (dtype, *itemsize), places, fill)?;
-    Ok((tiling, tiles.iter().map(|(.., handle)| handle.duplicate()).collect::<Result<_>>()?))
+    Tiling::new(shape, (dtype, *itemsize), places, fill)
 }

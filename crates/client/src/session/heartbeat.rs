@@ -44,6 +44,10 @@ fn run(session: &Arc<Session>) {
             && let Ok(mut inbox) = session.inbox.try_lock()
         {
             session.copy_out(&mut inbox, LONGEST_BODY_BYTES);
+            // And so may the parts that come for a team after its end.
+            if session.has_lease() && inbox.expects_late_parts(session) {
+                session.sort_mail(&mut inbox, LONGEST_BODY_BYTES);
+            }
         }
         session.leave_mark_to_children();
         tend_withdrawals(session);

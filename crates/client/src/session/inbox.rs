@@ -12,8 +12,9 @@ use moorings_types::WorkerId;
 use rustc_hash::FxHashSet;
 
 use super::{
-    Aside, Content, Filter, Letter, Place, Session,
+    Aside, Content, Filter, Letter, Place, Session, Undo,
     arrivals::{Arrivals, Numbers},
+    teams::{NEWS, Teams},
 };
 use crate::{Error, Tag};
 
@@ -36,8 +37,9 @@ pub(crate) struct Inbox {
     deferred: FxHashSet<WorkerId>,
     followed: FxHashSet<WorkerId>,
     exhausted: FxHashSet<WorkerId>,
-    /// The tags of teams and plans that have been dropped, for which no call can ever ask.
-    pub ended: FxHashSet<Tag>,
+    /// The tags of teams and plans that have ended or been dropped, for which no call can ever ask.
+    ended: FxHashSet<Tag>,
+    pub teams: Teams,
 }
 
 impl Inbox {
@@ -56,14 +58,30 @@ impl Inbox {
             followed,
             exhausted,
             ended: FxHashSet::default(),
+            teams: Teams::default(),
+        }
+    }
+
+    /// Lets go of the letters with this tag, and of any that come later.
+    pub fn end_tag(&mut self, tag: &Tag, session: &Session) {
+        self.ended.insert(tag.clone());
+        let filter = Filter { sender: None, tag: Some(tag.clone()) };
+        while let Some(letter) = self.aside.oldest(&filter).and_then(|at| self.aside.take(at)) {
+            let sender = letter.sender;
+            self.pass_over(letter, None, session);
+            self.on_received(sender, session);
         }
     }
 
     /// Sets aside a letter that `wanted` does not match, or lets go of it if nothing ever can.
     pub fn pass_over(&mut self, letter: Letter, wanted: Option<&Filter>, session: &Session) {
+        if let (Some(NEWS), Content::Inline(body)) = (&letter.tag, &letter.content) {
+            return self.teams.note(letter.sender, body);
+        }
         if letter.tag.as_ref().is_some_and(|tag| self.ended.contains(tag)) {
             session.drop_all(&letter.handles);
-            if let Content::Wrapped { wrapper, .. } = letter.content {
+            if let Content::Wrapped { wrapper, fetch } = letter.content {
+                fetch.inspect(|call| session.notices().give_up(*call, Undo::Nothing, session));
                 session.drop_all(&[wrapper]);
             }
             return;
@@ -90,6 +108,21 @@ impl Inbox {
     /// A `recv` waits for this sender. Returns whether that is in vain, because it has gone.
     pub fn await_sender(&mut self, sender: WorkerId, session: &Session) -> bool {
         self.stop_deferring(sender, session);
+        self.follow(sender, session)
+    }
+
+    /// Whether parts may still come for a team that has ended here.
+    pub fn expects_late_parts(&mut self, session: &Session) -> bool {
+        let mut unaware = std::mem::take(&mut self.teams.unaware);
+        unaware.retain(|_, ranks| {
+            ranks.retain(|rank| !self.follow(*rank, session));
+            !ranks.is_empty()
+        });
+        self.teams.unaware = unaware;
+        !self.teams.unaware.is_empty()
+    }
+
+    fn follow(&mut self, sender: WorkerId, session: &Session) -> bool {
         let is_exhausted = self.exhausted.contains(&sender);
         if !is_exhausted && self.followed.insert(sender) {
             session.tell(&Request::Follow(sender), true);

@@ -23,6 +23,7 @@ mod peers;
 mod pins;
 mod spending;
 mod spin;
+mod teams;
 pub(crate) mod unflushed;
 
 use std::{
@@ -55,6 +56,7 @@ pub(crate) use self::{
     outbox::Outbox,
     peers::Peers,
     peers::Rank,
+    teams::{Leaving, News},
 };
 use self::{lingering::Lingering, notices::Notices, pins::Pins};
 use crate::{Error, ErrorKind, Result, Wait, task};
@@ -76,8 +78,6 @@ pub(crate) struct Session {
     doorway: doorway::Doorway,
     connection: Arc<Connection>,
     pub next_serial: AtomicU64,
-    /// How many teams it has made, by the hash of their workers.
-    teams: Mutex<rustc_hash::FxHashMap<u64, u64>>,
     pub allowance: allowance::Allowance,
     /// A thread is waiting for the node to confirm that the worker has left.
     leaving: AtomicBool,
@@ -125,7 +125,6 @@ impl Session {
                 doorway: Default::default(),
                 connection,
                 next_serial: AtomicU64::new(1),
-                teams: Mutex::default(),
                 allowance: Default::default(),
                 leaving: AtomicBool::new(false),
                 disconnected: AtomicBool::new(false),
@@ -143,11 +142,6 @@ impl Session {
         session.shared.beat();
         heartbeat::start(session.clone())?;
         Ok(session)
-    }
-
-    /// Counts a new team, and says how many of the same workers came before it.
-    pub fn count_team(&self, workers: u64) -> u64 {
-        *lock(&self.teams).entry(workers).and_modify(|count| *count += 1).or_default()
     }
 
     pub fn inbox(&self) -> MutexGuard<'_, Inbox> {

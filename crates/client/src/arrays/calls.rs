@@ -1,0 +1,251 @@
+//! The life of a collective call, for every kind of call and every language.
+//!
+//! | state | a caller who comes | it is left by |
+//! | --- | --- | --- |
+//! | `Idle` | enters the next call | that |
+//! | `Busy` | is refused, and the team ends after this call | [`Turn::close`], to `Idle`; or else to `Unfinished` |
+//! | `Unfinished` | carries the call on, if it has the same arguments | that |
+//!
+//! Invariant: only [`Turn::close`] ends a call, and an interface does that last of all before it returns. A call
+//! that ends with an error which other ranks may not share also ends the team.
+
+use std::{
+    any::Any,
+    mem,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
+
+use super::{
+    elements::Source,
+    ranks::{Kind, Ranks},
+    round::{Line, Round, may_pass},
+};
+use crate::{Error, ErrorKind, Result, Tag, Wait, error::refused};
+
+/// A team's own calls, or one plan's runs. They are numbered, and made one at a time.
+pub(super) struct Series {
+    pub ranks: Arc<Ranks>,
+    pub kind: Kind,
+    pub tag: Tag,
+    state: Mutex<State>,
+}
+
+enum State {
+    Idle { next: u64 },
+    Busy { has_refused: bool },
+    Unfinished(Call),
+}
+
+struct Call {
+    name: &'static str,
+    /// `None` if they were wrong.
+    arguments: Option<Vec<u8>>,
+    /// Of the tile, once the call has been left unfinished.
+    digest: Option<u32>,
+    round: Round,
+    /// Whatever else this kind of call keeps between tries.
+    progress: Box<dyn Any + Send>,
+}
+
+/// What a repeat must give again.
+pub(super) struct Given<'a> {
+    pub arguments: Vec<u8>,
+    pub step: Option<i64>,
+    pub tile: Option<Source<'a>>,
+}
+
+/// A call's result. Unless its turn is closed, the call is not over, and a repeat gives the result again.
+#[must_use]
+pub struct Ready<'a, T> {
+    pub result: Result<T>,
+    pub turn: Turn<'a>,
+}
+
+impl<T> Ready<'_, T> {
+    /// For a caller whom nothing can keep from returning the result.
+    pub fn take(self) -> Result<T> {
+        self.turn.close();
+        self.result
+    }
+}
+
+/// One caller's hold on a call. Dropping this leaves the call unfinished.
+pub struct Turn<'a> {
+    series: Arc<Series>,
+    call: Option<Call>,
+    tile: Option<Source<'a>>,
+}
+
+impl Series {
+    /// `plan` is the number of the call that made it, if it is a plan's.
+    pub fn new(ranks: &Arc<Ranks>, plan: Option<u64>) -> Arc<Self> {
+        let series = Arc::new(Self {
+            ranks: ranks.clone(),
+            kind: plan.map_or(Kind::Team, |_| Kind::Run),
+            tag: ranks.tag(plan),
+            state: Mutex::new(State::Idle { next: 0 }),
+        });
+        ranks.add(&series);
+        series
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// One try at a call. An error here leaves the call as it is.
+    ///
+    /// `advance` gives, inside, a result on which all ranks agree. Its own error ends the team unless it may pass.
+    pub fn attempt<'a, P: Any + Default + Send, T>(
+        self: &Arc<Self>,
+        name: &'static str,
+        given: Result<Given<'a>, &Error>,
+        wait: Wait,
+        advance: impl FnOnce(&mut Line, &mut P) -> Result<Result<T>>,
+    ) -> Result<Ready<'a, T>> {
+        // First, since a forked child must take no lock.
+        self.ranks.worker.check()?;
+        let mut turn = self.enter::<P>(name, given)?;
+        let Call { round, progress, digest, .. } = turn.call.as_mut().expect("it is open");
+        let progress = progress.downcast_mut().expect("a repeat has the same name");
+        let outcome = Line::with(self, round, wait, |line| advance(line, progress));
+        if mem::take(&mut round.has_changed_tile) {
+            *digest = None;
+        }
+        match outcome {
+            Ok(result) => Ok(Ready { result, turn }),
+            Err(error) if may_pass(&error) => Err(error),
+            Err(error) => {
+                self.ranks.fail(&error);
+                Ok(Ready { result: Err(error), turn })
+            }
+        }
+    }
+
+    fn enter<'a, P: Any + Default + Send>(
+        self: &Arc<Self>,
+        name: &'static str,
+        given: Result<Given<'a>, &Error>,
+    ) -> Result<Turn<'a>> {
+        let before = {
+            let mut state = self.state();
+            let has_refused = matches!(*state, State::Busy { .. });
+            mem::replace(&mut *state, State::Busy { has_refused })
+        };
+        let tile = given.as_ref().ok().and_then(|it| it.tile.clone());
+        let turn = |call| Turn { series: self.clone(), call: Some(call), tile };
+        match before {
+            State::Busy { .. } => Err(at_once()),
+            State::Idle { next } => {
+                self.ranks.note_entered();
+                let (arguments, step) = given.ok().map(|it| (it.arguments, it.step)).unzip();
+                let (round, progress) = (Round::new(next, step.flatten()), Box::<P>::default());
+                Ok(turn(Call { name, arguments, digest: None, round, progress }))
+            }
+            State::Unfinished(call) => {
+                let checked = call.check_repeat(name, &given);
+                let turn = turn(call);
+                // Its arguments may be the same and yet have failed, so the program can't know what is unfinished.
+                if let Err(error) = &checked
+                    && error.kind != ErrorKind::Refused
+                {
+                    self.ranks.fail(error);
+                }
+                checked.map(|()| turn)
+            }
+        }
+    }
+
+    /// Lets go of an unfinished call, of what has come, and of whatever comes later.
+    pub fn discard(&self) {
+        // A forked child must not touch what another thread may have had locked.
+        if self.ranks.worker.check().is_err() {
+            return;
+        }
+        let _unfinished = match &mut *self.state() {
+            State::Busy { .. } => None,
+            state => Some(mem::replace(state, State::Idle { next: 0 })),
+        };
+        let session = self.ranks.worker.session();
+        let mut inbox = session.inbox();
+        inbox.end_tag(&self.tag, session);
+        session.sort_mail(&mut inbox, u64::MAX);
+    }
+}
+
+impl Drop for Series {
+    fn drop(&mut self) {
+        self.discard();
+    }
+}
+
+fn at_once() -> Error {
+    refused("another thread or task is in a call of this team or plan; make them in turn")
+}
+
+impl Call {
+    fn check_repeat(&self, name: &str, given: &Result<Given, &Error>) -> Result<()> {
+        let unfinished =
+            || format!("the last {} is unfinished; repeat it with the same arguments", self.name);
+        let is_same = match (&self.arguments, given) {
+            // It has failed already, whatever it is given now.
+            (None, _) => true,
+            (Some(arguments), Ok(given)) => {
+                (arguments, self.round.step) == (&given.arguments, given.step)
+                    && self.digest == Some(digest_of(given.tile.as_ref()))
+            }
+            (Some(_), Err(error)) if error.kind == ErrorKind::Refused => {
+                return Err(refused(format!("{} ({error})", unfinished())));
+            }
+            (Some(_), Err(error)) => return Err(Error::clone(error)),
+        };
+        if is_same && name == self.name { Ok(()) } else { Err(refused(unfinished())) }
+    }
+}
+
+impl Turn<'_> {
+    /// The result is about to reach the program, so the call is over.
+    pub fn close(mut self) {
+        let (series, call) = (&self.series, self.call.take().expect("it is open"));
+        series.ranks.note_finished(series.kind);
+        self.release(State::Idle { next: call.round.number + 1 });
+    }
+
+    /// The same, if the result has turned out to be an error on this rank alone.
+    pub fn fail(self, error: &Error) {
+        self.series.ranks.fail(error);
+        self.close();
+    }
+
+    fn release(&self, next: State) {
+        let before = mem::replace(&mut *self.series.state(), next);
+        // Another rank may have been quick enough to make both calls.
+        if matches!(before, State::Busy { has_refused: true }) {
+            self.series.ranks.fail(&at_once());
+        }
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let ranks = &self.series.ranks;
+        let Some(mut call) = self.call.take().filter(|_| ranks.worker.check().is_ok()) else {
+            return;
+        };
+        call.digest.get_or_insert_with(|| digest_of(self.tile.as_ref()));
+        call.round.is_repeat = true;
+        self.release(State::Unfinished(call));
+        if ranks.has_ended() {
+            self.series.discard();
+        }
+    }
+}
+
+fn digest_of(tile: Option<&Source>) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    if let Some(tile) = tile {
+        let tiles = std::slice::from_ref(tile);
+        Source::joined(tiles, tile.order(), |parts| parts.iter().for_each(|it| hasher.update(it)));
+    }
+    hasher.finalize()
+}

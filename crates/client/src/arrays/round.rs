@@ -1,0 +1,192 @@
+//! The messages and waits of one collective call.
+//!
+//! Invariant: every message names its team's count and its call's number, and one of another call is never used.
+//! Every wait ends within a moment of the news that it is in vain.
+
+use std::{cell::RefCell, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    calls::Series,
+    ranks::{Ranks, has_gone},
+};
+use crate::{
+    Error, ErrorKind, Handle, Message, Result, Select, StartedPut, To, Value, Wait,
+    error::{nonsense, refused},
+    task,
+};
+
+/// How long a copy that is being seen through waits for each answer of its node.
+const PATIENCE: Duration = Duration::from_millis(200);
+
+/// How far one call has come. Each rank is told and heard at most once.
+#[derive(Default)]
+pub(super) struct Round {
+    pub number: u64,
+    /// The program's own number for the call.
+    pub step: Option<i64>,
+    pub told: usize,
+    pub heard: Vec<Message>,
+    pub is_repeat: bool,
+    /// This try may have written to the tile, as a run in place does.
+    pub has_changed_tile: bool,
+    /// The last copy was stopped part of the way.
+    pub was_cut_short: bool,
+}
+
+impl Round {
+    pub fn new(number: u64, step: Option<i64>) -> Self {
+        Self { number, step, ..Self::default() }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Heading {
+    team: u64,
+    call: u64,
+    step: Option<i64>,
+}
+
+/// Whether a call that fails so is to be carried on.
+pub(super) fn may_pass(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::Timeout | ErrorKind::Unavailable | ErrorKind::Interrupted)
+}
+
+/// Gives any other error inside.
+pub(super) fn unless_passing<T>(result: Result<T>) -> Result<Result<T>> {
+    match result {
+        Err(error) if may_pass(&error) => Err(error),
+        result => Ok(result),
+    }
+}
+
+pub(super) fn out_of_step(rank: usize) -> Error {
+    refused(format!("rank {rank} is in another call; all ranks must make the same calls in turn"))
+}
+
+/// What a rank has said.
+pub(super) fn open<'a, T: Deserialize<'a>>(message: &'a Message) -> Result<T> {
+    read::<(Heading, T)>(message).map(|(_, word)| word)
+}
+
+fn read<'a, T: Deserialize<'a>>(message: &'a Message) -> Result<T> {
+    postcard::from_bytes(&message.body).map_err(|_| nonsense("another rank's message"))
+}
+
+/// One try's way to the other ranks.
+pub(super) struct Line<'a> {
+    pub ranks: &'a Ranks,
+    pub round: &'a mut Round,
+    /// The caller's, which also stops if the team ends.
+    pub wait: Wait<'a>,
+    series: &'a Series,
+    /// The ranks that have yet to be heard, last first. It is empty until one of them is waited for.
+    awaited: &'a RefCell<Vec<usize>>,
+}
+
+impl Line<'_> {
+    pub fn with<T>(
+        series: &Series,
+        round: &mut Round,
+        wait: Wait,
+        advance: impl FnOnce(&mut Line) -> Result<T>,
+    ) -> Result<T> {
+        let (ranks, awaited) = (&*series.ranks, &RefCell::new(Vec::new()));
+        let find_end = || ranks.find_end(series.kind, &series.tag, &awaited.borrow());
+        let must_stop = || wait.check_interrupted("").is_err() || find_end().is_some();
+        let check = || {
+            let Some(end) = find_end() else { return Ok(()) };
+            ranks.end(end.clone());
+            Err(end.0)
+        };
+        check()?;
+        match advance(&mut Line { ranks, round, wait: wait.unless(&must_stop), series, awaited }) {
+            // A rank that has failed and then left has said why.
+            Err(error) if may_pass(&error) || error.kind == ErrorKind::PeerGone => {
+                check().and(Err(error))
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// That the receiver has gone is no error here. Listening to it finds that out.
+    pub fn tell(&mut self, rank: usize, word: impl Serialize, handles: &[&Handle]) -> Result<()> {
+        let Ranks { worker, ids, count, .. } = self.ranks;
+        let heading = Heading { team: *count, call: self.round.number, step: self.round.step };
+        let body = postcard::to_stdvec(&(heading, word)).expect("it is plain data");
+        let (to, tag) = (To::Id(ids[rank]), Some(&self.series.tag));
+        match worker.send_tagged(to, tag, &body, handles, self.wait) {
+            Err(error) if error.kind != ErrorKind::PeerGone => return Err(error),
+            _ => self.round.told += 1,
+        }
+        Ok(())
+    }
+
+    /// Hears the first `count` of all the ranks that this call is to hear.
+    pub fn hear(&mut self, all: &[usize], count: usize) -> Result<()> {
+        let Ranks { worker, ids, .. } = self.ranks;
+        for index in self.round.heard.len()..count {
+            let rank = all[index];
+            let select = Select { sender: Some(To::Id(ids[rank])), tag: Some(&self.series.tag) };
+            if self.awaited.borrow().is_empty() {
+                all[index..].iter().try_for_each(|&it| worker.keep_track_of(ids[it], self.wait))?;
+                self.awaited.borrow_mut().extend(all[index..].iter().rev());
+            }
+            let message = worker.recv_selected(select, self.wait).map_err(|error| {
+                if error.kind == ErrorKind::PeerGone { has_gone(rank) } else { error }
+            })?;
+            self.awaited.borrow_mut().pop();
+            self.check_heading(rank, read(&message)?)?;
+            self.round.heard.push(message);
+        }
+        Ok(())
+    }
+
+    fn check_heading(&self, rank: usize, Heading { team, call, step }: Heading) -> Result<()> {
+        if (team, call) != (self.ranks.count, self.round.number) {
+            return Err(out_of_step(rank));
+        }
+        match step.zip(self.round.step) {
+            Some((theirs, own)) if theirs != own => Err(refused(format!(
+                "rank {rank} is at step {theirs}, and rank {} at step {own}; \
+                 make a new team, and begin again from one step",
+                self.ranks.rank
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Does a copy that can only start afresh. If the last was cut short, this one is seen through while the node
+    /// keeps answering, however late that makes the try. Otherwise short tries would never finish a long copy.
+    ///
+    /// Then `copy` is given how long to wait for each answer, in place of the deadline.
+    pub fn copy<T>(
+        &mut self,
+        copy: impl Fn(&Round, Wait, Option<Duration>) -> Result<T>,
+    ) -> Result<T> {
+        let Self { round, wait, .. } = self;
+        let see_through = || task::without_pausing(|| copy(round, *wait, Some(PATIENCE)));
+        let copied = match round.was_cut_short.then(see_through) {
+            Some(Err(error)) if error.kind == ErrorKind::Interrupted => Err(error),
+            Some(copied) if copied.is_ok() || wait.has_run_out() => copied,
+            _ => copy(round, *wait, None),
+        };
+        round.was_cut_short = copied.is_err();
+        copied
+    }
+
+    pub fn start_put(&mut self, value: Value) -> Result<(Handle, StartedPut)> {
+        let worker = &self.ranks.worker;
+        let started = self.copy(|_, wait, patience| {
+            worker
+                .start_put(value, patience.map_or(wait, |it| wait.for_at_most(it).but_for_copies()))
+        });
+        started.map_err(|error| match error.kind {
+            ErrorKind::NotSaved if self.wait.has_run_out() => {
+                Error { kind: ErrorKind::Timeout, ..error }
+            }
+            _ => error,
+        })
+    }
+}

@@ -1,0 +1,167 @@
+//! What a worker knows of its teams: how many it has made, and which of them other ranks have ended.
+//!
+//! A team is known by its workers, and by how many teams of those workers came before it. News of a team may come
+//! before this worker has made it, so it is kept here. Invariant: sending news never waits and never fails for
+//! want of time or room, and it arrives behind all that its sender had sent before.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use moorings_ipc::Request;
+use moorings_types::{Handles, WorkerId};
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+
+use super::Session;
+use crate::{Error, Tag, envelope::Envelope, packing::Layout};
+
+pub(super) const NEWS: Tag = Tag::Team(0);
+
+/// Ranks whose counts differ all begin again at the next multiple of this.
+const FRESH_COUNTS: u64 = 1 << 40;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum News {
+    Left(Leaving),
+    /// The sender has begun to use the team after these, and never these. It had made so many.
+    PassedOver {
+        counts: Range<u64>,
+        made: u64,
+    },
+    /// It has begun to use one of those after all.
+    Used(u64),
+}
+
+/// The sender will say no more in these teams.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Leaving {
+    pub counts: Range<u64>,
+    /// For each kind of call, how many a rank may finish without the sender.
+    pub allowed: [u64; 2],
+    /// What the rest raise.
+    pub why: Error,
+}
+
+#[derive(Default)]
+pub(crate) struct Teams {
+    /// By the hash of their workers.
+    counts: FxHashMap<u64, Counts>,
+    /// For each team that has ended here, the ranks that may not know, and so may yet send it parts.
+    pub(super) unaware: BTreeMap<(u64, u64), FxHashSet<WorkerId>>,
+}
+
+/// The teams of one list of workers.
+#[derive(Default)]
+pub(crate) struct Counts {
+    made: u64,
+    /// No team from this count on has been used.
+    unused: u64,
+    live: FxHashSet<u64>,
+    news: Vec<(WorkerId, News)>,
+}
+
+impl Teams {
+    pub fn of(&mut self, workers: u64) -> &mut Counts {
+        self.counts.entry(workers).or_default()
+    }
+
+    /// Forgets a team. The next of its workers has at least the count `next`.
+    pub fn end(
+        &mut self,
+        (workers, count): (u64, u64),
+        next: u64,
+        mut partners: FxHashSet<WorkerId>,
+    ) {
+        let teams = self.of(workers);
+        teams.leavers(count).for_each(|(leaver, _)| _ = partners.remove(&leaver));
+        teams.live.remove(&count);
+        if next > teams.made {
+            (teams.made, teams.unused) = (next, next);
+        }
+        teams.news.retain(|(_, news)| news.matters(teams.made, &teams.live));
+        self.unaware.insert((workers, count), partners);
+    }
+
+    pub(super) fn note(&mut self, sender: WorkerId, body: &[u8]) {
+        let Ok((workers, news)) = postcard::from_bytes(body) else { return };
+        if let News::Left(Leaving { counts, .. }) = &news {
+            let ended = self
+                .unaware
+                .range_mut((workers, counts.start)..(workers, counts.end.max(counts.start)));
+            ended.for_each(|(_, ranks)| _ = ranks.remove(&sender));
+        }
+        let teams = self.of(workers);
+        match news {
+            News::Used(count) => teams.news.retain(|(from, news)| {
+                *from != sender
+                    || !matches!(news, News::PassedOver { counts, .. } if counts.contains(&count))
+            }),
+            _ if news.matters(teams.made, &teams.live) => teams.news.push((sender, news)),
+            _ => {}
+        }
+    }
+}
+
+impl News {
+    fn matters(&self, made: u64, live: &FxHashSet<u64>) -> bool {
+        let (Self::Left(Leaving { counts, .. }) | Self::PassedOver { counts, .. }) = self else {
+            return false;
+        };
+        counts.end > made || live.iter().any(|count| counts.contains(count))
+    }
+}
+
+impl Counts {
+    /// Gives the new team's count.
+    pub fn make(&mut self) -> u64 {
+        self.live.insert(self.made);
+        self.made += 1;
+        self.made - 1
+    }
+
+    /// For a team's first call. Gives what the other ranks must be told, if teams are not used as they were made.
+    pub fn begin_to_use(&mut self, count: u64) -> Option<News> {
+        let counts = self.unused..count;
+        if count < self.unused {
+            return Some(News::Used(count));
+        }
+        self.unused = count + 1;
+        (!counts.is_empty()).then_some(News::PassedOver { counts, made: self.made })
+    }
+
+    /// A worker that has made more teams than this one, and uses a later one in place of this. With it come the
+    /// teams that must end, so that all ranks count alike again.
+    pub fn find_ahead(&self, count: u64) -> Option<(WorkerId, Range<u64>)> {
+        let (sender, _) = self.news.iter().find(|(_, news)| {
+            matches!(news, News::PassedOver { counts, made }
+                if counts.contains(&count) && *made > self.made && self.unused <= counts.end)
+        })?;
+        Some((*sender, count..(count + 1).next_multiple_of(FRESH_COUNTS)))
+    }
+
+    pub fn leavers(&self, count: u64) -> impl Iterator<Item = (WorkerId, &Leaving)> {
+        self.news.iter().filter_map(move |(sender, news)| match news {
+            News::Left(leaving) if leaving.counts.contains(&count) => Some((*sender, leaving)),
+            _ => None,
+        })
+    }
+}
+
+impl Session {
+    /// It passes any throttle, being short and rare. No flush asks after it, since its receivers may have left.
+    pub fn send_news(&self, to: impl Iterator<Item = WorkerId>, workers: u64, news: &News) {
+        let news = postcard::to_stdvec(&(workers, news)).expect("it is plain data");
+        for to in to.filter(|to| *to != self.welcome.worker) {
+            // If this worker has ended, its going is the news.
+            _ = self.request(|outbox| {
+                let (number, mut body) = (outbox.departures.next_number(to), Vec::new());
+                let (layout, tag) = (Layout::default(), Some(&NEWS));
+                Envelope { is_wrapped: false, layout, number: Some(number), tag, name: None }
+                    .write(&mut body);
+                body.extend_from_slice(&news);
+                outbox.departures.note_sent(to, number);
+                let handles = Handles::new();
+                outbox.push(&Request::Send { to, handles, body: &body, staged_as: None }, true)
+            });
+        }
+    }
+}

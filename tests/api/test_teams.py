@@ -125,14 +125,19 @@ def test_every_rank_hears_why_a_tiling_is_refused(teams):
     await_empty(teams[0].worker)
 
 
-def test_a_wrong_tile_fails_its_neighbours_and_leaves_the_ranks_in_step(teams):
+def test_a_wrong_tile_ends_the_team_on_every_rank_and_a_new_one_works(teams):
     def scene(team):
-        plan = rows_to_columns(team)
-        with pytest.raises(moorings.Refused, match=r"the tile has shape \[1, 600\]"):
-            plan.run(np.zeros((1 if team.rank == 3 else 100, 600)), timeout=SECONDS)
-        with pytest.raises(moorings.Refused, match="gives dtype"):
-            plan.run(np.zeros((100, 600), "i8" if team.rank == 3 else "f8"), timeout=SECONDS)
-        return transposes(team, plan, 1)
+        for odd, cause in [
+            (np.zeros((1, 600)), r"the tile has shape \[1, 600\]"),
+            (np.zeros((100, 600), "i8"), "gives dtype"),
+        ]:
+            plan = rows_to_columns(team)
+            with pytest.raises(moorings.Refused, match=cause):
+                plan.run(odd if team.rank == 3 else np.zeros((100, 600)), timeout=SECONDS)
+            with pytest.raises(moorings.Refused, match=f"has ended.*{cause}"):
+                transposes(team, plan, 1)
+            team = moorings.Team(team.worker, team.ids)
+        return transposes(team, rows_to_columns(team), 1)
 
     assert on_each(teams, scene) == [True] * 6
     await_empty(teams[0].worker)

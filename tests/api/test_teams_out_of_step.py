@@ -125,18 +125,19 @@ def test_a_root_with_no_tile_can_give_the_fill_value(a, b):
 
 
 @pytest.mark.parametrize("call", ["put_global", "run"])
-def test_a_tile_that_comes_after_its_team_and_plan_were_given_up_is_let_go(a, b, call):
+def test_a_tile_that_comes_after_its_team_or_plan_was_given_up_is_let_go(a, b, call):
     teams = teams_of(a, b)
-    plans = on_each(teams, lambda it: it.plan(it.rank * SIDE, SIDE, None if it.rank else np.s_[:]))
-    team, plan = teams[1], plans[1]
-    del teams, plans
-    gc.collect()
     if call == "put_global":
-        leave_unfinished(team, 1)
+        del teams[0]
+        gc.collect()
+        leave_unfinished(teams.pop(), 1)
     else:
+        wanted = np.s_[:], None
+        plans = on_each(teams, lambda it: it.plan(it.rank * SIDE, SIDE, wanted[it.rank]))
+        del plans[0]
+        gc.collect()
         with pytest.raises(moorings.Timeout):
-            plan.run(np.ones(SIDE), timeout=1)
-    del team, plan
+            plans.pop().run(np.ones(SIDE), timeout=1)
     gc.collect()
     b.send(a, "behind its tile")
     a.recv(timeout=SECONDS)

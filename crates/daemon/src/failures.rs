@@ -58,7 +58,13 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
             Kind::Unavailable,
             "the cluster's log did not say in time who has that name; try again, or send to the id",
         ),
-        (_, Waiting::Edition { .. } | Waiting::List { .. } | Waiting::Appearance { .. }) => (
+        (
+            _,
+            Waiting::Edition { .. }
+            | Waiting::List { .. }
+            | Waiting::Marks { .. }
+            | Waiting::Appearance { .. },
+        ) => (
             Kind::Unavailable,
             "the published names could not be read in time; try again, and look for silent hosts \
              with `moorings status`",

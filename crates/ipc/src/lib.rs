@@ -22,7 +22,7 @@ pub use paths::{default_socket, path_as_typed};
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 24;
+pub const VERSION: u32 = 25;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
@@ -326,6 +326,9 @@ pub enum PublishedCall {
     /// A publish, as by `Change` with every handle required. The worker makes `count` of these, and
     /// they take effect together or not at all. That is only while `by`, if given, has its name.
     OneOfSet { name: String, handles: Vec<Handle>, count: usize, by: Option<WorkerId> },
+    /// Gives `Marks`: those `among` these that the table has, after a read. If it `sets` them, the log
+    /// is asked to add the others, which a later call will show.
+    Marks { among: Vec<u64>, sets: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -383,6 +386,7 @@ pub enum Outcome {
     Names(Vec<String>),
     Nodes(Vec<NodeId>),
     Editions(Vec<(String, (TicketId, Handle))>),
+    Marks(Vec<u64>),
 }
 
 /// The worker that had a name when the table was read.

@@ -129,7 +129,11 @@ impl Session {
     /// Lets go of all that an unwanted answer brought.
     pub(super) fn discard(&self, outcome: Outcome) {
         match outcome {
-            Outcome::Nothing | Outcome::Worker(_) | Outcome::Nodes(_) | Outcome::Editions(_) => {}
+            Outcome::Nothing
+            | Outcome::Worker(_)
+            | Outcome::Nodes(_)
+            | Outcome::Editions(_)
+            | Outcome::Marks(_) => {}
             Outcome::WasPublished(_) | Outcome::Published(_) | Outcome::Names(_) => {}
             Outcome::Handle(handle) => self.drop_all(&[handle]),
             Outcome::Pinned(pin) => self.unpin(pin),

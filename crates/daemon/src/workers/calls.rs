@@ -59,6 +59,10 @@ pub enum Waiting {
         with_editions: bool,
         read: Option<ReadId>,
     },
+    Marks {
+        among: Vec<u64>,
+        read: Option<ReadId>,
+    },
     /// For a name to be published.
     Appearance {
         name: String,
@@ -138,7 +142,10 @@ impl Waiting {
     /// Whether an event will let it go on, so that the chores need only look at it once it is due.
     fn sleeps(&self) -> bool {
         self.name().is_some()
-            || matches!(self, Self::Edition { .. } | Self::List { .. } | Self::Change { .. })
+            || matches!(
+                self,
+                Self::Edition { .. } | Self::List { .. } | Self::Marks { .. } | Self::Change { .. }
+            )
     }
 
     fn read(&mut self) -> Option<&mut Option<ReadId>> {
@@ -146,6 +153,7 @@ impl Waiting {
             Self::Name { read, .. }
             | Self::Edition { read, .. }
             | Self::List { read, .. }
+            | Self::Marks { read, .. }
             | Self::Joiner { read, .. } => Some(read),
             _ => None,
         }
@@ -273,7 +281,7 @@ impl Calls {
         };
         let patience = match &waiting {
             Waiting::Name { .. } | Waiting::Appearance { .. } => self.expel_after,
-            Waiting::Edition { .. } | Waiting::List { .. } => LOG_WAIT,
+            Waiting::Edition { .. } | Waiting::List { .. } | Waiting::Marks { .. } => LOG_WAIT,
             Waiting::Room { .. } => ROOM_WAIT,
             // A put queues behind those that its worker has not waited for.
             Waiting::Saving { .. } => moving(calls.unsaved_bytes),

@@ -7,7 +7,7 @@ use moorings_ipc::{Address, Call, Failure, Holder, Outcome, PublishedCall, check
 use moorings_protocol::{
     Misuse, Reason, WorkerId,
     published::{self, EVERY_NAME, Proposal},
-    table::ReadId,
+    table::{self, ReadId},
 };
 use moorings_shm::boottime;
 
@@ -87,6 +87,14 @@ impl CallHandler<'_> {
                 self.names.publications.note_outrun(self.host, EVERY_NAME, outrun_for, self.now);
                 Waiting::List { prefix, with_editions: true, read: Some(self.read()) }
             }
+            PublishedCall::Marks { among, sets } => {
+                let table = self.host.table().ok_or(Misuse)?;
+                if sets && !among.iter().all(|it| table.published.has_mark(*it)) {
+                    self.host
+                        .submit(table::Op::Published(table::published::Op::Mark(among.clone())));
+                }
+                Waiting::Marks { among, read: Some(self.read()) }
+            }
             PublishedCall::Await { name } => Waiting::Appearance { name },
         };
         self.wait(key, waiting);
@@ -105,11 +113,11 @@ impl CallHandler<'_> {
                 }
                 return;
             }
-            Some(Waiting::Edition { read: None, .. } | Waiting::List { read: None, .. })
-                if table.is_in_doubt =>
-            {
-                Err(failures::in_doubt())
-            }
+            Some(
+                Waiting::Edition { read: None, .. }
+                | Waiting::List { read: None, .. }
+                | Waiting::Marks { read: None, .. },
+            ) if table.is_in_doubt => Err(failures::in_doubt()),
             Some(Waiting::Edition { name, since, read: None }) => {
                 let edition = table.published.edition(name).map(|it| (it.ticket.id, it.body));
                 if edition.is_some() {
@@ -126,6 +134,9 @@ impl CallHandler<'_> {
             }
             Some(Waiting::List { prefix, read: None, .. }) => Ok(Outcome::Names(
                 table.published.editions(prefix).map(|(name, _)| name.into()).collect(),
+            )),
+            Some(Waiting::Marks { among, read: None }) => Ok(Outcome::Marks(
+                among.iter().copied().filter(|it| table.published.has_mark(*it)).collect(),
             )),
             Some(Waiting::Appearance { name }) if table.published.edition(name).is_some() => {
                 Ok(Outcome::Nothing)

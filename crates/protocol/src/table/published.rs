@@ -25,6 +25,8 @@ pub struct Published {
     intents: BTreeMap<TicketId, (String, PublishedTicket)>,
     /// The tickets that anybody may end.
     discards: BTreeMap<TicketId, (String, PublishedTicket)>,
+    /// What the cluster remembers of the saves that its names came from. Only clients know their meaning.
+    marks: BTreeSet<u64>,
 }
 
 /// Enough to end a ticket, and short however many values it holds.
@@ -70,6 +72,7 @@ pub enum Op {
         intents: Vec<(TicketId, Handle)>,
         by: Option<WorkerId>,
     },
+    Mark(Vec<u64>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -100,6 +103,10 @@ impl Published {
         let onward = self.editions.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
         let onward = onward.map(|(name, edition)| (&**name, edition));
         onward.take_while(move |(name, _)| name.starts_with(prefix))
+    }
+
+    pub fn has_mark(&self, mark: u64) -> bool {
+        self.marks.contains(&mark)
     }
 
     pub fn intents(&self) -> impl Iterator<Item = TicketId> {
@@ -165,6 +172,10 @@ impl Published {
                 if id.maker.node == node {
                     self.intents.remove(id);
                 }
+                OpResult::Noted
+            }
+            Op::Mark(marks) => {
+                self.marks.extend(marks);
                 OpResult::Noted
             }
             Op::Linger { name, time } => {

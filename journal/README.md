@@ -16,6 +16,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [The log in the node](the-log-in-the-node.md): its thread and connections, refusals at a join, and sleeping for a lease.
 - [Launchers on the log](launchers-on-the-log.md): one arbiter beside the launcher, and faults aimed at a leader.
 - [Rolling restarts](rolling-restarts.md): why the ready line waits for repairs, and asks every member.
+- [Stopping a node](stopping.md): why it first finds an heir for each group, and how a whole cluster still stops at once.
 - [Repairs in few round trips](repairs-in-few-round-trips.md): a wait that was blamed on elections, and bundles of short values.
 - [Reading the log](reading-the-log.md): eight faults in starting and stopping, and what held.
 - [Simulating the log](simulating-the-log.md): a real log for seeds and a perfect one for searches.

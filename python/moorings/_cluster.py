@@ -98,8 +98,7 @@ class LocalCluster:
         self.nodes, self.arbiter, self.join = [], None, join or ""
         self._settings: dict[str, Any] = {"memory": memory, "nodes_here": hosts, **settings}
         self._voters = voters
-        # A cluster that outlives these nodes should hear that they have left.
-        self._supervisor = Supervisor(grace_seconds=5 if join else 0)
+        self._supervisor = Supervisor(hands_over=bool(join))
         self.directory = self._supervisor.directory
         try:
             if not join and not settings.get("secret_file"):
@@ -143,7 +142,10 @@ class LocalCluster:
         return self._add_nodes([self._settings | settings])[0]
 
     def close(self) -> None:
-        """Stops every node. In a forked child it does nothing."""
+        """Stops every node. In a forked child it does nothing.
+
+        With `join`, the nodes first hand over what only they keep, and this warns if they can't.
+        """
         if self._supervisor.stop():
             for node in filter(None, [self.arbiter, *self.nodes]):
                 node._forget()

@@ -34,6 +34,10 @@ SHARED_SETTINGS = {
     "encrypt_values",
 }
 WATCH_SECONDS = 0.1
+NOT_HANDED_OVER = (
+    "these hosts have stopped with what may be the last copies of some values, since no host that "
+    "stays, answers and has room took them"
+)
 
 
 class Supervisor:
@@ -41,16 +45,18 @@ class Supervisor:
 
     A cluster and each of its nodes refer to this, and it to none of them. With no cycle, it goes at
     the moment that the last of them does.
+
+    It kills the nodes, unless it `hands_over` their values to a cluster that outlives them.
     """
 
-    def __init__(self, grace_seconds: float = 0) -> None:
+    def __init__(self, hands_over: bool = False) -> None:
         parent = None if len(tempfile.gettempdir()) <= LONGEST_DIRECTORY else "/tmp"
         self.directory = directory = Path(tempfile.mkdtemp(prefix="moorings-", dir=parent))
         self._requests, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         script = Path(__file__).with_name("_supervisor.py")
-        arguments = (script, os.getpid(), directory, grace_seconds)
+        arguments = (script, os.getpid(), directory, "hand-over" if hands_over else "kill")
         with theirs:
-            process = subprocess.Popen(
+            self._process = process = subprocess.Popen(
                 [sys.executable, "-I", "-S", *map(str, arguments)],
                 stdin=theirs.fileno(),
                 stdout=subprocess.DEVNULL,
@@ -59,6 +65,10 @@ class Supervisor:
             )
         self.stop = weakref.finalize(self, _stop, os.getpid(), self._requests, process, directory)
         """Returns whether it stopped the nodes."""
+
+    @property
+    def has_lost_values(self) -> bool:
+        return self._process.returncode == 1
 
     def keep_secret(self, secret: str) -> Path:
         path = self.directory / "secret"
@@ -82,6 +92,8 @@ def _stop(
     requests.close()
     supervisor.wait()
     shutil.rmtree(directory, ignore_errors=True)
+    if supervisor.returncode == 1:
+        warnings.warn(NOT_HANDED_OVER, RuntimeWarning, 4)
     return True
 
 

@@ -3,8 +3,9 @@
 The launcher can't do this itself when it is killed. Nor is a pipe to the nodes enough: the
 launcher's forked children would hold it open, and a stopped node would never read it.
 
-Run as a script: `_supervisor.py LAUNCHER_PID DIRECTORY GRACE_SECONDS`, with a socket as its stdin.
+Run as a script: `_supervisor.py LAUNCHER_PID DIRECTORY kill|hand-over`, with a socket as its stdin.
 Each packet on that socket is a command line, with descriptors for the node's stdout and stderr.
+It exits with 1 if a node could not hand over its values.
 """
 
 import json
@@ -15,7 +16,6 @@ import signal
 import socket
 import subprocess
 import sys
-import time
 
 POLL_SECONDS = 0.1
 
@@ -40,20 +40,17 @@ def serve(launcher: int, nodes: list[subprocess.Popen[bytes]]) -> None:
         os.close(stderr)
 
 
-def stop(nodes: list[subprocess.Popen[bytes]], grace_seconds: float) -> None:
-    deadline = time.monotonic() + grace_seconds
-    if grace_seconds:
-        for node in nodes:
-            node.terminate()
-    while time.monotonic() < deadline and any(node.poll() is None for node in nodes):
-        time.sleep(0.01)
-    for node in nodes:
-        node.kill()
-    for node in nodes:
-        node.wait()
+def stop(nodes: list[subprocess.Popen[bytes]], hands_over: bool) -> bool:
+    """Says whether a handover failed. Each node gives up by itself on one that stands still."""
+    running = [node for node in nodes if node.poll() is None]
+    for number in (signal.SIGTERM, signal.SIGCONT) if hands_over else (signal.SIGKILL,):
+        for node in running:
+            node.send_signal(number)
+    # One that SIGTERM itself ends had yet to start.
+    return bool({node.wait() for node in running} - {0, -signal.SIGTERM}) and hands_over
 
 
-def main(launcher: str, directory: str, grace_seconds: str) -> None:
+def main(launcher: str, directory: str, ending: str) -> None:
     nodes: list[subprocess.Popen[bytes]] = []
     # A batch system sends these to all of a job, to warn it. The nodes inherit this.
     for warning in (signal.SIGUSR1, signal.SIGUSR2):
@@ -64,8 +61,10 @@ def main(launcher: str, directory: str, grace_seconds: str) -> None:
         serve(int(launcher), nodes)
     finally:
         signal.signal(signal.SIGTERM, signal.SIG_IGN)
-        stop(nodes, float(grace_seconds))
+        has_failed = stop(nodes, ending == "hand-over")
         shutil.rmtree(directory, ignore_errors=True)
+        if has_failed:
+            sys.exit(1)
 
 
 if __name__ == "__main__":

@@ -1,12 +1,16 @@
 """`moorings up`: a whole cluster on this machine, until Ctrl-C."""
 
 import argparse
+import contextlib
 import json
+import os
 import signal
 import sys
+import warnings
 
 from . import Error, LocalCluster
 from ._cluster import announcing_deaths
+from ._local_node import NOT_HANDED_OVER
 from ._node_command import add_options
 
 
@@ -58,6 +62,23 @@ def warn_of_too_few(hosts: int, copies: int | None) -> None:
         say(f"puts will need {copies} hosts, or fewer --copies")
 
 
+def leave(cluster: LocalCluster) -> None:
+    """Takes the nodes out of a cluster that goes on."""
+
+    def give_up(*_: object) -> None:
+        for node in filter(lambda it: it.running, cluster.nodes):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(node.pid, signal.SIGQUIT)
+
+    for stop in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(stop, lambda *_: say("still handing values over; Ctrl-\\ gives them up"))
+    signal.signal(signal.SIGQUIT, give_up)
+    with warnings.catch_warnings(action="ignore"):
+        cluster.close()
+    if cluster._supervisor.has_lost_values:
+        sys.exit(f"moorings up: {NOT_HANDED_OVER}")
+
+
 def main() -> None:
     settings = vars(parse_arguments())
     as_json = settings.pop("json")
@@ -66,9 +87,12 @@ def main() -> None:
     for warning in (signal.SIGUSR1, signal.SIGUSR2):
         signal.signal(warning, signal.SIG_IGN)
     try:
-        with LocalCluster(**settings) as cluster, announcing_deaths(cluster, say) as ended:
-            if not settings["join"]:
+        with LocalCluster(**settings) as cluster, contextlib.ExitStack() as stack:
+            if settings["join"]:
+                stack.callback(leave, cluster)
+            else:
                 warn_of_too_few(settings["hosts"], settings["copies"])
+            ended = stack.enter_context(announcing_deaths(cluster, say))
             print(describe(cluster, as_json), flush=True)
             ended.wait()
             sys.exit(1)

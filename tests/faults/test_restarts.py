@@ -1,7 +1,14 @@
 """Restarts in a cluster on one arbiter. `test_founding.py` has those of hosts that vote."""
 
+import contextlib
+import json
+import signal
+import subprocess
+import types
+
 import pytest
 
+from support import MOORINGS, command, eventually
 from support.faults import Estate
 
 pytestmark = pytest.mark.slow
@@ -33,3 +40,40 @@ def test_a_node_with_no_room_for_the_repairs_is_ready_and_says_so(start):
     cluster.nodes[1].kill()
     with pytest.warns(RuntimeWarning, match="short of a backup, since no host has room"):
         start(1, join=cluster.join, secret_file=cluster.secret_file, memory="16MiB")
+
+
+def test_added_hosts_that_end_together_leave_their_values_to_the_cluster(start):
+    base = start(1, memory="256MiB")
+    added = start(3, join=base.join, secret_file=base.secret_file, memory="256MiB")
+    estate = Estate(added.nodes)
+    added.close()
+    estate.check(base.nodes[0])
+
+
+@contextlib.contextmanager
+def up_joining(base):
+    words = [MOORINGS, "up", "--json", "--memory=256MiB", f"--join={base.join}"]
+    words.append(f"--secret-file={base.secret_file}")
+    with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as up:
+        try:
+            nodes = json.loads(up.stdout.readline())["nodes"]
+            yield up, Estate([types.SimpleNamespace(**node) for node in nodes])
+        finally:
+            up.kill()
+
+
+def test_ctrl_c_of_up_join_leaves_its_values_to_the_cluster(start):
+    base = start(2, memory="256MiB")
+    with up_joining(base) as (up, estate):
+        up.send_signal(signal.SIGINT)
+        assert up.wait(70) == 0
+    estate.check(base.nodes[0])
+
+
+def test_up_join_fails_if_its_values_are_given_up_for_want_of_room(start):
+    base = start(1, memory="16MiB")
+    with up_joining(base) as (up, _):
+        up.send_signal(signal.SIGINT)
+        eventually(lambda: "draining" in command("status", node=base.nodes[0]).stdout)
+        up.send_signal(signal.SIGQUIT)
+        assert up.wait(20) == 1 and "last copies" in up.stderr.read()

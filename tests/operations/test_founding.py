@@ -251,6 +251,68 @@ def test_restarts_in_turn_lose_nothing_if_each_waits_for_the_ready_line(launch, 
     estate.check(nodes[0])
 
 
+@pytest.mark.parametrize("count", [2, 5])
+def test_orderly_restarts_lose_nothing_though_none_waits_for_the_ready_line(launch, count):
+    nodes = found(launch, count)
+    join = [node.listen for node in nodes]
+    estate = Estate(nodes)
+    for place, node in enumerate(nodes):
+        node.process.terminate()
+        assert node.process.wait(70) == 0
+        nodes[place] = launch(node.listen, join)
+    assert nodes[0].is_ready_within(60)
+    estate.check(nodes[0])
+
+
+def test_voters_that_stop_together_hand_everything_to_the_one_that_stays(launch):
+    *leaving, last = found(launch, 4)
+    estate = Estate(leaving)
+    for node in leaving:
+        node.process.terminate()
+    assert [node.process.wait(70) for node in leaving] == [0, 0, 0]
+    estate.check(last)
+
+
+def test_the_last_host_waits_for_another_to_join(launch):
+    first, last = found(launch, 2)
+    estate = Estate([first, last])
+    first.process.terminate()
+    assert first.process.wait(10) == 0
+    last.process.terminate()
+    eventually(lambda: "stopping once another host has" in last.log.read_text())
+    first = launch(first.listen, [first.listen, last.listen])
+    assert last.process.wait(70) == 0
+    estate.check(first)
+
+
+def test_a_handover_that_is_given_up_says_so_and_fails(launch):
+    [node] = found(launch, 1, "--copies=1")
+    Estate([node], count=1)
+    node.process.terminate()
+    eventually(lambda: "SIGQUIT" in node.log.read_text())
+    node.process.send_signal(signal.SIGQUIT)
+    assert node.process.wait(10) == 1
+    assert "last copies" in node.log.read_text().splitlines()[-1]
+
+
+def test_sigquit_stops_a_whole_cluster_with_no_handover(launch):
+    nodes = found(launch, 3)
+    Estate(nodes, count=3)
+    for node in nodes:
+        node.process.send_signal(signal.SIGQUIT)
+    assert [node.process.wait(10) for node in nodes] == [0, 0, 0]
+
+
+def test_what_only_its_own_workers_hold_does_not_hold_up_a_stop(launch):
+    [node] = found(launch, 1, "--copies=1")
+    with moorings.connect(node.address) as worker:
+        handle = worker.put(bytes(MB))
+        node.process.terminate()
+        assert node.process.wait(10) == 0
+        with pytest.raises(moorings.Expelled):
+            handle.fetch()
+
+
 def test_a_successor_on_another_port_waits_for_the_repairs_too(launch):
     nodes = found(launch, 3)
     estate = Estate(nodes)

@@ -22,7 +22,7 @@ use moorings_daemon::{Arbiter, Config, Daemon, Stage, Start, Stopper, memory::Li
 use moorings_protocol::Settings;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::{
-    consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2},
+    consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2},
     iterator::Signals,
 };
 use tracing::warn;
@@ -36,6 +36,12 @@ use crate::{
 };
 
 const NO_THREAD: &str = "can't start a thread; raise `ulimit -u`, or the job's limit on processes";
+
+/// How long a stop waits for a handover that stands still. It outlasts a silent host's expulsion, and is
+/// within the 90 s that systemd allows.
+const STOP_PATIENCE: Duration = Duration::from_secs(60);
+/// The same for a node whose launcher has gone, and most likely the whole cluster with it.
+const ORPHANS_PATIENCE: Duration = Duration::from_secs(2);
 
 pub const NO_REGISTRY: &str = "there is no registry any more, since the nodes keep the cluster's log \
     themselves. Start each with `moorings node --join HOST:PORT,...`, and run `moorings init` once. \
@@ -271,14 +277,19 @@ fn stop_when_asked(stopper: Stopper, exit_with_stdin: bool) -> Result<()> {
         let stopper = stopper.clone();
         let watch = move || {
             _ = io::copy(&mut io::stdin(), &mut io::sink());
-            stopper.stop();
+            stopper.stop(ORPHANS_PATIENCE);
         };
         thread::Builder::new().spawn(watch).context(NO_THREAD)?;
     }
     // A batch system sends the last two to all of a job, to warn it. They must end nothing.
-    let mut signals = Signals::new([SIGINT, SIGTERM, SIGUSR1, SIGUSR2])?;
-    let is_order = |signal: &i32| [SIGINT, SIGTERM].contains(signal);
-    let watch = move || signals.forever().filter(is_order).for_each(|_| stopper.stop());
+    let mut signals = Signals::new([SIGINT, SIGTERM, SIGQUIT, SIGUSR1, SIGUSR2])?;
+    let watch = move || {
+        signals.forever().for_each(|signal| match signal {
+            SIGINT | SIGTERM => stopper.stop(STOP_PATIENCE),
+            SIGQUIT => stopper.stop(Duration::ZERO),
+            _ => {}
+        })
+    };
     thread::Builder::new().spawn(watch).context(NO_THREAD)?;
     Ok(())
 }

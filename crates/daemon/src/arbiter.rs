@@ -85,7 +85,7 @@ impl Arbiter {
     /// What only a member could answer gets no reply.
     fn on_input(&mut self, input: Input) {
         match input {
-            Input::Stop => {
+            Input::Stop { .. } => {
                 self.log.begin_to_stop();
                 self.stop_by.get_or_insert(awake_time() + RESIGN_WITHIN);
             }

@@ -4,6 +4,7 @@ use std::{
     io,
     os::unix::net::UnixStream,
     sync::{Arc, mpsc},
+    time::Duration,
 };
 
 use mio::{Poll, Waker};
@@ -54,8 +55,10 @@ pub enum Input {
     Order(Change),
     /// The command that gave this order has ended.
     Withdraw(Change),
-    /// Leave the cluster, and then stop.
-    Stop,
+    /// See [`Stopper::stop`].
+    Stop {
+        patience: Duration,
+    },
     /// Stop at once, for this reason.
     Fail(String),
 }
@@ -75,8 +78,10 @@ impl From<News> for Input {
 pub struct Stopper(pub(crate) Inbox);
 
 impl Stopper {
-    pub fn stop(&self) {
-        self.0.send(Input::Stop);
+    /// The node first hands over what only it keeps, and `run` fails if that stands still for `patience`.
+    /// With none, it does not try.
+    pub fn stop(&self, patience: Duration) {
+        self.0.send(Input::Stop { patience });
     }
 }
 

@@ -91,6 +91,7 @@ pub(crate) struct Context {
     slow: BTreeSet<NodeId>,
     shut_off: BTreeSet<NodeId>,
     is_drained: bool,
+    is_stopping: bool,
 }
 
 /// For the parts.
@@ -132,6 +133,20 @@ impl Context {
     /// Whether this node's drain has finished, even if it has since heard of a group that names it.
     pub fn is_drained(&self) -> bool {
         self.is_drained
+    }
+
+    /// Whether this node's process is about to end.
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping
+    }
+
+    pub fn begin_to_stop(&mut self) {
+        self.is_stopping = true;
+    }
+
+    /// Whether this node is neither stopping nor being drained.
+    pub fn stays(&self) -> bool {
+        !self.is_stopping && self.view.is_staying(self.me)
     }
 
     pub fn worker(&self, index: u32) -> WorkerId {
@@ -196,6 +211,7 @@ impl Context {
             slow,
             shut_off,
             is_drained: false,
+            is_stopping: false,
         }
     }
 

@@ -67,6 +67,7 @@ pub use moorings_types::*;
 pub use node::{Census, Description, Listing, Missing, NODE_ITSELF, Node};
 pub use puts::LONG_PUT_BYTES;
 pub use replication::group_set::GroupSet;
+pub use replication::handover::LastCopies;
 pub use replication::openings::Opening;
 pub use replication::readiness::{Shortage, Unrepaired};
 pub use replication::view::{Change, Group, Member, Profile, Step, View};

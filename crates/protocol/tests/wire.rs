@@ -147,6 +147,8 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::ShutOff(true),
         Message::AskShortage { round: n, silent: [NodeId(2)].into() },
         Message::Shortage { round: n, shortage: Default::default() },
+        Message::AskHeir,
+        Message::Heir { groups: [value(n).group()].into(), progress: n },
         Message::Reported { barrier: n },
         Message::AllReported { barrier: n },
         Message::Aside(n.to_le_bytes().into()),

@@ -58,7 +58,8 @@ impl Dispatcher {
                 self.next_chores = self.now;
             }
             Input::Attach { socket, name, reply } => {
-                let node = self.host.node_mut();
+                let takes_workers = !self.is_stopping();
+                let node = self.host.node_mut().filter(|_| takes_workers);
                 _ = reply.send(node.map_or(Ok(None), |n| self.workers.attach(socket, name, n)));
             }
             Input::Membership(reply) => {
@@ -78,7 +79,7 @@ impl Dispatcher {
             Input::HasDelivered(mail, reply) => _ = reply.send(self.host.has_delivered(&mail)),
             Input::Order(change) => self.host.order(change),
             Input::Withdraw(change) => self.host.withdraw(&change),
-            Input::Stop => self.begin_to_stop(),
+            Input::Stop { patience } => self.begin_to_stop(patience),
             Input::Fail(why) => self.fail(why),
         }
     }

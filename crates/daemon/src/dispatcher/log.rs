@@ -1,16 +1,13 @@
-//! Between the protocol and the cluster's log, and leaving the cluster.
+//! Between the protocol and the cluster's log.
 
-use std::{collections::BTreeSet, mem::replace, time::Duration};
+use std::{collections::BTreeSet, mem::replace};
 
 use moorings_protocol::{NodeId, table::FromLog};
 use moorings_shm::boottime;
 use tracing::warn;
 
 use super::Dispatcher;
-use crate::{control::RESIGN_WITHIN, report};
-
-/// How long a node that is stopping tries to leave the cluster properly.
-const LEAVE_WITHIN: Duration = Duration::from_secs(1);
+use crate::report;
 
 impl Dispatcher {
     pub(super) fn on_log(&mut self, message: FromLog) {
@@ -64,21 +61,5 @@ impl Dispatcher {
         if !replace(&mut self.is_outnumbered, advice.is_some()) {
             advice.inspect(|advice| warn!("{advice}"));
         }
-    }
-
-    pub(super) fn begin_to_stop(&mut self) {
-        if self.stop_at.is_none() && self.leave_at.is_none() {
-            self.log.begin_to_stop();
-            self.leave_at = Some(self.now + RESIGN_WITHIN);
-            self.on_log_changed();
-        }
-    }
-
-    /// Says goodbye, and stops once that is in the log.
-    pub(super) fn leave(&mut self) {
-        self.leave_at = None;
-        self.host.leave();
-        let can_leave = !self.host.has_left() && !self.log.standing().has_halted();
-        self.stop_at.get_or_insert(if can_leave { self.now + LEAVE_WITHIN } else { self.now });
     }
 }

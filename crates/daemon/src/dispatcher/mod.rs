@@ -11,6 +11,7 @@ mod names;
 mod requests;
 mod start;
 mod steps;
+mod stop;
 mod upkeep;
 
 use std::{
@@ -96,6 +97,7 @@ pub struct Dispatcher {
     knows_what_was_taken: bool,
     is_outnumbered: bool,
     start: start::Start,
+    handover: Option<stop::Handover>,
     /// A node that is stopping leaves once it has given up its vote, or else then.
     leave_at: Option<Time>,
     stop_at: Option<Time>,
@@ -138,6 +140,7 @@ impl Dispatcher {
             knows_what_was_taken: false,
             is_outnumbered: false,
             start: start::Start::default(),
+            handover: None,
             leave_at: None,
             stop_at: None,
             failure: None,
@@ -180,6 +183,7 @@ impl Dispatcher {
     fn next_timer(&self) -> Time {
         let is_waiting = self.copies.admission.has_line()
             || self.start.awaits_backups()
+            || self.handover.is_some()
             || self.copies.needs_chores()
             || self.calls.need_chores()
             || self.workers.have_a_full_mailbox();
@@ -255,6 +259,9 @@ impl Dispatcher {
         }
         self.copies.forget_largest();
         self.tick();
+        if self.handover.is_some() {
+            self.step(Step::HandOver);
+        }
         if self.leave_at.is_some_and(|at| at <= self.now) {
             self.step(Step::Leave);
         }
@@ -274,6 +281,9 @@ impl Dispatcher {
     }
 
     fn take_input(&mut self, input: Input) {
+        if matches!(input, Input::Stop { .. }) {
+            self.end_workers();
+        }
         if !matches!(&input, Input::Log(message) if self.host.may_change_view(message)) {
             return self.step(Step::Input(input));
         }

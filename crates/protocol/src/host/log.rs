@@ -256,6 +256,9 @@ impl Host {
         let node = self.node.get_or_insert_with(|| {
             Node::new(me, view, self.settings.clone(), std::mem::take(&mut self.store))
         });
+        if self.is_stopping {
+            node.begin_to_stop();
+        }
         self.reopening.install(self.now, me, node.view(), view);
         node.advance(self.now);
         node.install(view.clone());

@@ -7,6 +7,7 @@ mod canvass;
 mod links;
 mod log;
 mod peers;
+mod stopping;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -87,6 +88,7 @@ pub struct Host {
     canvassed: BTreeMap<NodeId, u64>,
     roll_call: RollCall,
     companions: Companions,
+    is_stopping: bool,
     /// When to look at who answers. Absent while nothing waits.
     next_look: Option<Time>,
     links: BTreeMap<NodeId, Link>,
@@ -131,6 +133,7 @@ impl Host {
             canvassed: BTreeMap::new(),
             roll_call: RollCall::default(),
             companions: Companions::default(),
+            is_stopping: false,
             next_look: None,
             links: BTreeMap::new(),
             written_to: BTreeSet::new(),

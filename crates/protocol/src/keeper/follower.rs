@@ -164,6 +164,10 @@ impl Follower {
         }
     }
 
+    pub fn has_confirmed_inventory(&self) -> bool {
+        self.progress == Progress::Synced
+    }
+
     pub fn len(&self) -> usize {
         self.puts.len()
             + self.lacked.len()
@@ -192,6 +196,10 @@ impl Follower {
     }
 
     fn confirm(&mut self, cx: &mut Context) {
+        // It would take a keeper's place, and then end.
+        if cx.is_stopping() && cx.view().groups[&self.group].newcomer == Some(cx.me()) {
+            return;
+        }
         self.progress = Progress::Synced;
         self.has_said_no_room &= !self.lacked.is_empty();
         cx.tell(self.owner, Message::Synced(self.group));

@@ -113,6 +113,10 @@ pub struct Store {
 }
 
 impl Store {
+    pub(crate) fn value_count(&self) -> usize {
+        self.keeper.replicas.values().map(|replica| replica.values.len()).sum()
+    }
+
     /// Those that it has the bytes of.
     pub fn values(&self) -> impl Iterator<Item = Handle> {
         self.keeper.replicas.values().flat_map(|replica| replica.values.that_are(Bytes::Here))

@@ -1,9 +1,9 @@
-//! What this node keeps that has too few copies, for a node that waits to be ready.
+//! What this node keeps that has too few copies, for a node that waits to be ready or to stop.
 
 use std::collections::BTreeSet;
 
-use super::{Keeper, Role};
-use crate::{NodeId, Shortage, context::Context};
+use super::{Bytes, Keeper, Replica, Role};
+use crate::{GroupId, NodeId, Shortage, context::Context, replication::handover::Charge};
 
 impl Keeper {
     /// Whether this node owns a value that it or another keeper is known to lack.
@@ -15,13 +15,39 @@ impl Keeper {
         })
     }
 
+    /// The groups that others may count on this node for.
+    pub(crate) fn charges(&self, cx: &Context) -> Vec<Charge> {
+        let charge = |(&group, replica): (&GroupId, &Replica)| {
+            let is_newcomer = cx.view().groups[&group].newcomer == Some(cx.me());
+            let may_be_promoted = is_newcomer
+                && matches!(&replica.role, Role::Follower(it) if it.has_confirmed_inventory());
+            let values = replica.values.len();
+            (values > 0 && (may_be_promoted || !is_newcomer)).then_some(Charge {
+                group,
+                values,
+                may_be_promoted,
+            })
+        };
+        self.replicas.iter().filter_map(charge).collect()
+    }
+
+    /// The groups that another keeper may leave to this node.
+    pub fn heir_to(&self, cx: &Context) -> BTreeSet<GroupId> {
+        let is_whole = |(id, replica): &(&GroupId, &Replica)| {
+            cx.stays()
+                && cx.view().groups[*id].keepers.contains(&cx.me())
+                && replica.values.amiss().all(|(_, bytes)| bytes != Bytes::Unreadable)
+        };
+        self.replicas.iter().filter(is_whole).map(|(id, _)| *id).collect()
+    }
+
     /// A group's owner speaks for it, unless that is `silent`. It takes no look at any value.
     pub fn shortage(&self, cx: &Context, silent: &BTreeSet<NodeId>) -> Shortage {
         let (view, mut shortage) = (cx.view(), Shortage::default());
         let is_heard = |node: &NodeId| cx.is_member(*node) && !silent.contains(node);
         for (id, replica) in &self.replicas {
             let group = &view.groups[id];
-            let heard = || group.keepers.iter().copied().filter(is_heard);
+            let heard = || view.answering_keepers(group, silent);
             let owner = match &replica.role {
                 Role::Owner(owner) => Some(owner),
                 _ if group.owner.filter(is_heard).or(heard().next()) == Some(cx.me()) => None,

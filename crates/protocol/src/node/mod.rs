@@ -19,8 +19,8 @@ pub use inspect::{Census, Listing, Missing};
 pub use published::NODE_ITSELF;
 
 use crate::{
-    Change, Content, Event, Flaw, Handle, Health, Holder, Message, NodeId, Parcel, Settings,
-    Shortage, Store, Time, Unrepaired, ValueId, View, WorkerId,
+    Change, Content, Event, Flaw, Handle, Health, Holder, LastCopies, Message, NodeId, Parcel,
+    Settings, Shortage, Store, Time, Unrepaired, ValueId, View, WorkerId,
     context::{Context, Signal},
     holder::{HoldKind, Holdings},
     keeper::Keeper,
@@ -29,6 +29,7 @@ use crate::{
     replication::barrier::Gathering,
     replication::companions::Companions,
     replication::copies::Copies,
+    replication::handover::Handover,
     replication::readiness::Readiness,
     tickets::{calls::TicketCalls, held::HeldTickets, withdrawals::Withdrawals},
 };
@@ -48,6 +49,7 @@ pub struct Node {
     ticket_calls: TicketCalls,
     withdrawals: Withdrawals,
     readiness: Readiness,
+    handover: Handover,
     /// How often the driver has said that repairs advance.
     repair_progress: u64,
     last_worker: u32,
@@ -78,6 +80,7 @@ impl Node {
             keeper: Keeper::from_store(store),
             held_tickets: HeldTickets::default(),
             readiness: Readiness::default(),
+            handover: Handover::default(),
             repair_progress: 0,
             departed: BTreeSet::new(),
             last_worker: (random >> 44) as u32,
@@ -275,6 +278,18 @@ impl Node {
         verdict
     }
 
+    pub(crate) fn begin_to_stop(&mut self) {
+        self.cx.begin_to_stop();
+    }
+
+    pub(crate) fn hand_over(&mut self, health: &Health) -> Result<(), LastCopies> {
+        self.begin_to_stop();
+        let charges = self.keeper.charges(&self.cx);
+        let verdict = self.handover.poll(&mut self.cx, &health.unheard, &charges);
+        self.route_signals();
+        verdict
+    }
+
     /// The driver has no room yet for a value that this node is to keep.
     pub fn no_room(&mut self, value: ValueId) {
         self.keeper.on_no_room(&mut self.cx, value);
@@ -410,6 +425,11 @@ impl Node {
             Message::Shortage { round, shortage } => {
                 self.readiness.on_answer(cx, from, round, shortage)
             }
+            Message::AskHeir => {
+                let groups = self.keeper.heir_to(cx);
+                cx.tell(from, Message::Heir { groups, progress: self.repair_progress });
+            }
+            Message::Heir { groups, progress } => self.handover.on_answer(from, groups, progress),
             Message::Opened(opening) => self.on_opened(opening),
             Message::AskOpened(group) => {
                 let opening = cx.unrecorded().get(group).cloned();

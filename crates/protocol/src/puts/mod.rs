@@ -103,7 +103,7 @@ impl Put {
         let staying = view.members.keys().filter(|node| view.is_staying(**node));
         if self.attempts.iter().any(|value| can_save(cx, &view.groups[&value.group()])) {
             None
-        } else if !view.is_staying(cx.me()) {
+        } else if !cx.stays() {
             Some(Reason::Draining)
         } else {
             (staying.count() < view.copies).then_some(Reason::NoBackup)
@@ -498,7 +498,7 @@ impl Puts {
         };
         let groups = self.open_groups.iter().filter(is_untried).map(|id| (*id, &view.groups[id]));
         groups
-            .filter(|(_, group)| view.is_staying(cx.me()) && can_save(cx, group))
+            .filter(|(_, group)| cx.stays() && can_save(cx, group))
             .min_by_key(|(id, group)| (rank(group), self.sizes.excess(cx, *id, put.size)))
             .map(|(id, _)| id)
     }

@@ -4,6 +4,7 @@ pub(crate) mod barrier;
 pub(crate) mod companions;
 pub mod copies;
 pub mod group_set;
+pub mod handover;
 pub mod openings;
 pub mod placement;
 pub mod readiness;

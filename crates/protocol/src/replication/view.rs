@@ -285,6 +285,16 @@ impl View {
         self.members.get(&node).is_some_and(|member| !member.draining)
     }
 
+    /// The keepers whose copies can be counted on, by a node that these members don't answer.
+    pub(crate) fn answering_keepers(
+        &self,
+        group: &Group,
+        silent: &BTreeSet<NodeId>,
+    ) -> impl Iterator<Item = NodeId> {
+        let answers = |node: &NodeId| self.members.contains_key(node) && !silent.contains(node);
+        group.keepers.iter().copied().filter(answers)
+    }
+
     /// The groups that this node can put values in.
     pub fn open_groups_of(&self, node: NodeId) -> impl Iterator<Item = (GroupId, &Group)> {
         let groups = self.groups.iter().map(|(id, group)| (*id, group));

@@ -35,6 +35,13 @@ impl Wishes {
         self.repeat();
     }
 
+    /// Orders it, unless such an order stands.
+    pub fn insist(&mut self, change: Change) {
+        if !self.orders.contains(&change) {
+            self.order(change);
+        }
+    }
+
     pub fn withdraw(&mut self, change: &Change) {
         if let Some(index) = self.orders.iter().position(|order| order == change) {
             self.orders.remove(index);

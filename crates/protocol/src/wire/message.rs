@@ -191,6 +191,15 @@ pub enum Message {
     Hailed,
     /// For the driver, like `Ahead`.
     Short(Short),
+
+    /// From a node that is stopping. Answered at once.
+    AskHeir,
+    Heir {
+        /// Those that the sender keeps, and lacks nothing of. None, unless it stays.
+        groups: BTreeSet<GroupId>,
+        /// As in [`Shortage`].
+        progress: u64,
+    },
 }
 
 /// A driver's pull of a short value, made on the link.

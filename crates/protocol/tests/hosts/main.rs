@@ -15,6 +15,7 @@ mod restarts;
 mod silent_backups;
 mod slices;
 mod station;
+mod stops;
 mod stranding;
 mod time;
 mod undone_drains;

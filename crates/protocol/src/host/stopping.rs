@@ -1,0 +1,27 @@
+//! A host whose process is about to end. [`crate::replication::handover`] has the rules.
+
+use super::Host;
+use crate::{Change, LastCopies};
+
+impl Host {
+    /// Whether the process could end without the loss of any value. Ask until it could, and then
+    /// [leave](Self::leave). From the first call on, no other node counts on this one, and its puts fail.
+    pub fn hand_over(&mut self) -> Result<(), LastCopies> {
+        self.is_stopping = true;
+        let Some(node) = &mut self.node else { return self.hand_over_as_outsider() };
+        let verdict = node.hand_over(self.reach.health());
+        if verdict.is_err_and(|left| left.needs_drain) && node.view().is_staying(node.id()) {
+            self.wishes.insist(Change::Drain(node.id()));
+        }
+        verdict
+    }
+
+    /// An absent keeper must join again first.
+    fn hand_over_as_outsider(&self) -> Result<(), LastCopies> {
+        let values = self.store.value_count();
+        match values == 0 || self.has_left() && self.store.unrecorded.is_empty() {
+            true => Ok(()),
+            false => Err(LastCopies { values, has_advanced: false, needs_drain: false }),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! When a node that has been asked to stop may go.
+//!
+//! Each group of which it keeps anything needs an *heir*: another keeper that answers, and has said since the stop
+//! began that it stays and lacks nothing. While some group has none, the node has itself drained.
+//!
+//! Invariants:
+//!
+//! - A node that is stopping is nobody's heir. So of two that stop together, at most one counts on the other.
+//! - Nor does it confirm an inventory as a newcomer, so it takes the place of no keeper that it does not know of.
+//!
+//! See journal/stopping.md.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use crate::{GroupId, Message, NodeId, Time, context::Context};
+
+const ASK_EVERY: Duration = Duration::from_millis(50);
+
+/// What a stopping node keeps of one group.
+pub(crate) struct Charge {
+    pub group: GroupId,
+    pub values: usize,
+    /// It is a newcomer that may yet take any keeper's place, so it can count on none.
+    pub may_be_promoted: bool,
+}
+
+/// Why a stopping node can't go yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LastCopies {
+    /// At most so many values would end with it.
+    pub values: usize,
+    /// The handover has got further since this was last asked.
+    pub has_advanced: bool,
+    /// Some of them have no keeper left that could yet say that it stays.
+    pub(crate) needs_drain: bool,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Handover {
+    peers: BTreeMap<NodeId, Peer>,
+    /// The view in which each was first a group's newcomer. Full hosts take turns for ever, which is no advance.
+    first_turns: BTreeMap<(GroupId, NodeId), u64>,
+    fewest_values: Option<usize>,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+struct Peer {
+    is_asked: bool,
+    next_question: Time,
+    /// Absent until its first answer.
+    heir_to: Option<BTreeSet<GroupId>>,
+    progress: u64,
+    has_pulled: bool,
+}
+
+impl Handover {
+    pub fn on_answer(&mut self, from: NodeId, groups: BTreeSet<GroupId>, progress: u64) {
+        if let Some(peer) = self.peers.get_mut(&from) {
+            peer.has_pulled |= peer.progress != progress;
+            (peer.is_asked, peer.heir_to, peer.progress) = (false, Some(groups), progress);
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        silent: &BTreeSet<NodeId>,
+        charges: &[Charge],
+    ) -> Result<(), LastCopies> {
+        let (view, me) = (cx.view().clone(), cx.me());
+        let mut left = LastCopies { values: 0, has_advanced: false, needs_drain: false };
+        for &Charge { group: id, values, may_be_promoted } in charges {
+            let group = &view.groups[&id];
+            let others = Vec::from_iter(group.named().filter(|it| *it != me && cx.is_member(*it)));
+            others.iter().for_each(|peer| self.ask(cx, *peer));
+            let may_be_heir =
+                |it: &NodeId| *it != me && !may_be_promoted && !cx.shut_off().contains(it);
+            let answers = Vec::from_iter(
+                (view.answering_keepers(group, silent).filter(may_be_heir))
+                    .map(|it| self.peers[&it].heir_to.as_ref().map(|groups| groups.contains(&id))),
+            );
+            if answers.contains(&Some(true)) {
+                continue;
+            }
+            left.values += values;
+            left.needs_drain |= !answers.contains(&None);
+            for peer in others {
+                let since = group.newcomer_since;
+                let is_first_turn = group.newcomer != Some(peer)
+                    || *self.first_turns.entry((id, peer)).or_insert(since) == since;
+                left.has_advanced |= is_first_turn && self.peers[&peer].has_pulled;
+            }
+        }
+        self.peers.values_mut().for_each(|peer| peer.has_pulled = false);
+        if self.fewest_values.is_none_or(|fewest| left.values < fewest) {
+            (self.fewest_values, left.has_advanced) = (Some(left.values), true);
+        }
+        if left.values == 0 { Ok(()) } else { Err(left) }
+    }
+
+    /// Even an heir is asked again and again, which shows whether it still answers.
+    fn ask(&mut self, cx: &mut Context, node: NodeId) {
+        let peer = self.peers.entry(node).or_default();
+        if !peer.is_asked && peer.next_question <= cx.now() {
+            (peer.is_asked, peer.next_question) = (true, cx.now() + ASK_EVERY);
+            cx.tell(node, Message::AskHeir);
+        }
+    }
+}

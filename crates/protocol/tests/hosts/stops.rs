@@ -1,0 +1,88 @@
+//! When a node that has been asked to stop may go.
+
+use super::*;
+
+/// Each goes as soon as it may. Gives those that are still there after so long.
+fn stop(hosts: &mut Hosts, stopping: &[usize], within: Duration) -> Vec<usize> {
+    let (mut left, mut leaving) = (stopping.to_vec(), Vec::new());
+    hosts.run_watching(within, |hosts| {
+        let done = left.extract_if(.., |index| hosts.all[*index].host.hand_over().is_ok());
+        for index in Vec::from_iter(done) {
+            hosts.all[index].host.leave();
+            leaving.push(index);
+        }
+        hosts.paused.extend(leaving.iter().filter(|index| hosts.all[**index].host.has_left()));
+    });
+    left
+}
+
+fn put_on_each(hosts: &mut Hosts) -> Vec<Handle> {
+    let handles = Vec::from_iter((0..hosts.all.len()).map(|index| hosts.put(index)));
+    handles.iter().enumerate().for_each(|(index, it)| _ = hosts.leave_in_ticket(index, &[*it]));
+    handles
+}
+
+#[test]
+fn a_host_whose_fellow_keepers_stay_goes_with_no_copying() {
+    let mut hosts = Hosts::new(4);
+    put_on_each(&mut hosts);
+    hosts.are_pulls_held = true;
+    assert_eq!(stop(&mut hosts, &[0], STEP * 4), [0; 0]);
+}
+
+#[test]
+fn hosts_that_stop_at_any_pace_leave_everything_to_the_last() {
+    for (copies, steps) in (1..=3).flat_map(|copies| (0..12).map(move |steps| (copies, steps))) {
+        let mut hosts = Hosts::with(5, &Settings { copies, ..Settings::default() });
+        let (handles, mut left) = (put_on_each(&mut hosts), Vec::new());
+        let order = [0, 1, 2, 3, 4].map(|place| (place * 2 + steps as usize) % 5);
+        for index in &order[..4] {
+            left.push(*index);
+            left = stop(&mut hosts, &left, STEP * steps);
+        }
+        assert_eq!(stop(&mut hosts, &left, seconds(5)), [0; 0], "{copies}, {steps}");
+        for handle in handles {
+            assert!(hosts.has_copy(order[4], handle.value), "{copies}, {steps}");
+            assert_eq!(hosts.group(handle).keepers[..], [node(order[4])]);
+        }
+    }
+}
+
+#[test]
+fn a_keeper_that_does_not_answer_is_no_heir() {
+    let mut hosts = Hosts::new(3);
+    let v = hosts.put(0);
+    let backup = index(hosts.group(v).keepers[1]);
+    hosts.paused.insert(backup);
+    assert_eq!(stop(&mut hosts, &[0], seconds(5)), [0; 0]);
+    assert!(hosts.has_copy(3 - backup, v.value));
+}
+
+#[test]
+fn a_keeper_that_lacks_a_value_is_no_heir() {
+    let mut hosts = Hosts::new(2);
+    let v = hosts.put(0);
+    hosts.are_pulls_held = true;
+    hosts.all[1].node_mut().unreadable(v.value);
+    assert_eq!(stop(&mut hosts, &[0], seconds(5)), [0]);
+    hosts.are_pulls_held = false;
+    assert_eq!(stop(&mut hosts, &[0], seconds(1)), [0; 0]);
+}
+
+#[test]
+fn with_no_leader_only_the_first_of_two_keepers_goes() {
+    let mut hosts = Hosts::new(2);
+    hosts.put(0);
+    hosts.log.is_down = true;
+    assert_eq!(stop(&mut hosts, &[0], seconds(1)), [0; 0]);
+    assert_eq!(stop(&mut hosts, &[1], seconds(5)), [1]);
+}
+
+#[test]
+fn an_absent_last_keeper_joins_again_to_hand_over() {
+    let mut hosts = Hosts::with(3, &Settings { copies: 1, ..Settings::default() });
+    let v = put_on_each(&mut hosts)[0];
+    hosts.pause_for([0], seconds(40));
+    assert_eq!(stop(&mut hosts, &[0], seconds(5)), [0; 0]);
+    assert!(hosts.has_copy(1, v.value) || hosts.has_copy(2, v.value));
+}

@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from support import MB, MOORINGS, eventually
+from support import MB, MOORINGS, WrongAnswer, demand, eventually
 from support.slurm import Slurm, output
 from support.toolchain import PROGRAMS
 
@@ -99,6 +99,24 @@ def test_each_node_takes_half_of_what_the_job_has_on_its_host(slurm):
 def test_more_memory_than_the_job_has_is_warned_of(slurm):
     said = slurm.batch("--mem=200", f"{RUN} --memory=1GiB true")
     assert "above the 200.0 MiB that this job has" in said
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3134")
+def test_ranks_that_are_passed_no_variables_are_told_of_a_local_clusters_node(slurm):
+    said = slurm.batch("-N1", f"{RUN} --hosts=2 --memory=64MiB -- srun --export=NONE /usr/bin/env")
+    assert "SLURM_PROCID=0" in said
+    demand("MOORINGS_NODE=" in said, "the rank is told of no node")
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3133")
+def test_a_rank_can_submit_the_next_job(slurm, tmp_path):
+    (tmp_path / "next").write_text(f"#!/bin/sh\nexec {RUN} -- srun echo has run\n")
+    submit = f"sbatch -N2 --output={tmp_path}/output {tmp_path}/next"
+    slurm.batch("-N2", f"{RUN} -- srun sh -c '[ $SLURM_PROCID != 0 ] || {submit}'")
+    eventually(lambda: not output("squeue", "--noheader"), 90)
+    said = (tmp_path / "output").read_text()
+    demand("its own cluster" not in said, said)
+    assert "has run" in said
 
 
 def test_a_cluster_for_each_task_is_refused(slurm):

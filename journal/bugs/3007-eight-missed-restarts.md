@@ -1,0 +1,11 @@
+# Bug 3007: paused hosts that miss eight restarts never come back
+
+**Found by.** A model that tested the log.
+
+**How it shows.** Of five hosts, the two that keep a checkpoint are paused and expelled, and a third is drained and stopped. One of the other two is restarted eight times. The keepers wake, take the rest for "another cluster", and never join. After seven restarts all is well.
+
+**Cause.** With two voters each restart is a recovery. The roster keeps eight generations (`crates/protocol/src/table/roster.rs`), and a packet whose lineage lacks this node's is from a stranger. Recoveries that lost nothing count towards those eight.
+
+**Still open.** No fix has been tried. The suggested rule: no verdict makes a live node destroy or withhold a last copy.
+
+**Test.** `test_paused_keepers_come_back_after_eight_restarts_of_another_host`, in `tests/faults/test_stranded_copies.py`, is expected to fail.

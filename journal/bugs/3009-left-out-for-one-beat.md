@@ -1,0 +1,11 @@
+# Bug 3009: a node that a recovery left out withholds the last copy
+
+**Found by.** A model that tested the log.
+
+**How it shows.** Of three idle hosts, C is cut off for 0.8 s. Then A dies, B hangs, and the operator recovers on C. B wakes with the only copy of a checkpoint, and halts. No command gets the copy out. With no cut, B comes back.
+
+**Cause.** `crates/control/src/control/mod.rs` halts a node that has applied any entry beyond the fork, even a beat, which changes no group or name. Beats come every 0.5 s.
+
+**Still open.** No fix has been tried. The suggested rule: no verdict makes a live node destroy or withhold a last copy.
+
+**Test.** `test_a_node_that_a_recovery_left_out_serves_its_copies_despite_lost_beats`, in `tests/faults/test_stranded_copies.py`, is expected to fail.

@@ -1,0 +1,11 @@
+# Bug 3041: a load deals a value to a host that is too small
+
+**Found by.** A model that tested for bugs that are reported of other systems.
+
+**How it shows.** Three hosts of 512 MiB and one of 16 MiB save six values of 24 MiB. The same hosts, 19% full, can't load them.
+
+**Cause.** `crates/client/src/saves/crew.rs` ranks hosts by how full they are without the value, so an empty one gets one whatever its size. That scribe's error fails the load.
+
+**Still open.** No fix has been tried. The suggested rule: a load places values by room, and moves a share that fails.
+
+**Test.** `test_a_load_gives_no_value_to_a_host_that_is_too_small_for_it`, in `tests/operations/test_loads_and_room.py`, is expected to fail.

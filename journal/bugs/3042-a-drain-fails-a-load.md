@@ -1,0 +1,11 @@
+# Bug 3042: a drain of another host fails a load
+
+**Found by.** A model that tested the operator's tools.
+
+**How it shows.** A host that has none of the user's workers is drained while another's worker loads. The load raises `NotSaved`. If that host is stopped instead, the load succeeds.
+
+**Cause.** A draining host is spared only when the scribes are hired. Any scribe's error ends the whole load (`crates/client/src/saves/crew.rs`).
+
+**Still open.** No fix has been tried. The suggested rule: a load places values by room, and moves a share that fails.
+
+**Test.** `test_a_load_survives_the_drain_of_another_host`, in `tests/operations/test_loads_and_room.py`, is expected to fail.

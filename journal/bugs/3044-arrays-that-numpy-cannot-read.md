@@ -1,0 +1,11 @@
+# Bug 3044: NumPy can't read some saved arrays
+
+**Found by.** A model that tested for bugs that are reported of other systems.
+
+**How it shows.** `np.load` raises `ValueError` for the file of a `recarray`, a `matrix` or a `chararray`, and of an array whose fields' names came out of another array.
+
+**Cause.** `python/moorings/_values.py` pickles any subclass, which is then saved as a `.bin`. And it writes the `repr` of a field's name, which NumPy can't parse for a `np.str_`.
+
+**Still open.** No fix has been tried.
+
+**Test.** `test_numpy_reads_a_saved_array_of_an_unusual_kind`, in `tests/api/test_saved_npy_files.py`, is expected to fail.

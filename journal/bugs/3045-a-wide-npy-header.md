@@ -1,0 +1,11 @@
+# Bug 3045: a saved array of 4,000 fields reads as opaque bytes
+
+**Found by.** A model that tested what it doubted in the design.
+
+**How it shows.** NumPy reads the file with the dtype `V16000`, and no error. The masked form is saved with no header at all.
+
+**Cause.** The header is over 64 KiB, which takes version 2.0 of the format. `crates/client/src/saves/npy.rs` knows only 1.0, and falls back in silence.
+
+**Still open.** It is untried to write version 2.0.
+
+**Test.** `test_numpy_reads_the_4000_fields_of_a_saved_array`, in `tests/api/test_saved_npy_files.py`, is expected to fail.

@@ -1,0 +1,11 @@
+# Bug 3084: a child that is forked beside an awaited put never exits
+
+**Found by.** A model that tested what it doubted in the design.
+
+**How it shows.** One task awaits a put of 256 MB, and another forks. The child calls `sys.exit`, so that `asyncio.run` cancels the tasks that it inherited, and it never ends.
+
+**Cause.** The put pauses inside `thread::scope` (`crates/client/src/copy.rs`). Cancelling it leaves the scope, which waits for the copying threads. The child has none of them.
+
+**Still open.** No fix has been tried. The suggested rule: one part owns forks and signals, and nothing that a child needs is set up lazily or waits for a thread.
+
+**Test.** `test_a_child_that_is_forked_between_two_pieces_of_an_awaited_put_can_exit`, in `tests/api/test_forks_during_calls.py`, is expected to fail.

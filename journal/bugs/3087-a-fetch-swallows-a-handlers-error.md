@@ -1,0 +1,11 @@
+# Bug 3087: a fetch swallows a signal handler's exception
+
+**Found by.** A model that tested the Python client.
+
+**How it shows.** A SIGTERM whose handler raises `RuntimeError` comes while such an object is unpickled. The fetch returns, and the program never learns that it was told to stop.
+
+**Cause.** `unpack_pickle`, in `python/moorings/_values.py`, takes the error for a write to a read-only array. It unpickles again with copies, and forgets the first error.
+
+**Still open.** No fix has been tried.
+
+**Test.** `test_a_handlers_runtime_error_in_a_fetch_is_not_taken_for_a_write`, in `tests/api/test_read_only_pages.py`, is expected to fail.

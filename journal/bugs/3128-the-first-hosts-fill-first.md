@@ -1,0 +1,11 @@
+# Bug 3128: the first hosts to join get most backups
+
+**Found by.** A model that tested an ensemble, by the guide.
+
+**How it shows.** Eight hosts, each with 2.55 times what its own workers keep, put equal values by turns. One of the first gets `StoreFull`, while the last has no backup at all.
+
+**Cause.** Each owner's three groups are opened as soon as there are three other members, and are never chosen again (`crates/protocol/src/replication/placement.rs`).
+
+**Still open.** No fix has been tried. The suggested rule: backups are placed by room, so that a cluster which is sized by the guide holds what the guide says. To enlarge the guide's figures is no fix.
+
+**Test.** `test_even_puts_fit_in_hosts_that_joined_in_turn`, in `tests/operations/test_placing_backups.py`, is expected to fail.

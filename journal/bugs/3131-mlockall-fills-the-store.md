@@ -1,0 +1,11 @@
+# Bug 3131: a worker's `mlockall` fills its node's store
+
+**Found by.** A model that tested what it doubted in the design.
+
+**How it shows.** A worker locks its memory, connects, puts nothing and exits. Its empty node of 32 MiB then has 132 times that.
+
+**Cause.** The worker maps the node's whole sparse file as readable (`crates/shm/src/arena.rs`), so the kernel gives it every page. The node frees only what it has handed out.
+
+**Still open.** No fix has been tried.
+
+**Test.** `test_a_workers_mlockall_does_not_fill_its_nodes_store`, in `tests/operations/test_locked_memory.py`, is expected to fail. It kills the worker as soon as the node is over its bound.

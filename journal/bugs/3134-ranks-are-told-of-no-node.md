@@ -1,0 +1,11 @@
+# Bug 3134: with `--hosts`, ranks under `--export=NONE` are told of no node
+
+**Found by.** A model that tested the operator's tools.
+
+**How it shows.** The ranks of `moorings run --hosts 2 -- srun --export=NONE model` have none of the three variables that name a node. So `connect()` would go to the usual socket, which is not this job's.
+
+**Cause.** For a cluster on one machine, the launcher does not use `variables_for_ranks`.
+
+**Still open.** No fix has been tried.
+
+**Test.** `test_ranks_that_are_passed_no_variables_are_told_of_a_local_clusters_node`, in `tests/operations/slurm_jobs.py`, is expected to fail.

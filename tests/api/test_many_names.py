@@ -1,0 +1,43 @@
+"""No number of published names loses a value or a checkpoint."""
+
+import contextlib
+import os
+import subprocess
+import sys
+
+import pytest
+
+import moorings
+from support import MOORINGS, WrongAnswer, demand
+from support.open_bugs import must_not_raise
+from support.toolchain import PROGRAMS
+
+pytestmark = pytest.mark.slow
+
+PUBLISH = [sys.executable, PROGRAMS / "publish_names.py"]
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3034")
+def test_the_next_job_has_every_name_that_was_confirmed(tmp_path):
+    def job(count):
+        run = [MOORINGS, "run", "--hosts=1", "--memory=256MiB", f"--checkpoint={tmp_path}/saves"]
+        done = subprocess.run([*run, "--", *PUBLISH, str(count)], stdout=subprocess.PIPE)
+        return map(int, done.stdout.split())
+
+    _, confirmed = job(50_001)
+    found, _ = job(0)
+    demand(found == confirmed, f"{found} of {confirmed} names are left")
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3103")
+def test_listing_over_64_mib_of_names_does_not_expel_the_caller(start, connect):
+    (node,) = start(1, copies=1, memory="1500MiB").nodes
+    subprocess.run(
+        [*PUBLISH, "285000"], env=os.environ | {"MOORINGS_NODE": node.address}, check=True
+    )
+    worker = connect(node)
+    handle = worker.put(b"tide")
+    with must_not_raise(moorings.Expelled):
+        with contextlib.suppress(moorings.Refused):
+            worker.published()
+        assert handle.fetch() == b"tide"

@@ -1,0 +1,122 @@
+"""A wait ends when the reference says, with an error that names its cause."""
+
+import contextlib
+import socket
+import subprocess
+import time
+
+import psutil
+import pytest
+
+import moorings
+from support import MB, MOORINGS, WrongAnswer, demand, eventually, script
+from support.network import cut_off, isolated
+from support.open_bugs import begin, demand_soon, must_not_raise
+
+ROOM_SECONDS = 20
+SLACK_SECONDS = 5
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3011")
+def test_a_drain_with_no_room_is_undone_once_its_command_has_gone(start, connect):
+    def is_draining():
+        return worker.stats()["hosts"][node.id]["draining"]
+
+    cluster = start(2, memory="128MiB")
+    worker = connect(node := cluster.nodes[0])
+    worker.publish("checkpoint", [worker.put(bytes(2 * MB)) for _ in range(25)])
+    cluster.add_node(memory="16MiB")
+    with subprocess.Popen([MOORINGS, "drain", "--node", node.address]) as drain:
+        try:
+            eventually(lambda: drain.poll() or is_draining(), 60)
+        finally:
+            drain.terminate()
+    demand_soon(lambda: not is_draining(), 10, "the host still drains")
+    worker.put(b"tide", timeout=10)
+
+
+# Not strict: the junk must come faster than it is read, which takes cores that are idle.
+@pytest.mark.xfail(strict=False, reason="bug 3123")
+def test_junk_datagrams_do_not_keep_recv_from_a_message_that_waits(start, connect):
+    junk = """
+        import socket, struct, sys, time
+        out = socket.socket(type=socket.SOCK_DGRAM)
+        out.connect((sys.argv[1], int(sys.argv[2])))
+        out.setsockopt(socket.IPPROTO_UDP, 103, 1200)  # UDP_SEGMENT
+        junk, deadline = struct.pack("<I1196x", 1) * 50, time.monotonic() + 3
+        while time.monotonic() < deadline:
+            out.send(junk)
+    """
+    here, there = start(2, memory="32MiB").nodes
+    before = doors(here)
+    receiver, far = connect(here), connect(there)
+    for _ in range(600):
+        far.send(receiver, 0)
+        receiver.recv(timeout=10)
+    (door,) = eventually(lambda: doors(here) - before)
+    neighbour = connect(here)
+    with contextlib.ExitStack() as stack:
+        senders = [stack.enter_context(script(junk, *door)) for _ in range(3)]
+        while any(sender.poll() is None for sender in senders):
+            neighbour.send(receiver, 0)
+            neighbour.flush()
+            began = time.monotonic()
+            receiver.recv(timeout=0.1)
+            demand(time.monotonic() - began < 1, "a recv with a timeout of 0.1 s took over 1 s")
+
+
+def doors(node):
+    """Where this process's workers on that node take direct messages."""
+    found = set()
+    for it in psutil.Process().net_connections("udp4"):
+        with socket.fromfd(it.fd, it.family, it.type) as door:
+            if (
+                it.laddr.ip == node.host
+                and door.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) > 65536
+            ):
+                found.add(it.laddr)
+    return found
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3124")
+@isolated
+def test_a_new_view_does_not_restart_the_wait_of_a_load(start, connect, tmp_path):
+    cluster = start(5, memory="64MiB", expel_after=15)
+    owner, *others = cluster.nodes
+    maker = connect(owner)
+    usual = {host for _ in range(300) for host in maker.put(bytes(100_000)).hosts}
+    backup = next(node for node in others if node.id not in usual)
+    others.remove(backup)
+    reader = connect(others[0])
+    # So the value is in a group that only these two know of.
+    cut_off([owner, backup], [cluster.arbiter, *others])
+    ticket = maker.dumps(maker.put(bytes(100_000), timeout=15), timeout=5)
+    owner.kill(), backup.kill()
+    load = begin(reader.loads, ticket)
+    demand_soon(load.done, 15 + 15 + SLACK_SECONDS, "the load still waits")
+    assert isinstance(load.exception(), moorings.Unavailable | moorings.ValueLost)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3125")
+def test_a_put_behind_one_that_was_sent_waits_20_s_for_room(start, connect):
+    worker, other = map(connect, start(2, memory="32MiB").nodes)
+    all_the_room = other.create(31 * MB, "u1")
+    worker.send(other.id, worker.put_async(bytes(12 * MB)))
+    time.sleep(0.5)
+    put = begin(worker.put, bytes(12 * MB))
+    demand_soon(put.done, ROOM_SECONDS + SLACK_SECONDS, "the put still waits")
+    assert isinstance(put.exception(), moorings.StoreFull | moorings.NotSaved)
+    del all_the_room
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3126")
+def test_a_fetch_with_no_room_on_its_own_host_raises_store_full(start, connect):
+    cluster = start(2, memory="128MiB")
+    maker = connect(cluster.nodes[0])
+    maker.publish("field", maker.put(bytes(50 * MB)))
+    handle = connect(cluster.add_node(memory="16MiB")).lookup("field")
+    with must_not_raise(moorings.Unavailable, moorings.Timeout), pytest.raises(moorings.StoreFull):
+        handle.fetch(timeout=3)

@@ -70,3 +70,21 @@ def test_a_put_that_failed_unseen_gives_its_error_at_the_first_look(start, conne
     sender.send(receiver, future := sender.put_async(b"tide"))
     sender.flush()
     assert isinstance(future.exception(60), moorings.NotSaved)
+
+
+def test_a_container_that_comes_back_before_its_future_is_read_keeps_its_nest(cluster, a):
+    source = """
+        import sys, moorings
+        model, relay = moorings.connect(sys.argv[1]), moorings.connect(sys.argv[2])
+        with model.put(b"sea" * 100_000) as inner:
+            future = model.put_async([inner])
+        model.send(relay, future)
+        with relay.recv(timeout=60).body as seen:
+            relay.send(model, seen)
+        with model.recv(timeout=60).body as returned:
+            future.result(60).drop()
+            assert returned.fetch()[0].fetch() == b"sea" * 100_000
+    """
+    with script(source, *(node.address for node in cluster.nodes[:2])) as program:
+        assert program.wait(120) == 0
+    await_empty(a)

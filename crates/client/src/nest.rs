@@ -7,6 +7,9 @@
 //! A carried handle is in its container's own bytes instead. But if it is a container too, its nest is
 //! part of the outer one.
 //!
+//! A publisher saves a lost inner value again if its host has the bytes. That *mends* the container in
+//! what it publishes, and a worker that holds the container already takes the mended contents too.
+//!
 //! Entries are counted, and each refers only to older ones. So there are no cycles, and an entry
 //! goes with its last user. Nothing here recurses, because a nest can be of any depth.
 
@@ -31,6 +34,20 @@ struct Contents {
     values: Box<[ValueId]>,
     /// The containers that are carried in this one's bytes.
     within: Box<[ValueId]>,
+    mended: Option<Box<Mended>>,
+}
+
+#[derive(Default)]
+struct Mended {
+    times: u32,
+    /// Its earlier values. They stay held, since a [`Packed`] may still name them.
+    earlier: Vec<ValueId>,
+}
+
+impl Contents {
+    fn times_mended(&self) -> u32 {
+        self.mended.as_ref().map_or(0, |mended| mended.times)
+    }
 }
 
 /// Stands for one listed handle.
@@ -55,6 +72,9 @@ impl Inner {
     }
 }
 
+/// The handles that stand for lost inner values, by the ids of those.
+pub(crate) type SavedAgain = FxHashMap<ValueId, Handle>;
+
 /// Some containers' nests, ready to go in a message or a ticket behind the containers themselves.
 #[derive(Default)]
 pub(crate) struct Packed {
@@ -72,6 +92,8 @@ enum Item<'a> {
     Inner(Label<'a>),
     /// Indexes into [`Packed::held`], and containers that have come already.
     Contents { container: ValueId, indexes: Vec<usize>, within: Vec<ValueId> },
+    /// How many times the next container has been mended, if it has.
+    Mended(u32),
 }
 
 /// Nests that have arrived, and been found to make sense.
@@ -106,6 +128,7 @@ impl<'a> Graph<'a> {
                     && within.iter().all(|inner| containers.contains(inner))
                     && containers.insert(*container)
             }
+            Item::Mended(_) => true,
         });
         is_sound.then_some((Self { items, held }, outer, rest))
     }
@@ -131,7 +154,7 @@ impl Nests {
         self.release_all(vec![container], Vec::new(), spare);
     }
 
-    /// Notes a container that has just been put, with one user. Takes charge of the handles, and
+    /// Counts one more user of a container that has been put. Takes charge of the handles, and
     /// adds those to values that are held already to `spare`.
     pub fn insert<'a>(
         &mut self,
@@ -140,6 +163,10 @@ impl Nests {
         within: Box<[ValueId]>,
         spare: &mut Vec<Handle>,
     ) {
+        // Its pledge may have been sent, and have come back, before the put's answer was read.
+        if self.share(container) {
+            return spare.extend(inner.map(|(held, _)| held));
+        }
         let values = inner.map(|(held, label)| self.take_inner(held, &label, spare)).collect();
         self.insert_contents(container, values, within);
     }
@@ -150,20 +177,32 @@ impl Nests {
         inner.map(|inner| (inner.held, inner.label()))
     }
 
-    /// The result is good for as long as the containers are held.
-    pub fn pack(&self, containers: impl Iterator<Item = ValueId>) -> Packed {
+    /// The result is good for as long as the containers are held, and all that is in `saved_again`.
+    pub fn pack(
+        &self,
+        containers: impl Iterator<Item = ValueId>,
+        saved_again: &SavedAgain,
+    ) -> Packed {
         let (mut held, mut items, mut index_of) = (Vec::new(), Vec::new(), FxHashMap::default());
         for container in self.innermost_first(containers) {
             let index = |value| {
                 *index_of.entry(value).or_insert_with(|| {
                     let inner = &self.inner[value];
-                    items.push(Item::Inner(inner.label()));
-                    held.push(inner.held);
+                    let (mut label, again) = (inner.label(), saved_again.get(value));
+                    if again.is_some() {
+                        label.first_saved_as = Some(label.first_id(*value));
+                    }
+                    items.push(Item::Inner(label));
+                    held.push(*again.unwrap_or(&inner.held));
                     held.len() - 1
                 })
             };
-            let indexes = self.containers[&container].values.iter().map(index).collect();
-            let within = self.containers[&container].within.to_vec();
+            let contents = &self.containers[&container];
+            let indexes = contents.values.iter().map(index).collect();
+            let within = contents.within.to_vec();
+            let mends = contents.values.iter().any(|value| saved_again.contains_key(value));
+            let times = contents.times_mended().saturating_add(mends.into());
+            items.extend((times > 0).then_some(Item::Mended(times)));
             items.push(Item::Contents { container, indexes, within });
         }
         Packed { held, graph: postcard::to_stdvec(&items).expect("a graph is plain data") }
@@ -174,16 +213,23 @@ impl Nests {
     pub fn unpack(&mut self, graph: Graph, spare: &mut Vec<Handle>, share: impl FnOnce(&mut Self)) {
         // The graph itself counts as a user of all that it names, until the end.
         let (mut values, mut containers) = (Vec::with_capacity(graph.held.len()), Vec::new());
+        let mut times_mended = 0;
         for item in graph.items {
             match item {
+                Item::Mended(times) => times_mended = times,
                 Item::Inner(label) => {
                     values.push(self.take_inner(graph.held[values.len()], &label, spare));
                 }
                 Item::Contents { container, indexes, within } => {
+                    let arrived = || indexes.iter().map(|&at| values[at]).collect::<Box<[_]>>();
                     if !self.share(container) {
-                        let values: Box<[_]> = indexes.iter().map(|&at| values[at]).collect();
+                        let values = arrived();
                         values.iter().for_each(|value| self.inner_mut(*value).users += 1);
                         self.insert_contents(container, values, within.into());
+                    }
+                    let times = std::mem::take(&mut times_mended);
+                    if times > 0 {
+                        self.mend(container, arrived(), times);
                     }
                     containers.push(container);
                 }
@@ -193,6 +239,24 @@ impl Nests {
         self.release_all(containers, values, spare);
     }
 
+    /// Takes `values` as the container's, if they are the same ones under later ids.
+    fn mend(&mut self, container: ValueId, values: Box<[ValueId]>, times: u32) {
+        let known = &self.containers[&container];
+        let identity = |value: &ValueId| {
+            let inner = &self.inner[value];
+            (inner.label().first_id(*value), inner.is_container)
+        };
+        let are_same = known.values.iter().map(identity).eq(values.iter().map(identity));
+        if times <= known.times_mended() || !are_same {
+            return;
+        }
+        values.iter().for_each(|value| self.inner_mut(*value).users += 1);
+        let contents = self.containers.get_mut(&container).expect("the caller is a user");
+        let mended = contents.mended.get_or_insert_default();
+        mended.times = times;
+        mended.earlier.extend(std::mem::replace(&mut contents.values, values));
+    }
+
     fn insert_contents(
         &mut self,
         container: ValueId,
@@ -200,7 +264,7 @@ impl Nests {
         within: Box<[ValueId]>,
     ) {
         within.iter().for_each(|&inner| assert!(self.share(inner), "the caller is a user"));
-        self.containers.insert(container, Contents { users: 1, values, within });
+        self.containers.insert(container, Contents { users: 1, values, within, mended: None });
     }
 
     /// These containers and all within them, each once, and after all that it contains.
@@ -270,6 +334,7 @@ impl Nests {
             if contents.get().users == 0 {
                 let contents = contents.remove();
                 values.extend(contents.values);
+                values.extend(contents.mended.into_iter().flat_map(|mended| mended.earlier));
                 containers.extend(contents.within);
             }
         }
@@ -324,6 +389,10 @@ mod tests {
         Some(ids(&spare))
     }
 
+    fn pack(nests: &Nests, container: u64) -> Packed {
+        nests.pack([value(container)].into_iter(), &SavedAgain::default())
+    }
+
     fn is_empty(nests: &Nests) -> bool {
         nests.containers.is_empty() && nests.inner.is_empty()
     }
@@ -340,7 +409,10 @@ mod tests {
     fn a_deep_nest_of_diamonds_travels_and_is_freed_with_one_handle_for_each_value() {
         const TOP: u64 = 200_000;
         let (mut sender, mut receiver) = (ladder(TOP), Nests::default());
-        let (packed, all) = (sender.pack([value(TOP); 3].into_iter()), Vec::from_iter(0..TOP));
+        let (packed, all) = (
+            sender.pack([value(TOP); 3].into_iter(), &SavedAgain::default()),
+            Vec::from_iter(0..TOP),
+        );
         assert_eq!(ids(&packed.held), all);
         assert_eq!(receive(&mut receiver, TOP, &packed).unwrap(), [0u64; 0]);
         let inside: Vec<_> = receiver.contents(value(7)).map(|(held, _)| held).collect();
@@ -354,7 +426,7 @@ mod tests {
     #[test]
     fn nests_that_arrive_apart_share_what_they_have_in_common() {
         let (sender, mut receiver) = (ladder(5), Nests::default());
-        let pack = |container| sender.pack([value(container)].into_iter());
+        let pack = |container| pack(&sender, container);
         assert_eq!(receive(&mut receiver, 3, &pack(3)).unwrap(), [0u64; 0]);
         assert_eq!(receive(&mut receiver, 5, &pack(5)).unwrap(), [0, 1, 2]);
         assert_eq!(release(&mut receiver, 5), [3, 4]);
@@ -367,13 +439,34 @@ mod tests {
         let (mut sender, mut receiver) = (ladder(3), Nests::default());
         sender.insert(value(9), [].into_iter(), [value(3)].into(), &mut Vec::new());
         assert_eq!(release(&mut sender, 3), [0u64; 0]);
-        assert_eq!(
-            receive(&mut receiver, 9, &sender.pack([value(9)].into_iter())).unwrap(),
-            [0u64; 0]
-        );
+        assert_eq!(receive(&mut receiver, 9, &pack(&sender, 9)).unwrap(), [0u64; 0]);
         for nests in [&mut sender, &mut receiver] {
             assert_eq!(nests.contents(value(3)).count(), 2);
             assert!(release(nests, 9) == [0, 1, 2] && is_empty(nests));
+        }
+    }
+
+    #[test]
+    fn a_container_that_came_back_before_its_put_ended_has_two_users() {
+        let (packed, mut nests) = (pack(&ladder(2), 2), Nests::default());
+        receive(&mut nests, 2, &packed).unwrap();
+        put(&mut nests, 2, &[1, 0]);
+        assert_eq!(release(&mut nests, 2), [0u64; 0]);
+        assert!(release(&mut nests, 2) == [0, 1] && is_empty(&nests));
+    }
+
+    #[test]
+    fn mended_contents_are_kept_whether_they_arrive_first_or_last() {
+        let sender = ladder(3);
+        let again = SavedAgain::from_iter([(value(0), handle(10)), (value(2), handle(12))]);
+        let (lost, mended) = (pack(&sender, 3), sender.pack([value(3)].into_iter(), &again));
+        for order in [[&lost, &mended], [&mended, &lost]] {
+            let mut nests = Nests::default();
+            let mut back = order.map(|packed| receive(&mut nests, 3, packed).unwrap()).concat();
+            assert_eq!(ids(&pack(&nests, 3).held), [1, 10, 12]);
+            back.extend([release(&mut nests, 3), release(&mut nests, 3)].concat());
+            back.sort_unstable();
+            assert!(back == [0, 1, 1, 2, 10, 12] && is_empty(&nests));
         }
     }
 
@@ -408,7 +501,7 @@ mod tests {
 
     #[test]
     fn no_damage_to_a_graph_causes_a_panic_or_leaks_a_handle() {
-        let Packed { held, graph } = ladder(6).pack([value(6)].into_iter());
+        let Packed { held, graph } = pack(&ladder(6), 6);
         for (at, byte) in (0..graph.len()).flat_map(|at| (0..=255).map(move |byte| (at, byte))) {
             let mut damaged = Packed { held: held.clone(), graph: graph.clone() };
             damaged.graph[at] = byte;
@@ -416,7 +509,7 @@ mod tests {
             let mut nests = Nests::default();
             let mut back = [ids(outer), receive(&mut nests, 6, &damaged).unwrap()].concat();
             if nests.containers.contains_key(&value(6)) {
-                nests.pack([value(6)].into_iter());
+                pack(&nests, 6);
                 back.extend(release(&mut nests, 6));
             }
             back.sort_unstable();

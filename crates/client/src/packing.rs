@@ -12,7 +12,7 @@ use crate::{
     carried::Carried,
     error::nonsense,
     label::{Label, Tail},
-    nest::{Graph, Packed},
+    nest::{Graph, Packed, SavedAgain},
 };
 
 /// Which of the optional parts a body has.
@@ -48,9 +48,14 @@ pub(crate) struct Packing {
 
 /// No other thread may be able to reach `handles`.
 pub(crate) fn pack(handles: &[Handle]) -> Result<Packing> {
+    pack_mended(handles, &SavedAgain::default())
+}
+
+/// The same, with other handles in the place of some in the nests.
+pub(crate) fn pack_mended(handles: &[Handle], saved_again: &SavedAgain) -> Result<Packing> {
     let Some(first) = handles.first() else { return Ok(Packing::default()) };
     let (handles, mut bytes) = (Vec::from_iter(handles), Vec::new());
-    let nests = pack_nests(&handles)?;
+    let nests = pack_mended_nests(&handles, saved_again)?;
     first.session().request(|outbox| {
         let carried = write_handles(&handles, &nests, &outbox.carried, &mut bytes)?;
         let listed = handles.iter().filter_map(|handle| handle.listed().transpose());
@@ -62,11 +67,15 @@ pub(crate) fn pack(handles: &[Handle]) -> Result<Packing> {
 
 /// The nests of those of `handles` that are containers. The result is good until one is dropped.
 pub(crate) fn pack_nests(handles: &[&Handle]) -> Result<Packed> {
+    pack_mended_nests(handles, &SavedAgain::default())
+}
+
+fn pack_mended_nests(handles: &[&Handle], saved_again: &SavedAgain) -> Result<Packed> {
     let containers: Vec<_> = handles.iter().filter(|handle| handle.is_container()).collect();
     let Some(first) = containers.first() else { return Ok(Packed::default()) };
     first.session().request(|outbox| {
         containers.iter().try_for_each(|container| container.listed().map(drop))?;
-        Ok(outbox.nests.pack(containers.iter().map(|container| container.first_id())))
+        Ok(outbox.nests.pack(containers.iter().map(|container| container.first_id()), saved_again))
     })
 }
 

@@ -16,7 +16,9 @@ use crate::{
     Body, Error, ErrorKind, Handle, Result, Value, Wait, Worker,
     error::nonsense,
     label::Label,
-    packing::{Layout, Packing, pack, unpack},
+    nest::SavedAgain,
+    packing::{Layout, Packing, pack, pack_mended, unpack},
+    put_again::Nested,
     session::{Pending, Undo},
     task,
 };
@@ -54,12 +56,13 @@ impl Worker {
         check_published_name(name)?;
         self.admit(handles, wait)?;
         let mut handles = self.copies_for_a_body(handles, wait)?;
+        let mut nested = Nested::default();
         loop {
-            match self.publish_as_they_are(name, payload, &handles, wait) {
+            match self.publish_as_they_are(name, payload, &handles, &nested.saved_again()?, wait) {
                 // This host may have the last bytes of such a value.
                 Err(error)
                     if error.kind == ErrorKind::ValueLost
-                        && self.save_lost(&mut handles, wait)? => {}
+                        && self.save_lost(&mut handles, &mut nested, wait)? => {}
                 outcome => return outcome,
             }
         }
@@ -70,10 +73,12 @@ impl Worker {
         name: &str,
         payload: &[u8],
         handles: &[Handle],
+        saved_again: &SavedAgain,
         wait: Wait,
     ) -> Result<()> {
-        let (_body, held, required) = self.put_body(name, payload, handles, wait)?;
-        self.change(name, held, required, wait).map(drop)
+        let packing = pack_mended(handles, saved_again)?;
+        let (_body, held, _) = self.put_packed_body(name, payload, packing, wait)?;
+        self.change(name, held, wait).map(drop)
     }
 
     /// Also gives all that the name's ticket is to hold, and how many of those are in no nest.
@@ -84,7 +89,17 @@ impl Worker {
         handles: &[Handle],
         wait: Wait,
     ) -> Result<(Handle, Vec<protocol::Handle>, usize)> {
-        let Packing { held, outer, layout, bytes } = pack(handles)?;
+        self.put_packed_body(name, payload, pack(handles)?, wait)
+    }
+
+    fn put_packed_body(
+        &self,
+        name: &str,
+        payload: &[u8],
+        packing: Packing,
+        wait: Wait,
+    ) -> Result<(Handle, Vec<protocol::Handle>, usize)> {
+        let Packing { held, outer, layout, bytes } = packing;
         let contents = Contents { handles: held, layout };
         let start = postcard::to_stdvec(&contents).expect("handles are plain data");
         let parts = [&start, &bytes, payload];
@@ -134,7 +149,7 @@ impl Worker {
     pub fn unpublish(&self, name: &str, wait: Wait) -> Result<bool> {
         check_published_name(name)?;
         self.admit(&[], wait)?;
-        self.change(name, Vec::new(), 0, wait)
+        self.change(name, Vec::new(), wait)
     }
 
     /// The payload that the name means, and a new handle for each that it was published with.
@@ -187,14 +202,9 @@ impl Worker {
         }
     }
 
-    fn change(
-        &self,
-        name: &str,
-        handles: Vec<protocol::Handle>,
-        required: usize,
-        wait: Wait,
-    ) -> Result<bool> {
-        let (name, is_named) = (name.into(), self.name().is_some());
+    fn change(&self, name: &str, handles: Vec<protocol::Handle>, wait: Wait) -> Result<bool> {
+        // The name's old object goes, so no value of the new one may be lost, however deep it lies.
+        let (name, required, is_named) = (name.into(), handles.len(), self.name().is_some());
         let change = Call::Published(PublishedCall::Change { name, handles, required, is_named });
         self.session().check()?;
         match self.session().start(|| Ok(change))?.finish("a published name", wait) {

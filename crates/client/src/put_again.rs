@@ -2,11 +2,17 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use moorings_ipc::{Call, MAX_CARRIED_BYTES};
+use moorings_ipc::{Call, MAX_CARRIED_BYTES, Request};
+use moorings_types::ValueId;
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Handle, Result, Value, Wait, Worker, packing::carried_bytes, put::Place, session::Pending,
+    Handle, Result, Value, Wait, Worker,
+    label::Label,
+    nest::SavedAgain,
+    packing::{carried_bytes, pack_nests},
+    put::Place,
+    session::Pending,
 };
 
 /// Enough to keep the backups busy. Far more would queue for so long that each was tried elsewhere too.
@@ -17,6 +23,20 @@ const WHAT: &str = "a value to be put again";
 /// Whether one body can't take the bytes of all these.
 pub(crate) fn carry_too_much(handles: &[&Handle]) -> bool {
     carried_bytes(handles) > MAX_CARRIED_BYTES
+}
+
+/// A handle to each value in some nests, by its id there. It is empty until one is found to be lost.
+#[derive(Default)]
+pub(crate) struct Nested(Vec<(ValueId, Handle)>);
+
+impl Nested {
+    pub fn saved_again(&self) -> Result<SavedAgain> {
+        let mut saved_again = SavedAgain::default();
+        for (lost, handle) in self.0.iter().filter(|(id, handle)| handle.stored_as() != *id) {
+            saved_again.extend(handle.listed()?.map(|held| (*lost, held)));
+        }
+        Ok(saved_again)
+    }
 }
 
 impl Worker {
@@ -44,12 +64,26 @@ impl Worker {
         Ok(copies)
     }
 
-    /// Saves each that its keepers have lost, from this host's spare. Says whether there was any.
-    pub(crate) fn save_lost(&self, handles: &mut [Handle], wait: Wait) -> Result<bool> {
-        let listed = |all: &[Handle]| all.iter().map(Handle::listed).collect::<Result<Vec<_>>>();
-        let before = listed(handles)?;
-        self.put_again(handles.iter_mut().filter(|handle| !handle.is_carried()), wait)?;
-        Ok(listed(handles)? != before)
+    /// Saves each that its keepers have lost, in their nests too, from this host's spare. Says whether
+    /// there was any.
+    pub(crate) fn save_lost(
+        &self,
+        handles: &mut [Handle],
+        nested: &mut Nested,
+        wait: Wait,
+    ) -> Result<bool> {
+        if nested.0.is_empty() {
+            for held in pack_nests(&Vec::from_iter(&*handles))?.held {
+                self.session().request(|outbox| outbox.push(&Request::Duplicate(held), false))?;
+                nested.0.push((held.value, Handle::adopt(self, held, &Label::default())));
+            }
+        }
+        // The outer ones come first, since all the handles to a value take the label of the first.
+        let outer = handles.iter_mut().filter(|handle| !handle.is_carried());
+        let mut all = Vec::from_iter(outer.chain(nested.0.iter_mut().map(|(_, handle)| handle)));
+        let before = Vec::from_iter(all.iter().map(|handle| handle.stored_as()));
+        self.put_again(all.iter_mut().map(|handle| &mut **handle), wait)?;
+        Ok(all.iter().map(|handle| handle.stored_as()).ne(before))
     }
 
     fn put_again<'a>(

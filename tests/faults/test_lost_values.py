@@ -84,22 +84,43 @@ def test_publishing_a_lost_value_saves_the_copy_that_this_host_has(start, connec
             Saved(handle, saved.seed).check()
 
 
-def test_a_lost_value_stops_a_publish_unless_it_is_in_a_container(start, connect):
-    """Bug 1180, which is none: a lost value in a container fails only its own fetch."""
+def test_a_lost_value_stops_a_publish_even_in_a_container(start, connect):
     value = Doomed(start(4), connect, MB)
     value.lose()
     other, lost, sound = value.other, value.unread.handle, Saved.put(value.other, MB)
-    box = other.put([lost, sound.handle])
+    box, carried = other.put([lost, sound.handle]), other.put([lost, sound.handle])
+    first, second = carried.fetch()
+    assert carried.carried and not box.carried
     other.publish("state", "old")
-    for obj in ({"fields": [lost, sound.handle]}, [box, lost]):
+    for obj in ({"fields": [lost, sound.handle]}, [box, lost], box, carried, other.put([box])):
         with pytest.raises(moorings.ValueLost):
             other.publish("state", obj)
         assert other.lookup("state") == "old"
-    other.publish("state", box)
-    first, second = other.lookup("state").fetch()
     Saved(second, sound.seed).check()
     with pytest.raises(moorings.ValueLost):
         first.fetch()
+
+
+def test_publishing_a_container_saves_the_lost_value_that_this_host_has(start, connect, tmp_path):
+    value = Doomed(start(4), connect, MB)
+    value.lose()
+    reader, other, newcomer = value.reader, value.other, connect(value.keepers[0])
+
+    def check(worker):
+        (field,) = worker.lookup("state").fetch()["box"].fetch()
+        assert field == value.read.handle
+        Saved(field, value.read.seed).check()
+
+    with value.read.handle, reader.put({"box": reader.put([value.read.handle])}) as state:
+        reader.send(other, state)
+        reader.publish("state", state)
+    # This worker knows the containers already, with the lost value in them.
+    with value.unread.handle, other.recv(timeout=10).body:
+        check(other)
+    check(newcomer)
+    newcomer.save(tmp_path / "saves")
+    newcomer.unpublish("state")
+    await_empty(newcomer)
 
 
 def test_a_second_load_says_lost_too_when_the_first_has_freed_the_rest(start, connect):

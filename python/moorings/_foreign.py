@@ -16,6 +16,7 @@ import weakref
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from ._native import Buffer, Piece, retype_dlpack
+from .errors import Refused
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -36,6 +37,8 @@ DLPACK_CODES = {"bfloat16": 4, "complex32": 5} | {
     )
 }
 JAX_ALIGNMENT = 64
+# A tensor can grow only in PyTorch's own memory, so one that is cheap to copy is moved there.
+MOST_RESIZABLE_BYTES = 16 << 10
 # Arrow pads each buffer to a multiple of this.
 ARROW_PADDING = 64
 
@@ -86,6 +89,31 @@ def package_of(cls: type) -> str:
     return str(cls.__module__).partition(".")[0]
 
 
+def to_numpy(value: Any) -> NDArray[Any]:
+    """Any object's elements, as its own library has them, and with their mask if they have one.
+
+    It may be a view. All that needs an object's elements asks here, since `numpy.asarray` drops
+    masks, and DLPack gives memory that need not be what the object means.
+    """
+    import numpy
+
+    if isinstance(value, numpy.ndarray):
+        return value
+    if isinstance(value, loaded("torch", "Tensor")):
+        return tensor_to_numpy(value)
+    if isinstance(value, (loaded("xarray", "DataArray"), loaded("xarray", "Variable"))):
+        return to_numpy(value.data)
+    if isinstance(value, loaded("dask.array", "Array")):
+        return to_numpy(value.compute())
+    if isinstance(value, list | tuple) and not all(map(numpy.isscalar, value)):
+        rows = [*map(to_numpy, value)]
+        return numpy.ma.stack(rows) if any(map(numpy.ma.isMaskedArray, rows)) else numpy.array(rows)
+    if speaks_dlpack(type(value)) and (is_on_a_device(value) or not hasattr(value, "__array__")):
+        if (array := exported(value)) is not None:
+            return array
+    return numpy.asanyarray(value)
+
+
 def take_apart(value: Any) -> tuple[NDArray[Any], Origin] | None:
     """The elements, on this host, of a value that speaks DLPack. None if there is more to it."""
     cls, package = type(value), package_of(type(value))
@@ -112,24 +140,66 @@ def from_any_library(value: Any, package: str) -> tuple[NDArray[Any], Origin] | 
 
 
 def from_torch(tensor: Any) -> tuple[NDArray[Any], Origin] | None:
+    if not is_exactly_torchs(tensor) or vars(tensor) or not is_dense(tensor):
+        return None
+    return memory_of(tensor), dtype_and_origin(tensor)[1]
+
+
+def is_exactly_torchs(tensor: Any) -> bool:
+    torch = sys.modules["torch"]
+    return type(tensor) in (torch.Tensor, torch.nn.Parameter)
+
+
+def is_dense(tensor: Any) -> bool:
+    """Whether it has a shape, and one element of its dtype at each place in that."""
+    torch = sys.modules["torch"]
+    if torch.nn.parameter.is_lazy(tensor) or tensor.layout != torch.strided:
+        return False
+    return not (tensor.is_quantized or tensor.is_nested or tensor.is_meta)
+
+
+def dtype_and_origin(tensor: Any) -> tuple[Any, Origin]:
+    """The dtype is that in which its elements are stored."""
     import numpy
 
-    torch = sys.modules["torch"]
-    if type(tensor) not in (torch.Tensor, torch.nn.Parameter) or vars(tensor):
-        return None
-    if tensor.layout != torch.strided or tensor.is_quantized or tensor.is_nested or tensor.is_meta:
-        return None
-    traits = {"requires_grad": tensor.requires_grad, "parameter": type(tensor) is not torch.Tensor}
-    plain = tensor.detach().cpu().resolve_conj().resolve_neg()
-    if plain._is_zerotensor():  # Autograd's have no memory.
-        plain = plain.clone()
+    is_parameter = type(tensor) is sys.modules["torch"].nn.Parameter
+    has = {"requires_grad": tensor.requires_grad, "parameter": is_parameter}
+    traits = tuple(each for each in has if has[each])
     if (name := str(tensor.dtype).removeprefix("torch.")) in NUMPYS_DTYPES:
-        # After `Tensor.numpy`, the program's tensor could never be resized.
-        array, name = numpy.from_dlpack(plain), ""
-    else:
-        size = plain.element_size()
-        array = numpy.from_dlpack(plain.view(getattr(torch, f"int{8 * size}"))).view(f"V{size}")
-    return array, Origin("torch", name, tuple(each for each in traits if traits[each]))
+        return numpy.dtype(name), Origin("torch", "", traits)
+    return numpy.dtype(f"V{tensor.dtype.itemsize}"), Origin("torch", name, traits)
+
+
+def memory_of(tensor: Any) -> NDArray[Any]:
+    """The elements of a dense tensor, as they are stored."""
+    import numpy
+
+    torch, (dtype, origin) = sys.modules["torch"], dtype_and_origin(tensor)
+    try:
+        plain = tensor.detach().cpu().resolve_conj().resolve_neg()
+        if origin.dtype:
+            plain = plain.view(getattr(torch, f"int{8 * dtype.itemsize}"))
+        if not is_exactly_torchs(tensor):
+            array = plain.numpy()  # Only a subclass itself knows where its elements are.
+        else:
+            # After `Tensor.numpy`, the program's tensor could never be resized.
+            # Autograd's zeros have no memory.
+            array = exported(plain.clone() if plain._is_zerotensor() else plain)
+        if array is not None:
+            return numpy.asanyarray(array).view(dtype)
+        why = "it has no memory of its own"
+    except DLPACK_ERRORS as error:
+        why = str(error)
+    raise Refused(
+        f"this {type(tensor).__name__} does not give its elements ({why}); use a plain tensor"
+    )
+
+
+def tensor_to_numpy(tensor: Any) -> NDArray[Any]:
+    if not is_dense(tensor):
+        raise Refused(f"this {type(tensor).__name__} is not dense; use a plain tensor")
+    stored, origin = dtype_and_origin(tensor)
+    return memory_of(tensor).view(origin.numpys_dtype(stored))
 
 
 def from_jax(value: Any) -> tuple[NDArray[Any], Origin]:
@@ -142,7 +212,9 @@ def from_jax(value: Any) -> tuple[NDArray[Any], Origin]:
 
 
 def is_on_a_device(value: Any) -> bool:
-    return hasattr(value, "__dlpack_device__") and value.__dlpack_device__()[0] != CPU[0]
+    with contextlib.suppress(*DLPACK_ERRORS):  # One of JAX's that is on several has no answer.
+        return bool(value.__dlpack_device__()[0] != CPU[0])
+    return False
 
 
 class OnHost(NamedTuple):
@@ -157,13 +229,15 @@ class OnHost(NamedTuple):
 def exported(value: Any) -> NDArray[Any] | None:
     import numpy
 
-    if issubclass(type(value), loaded("pyarrow", "Array")):
+    if isinstance(value, loaded("pyarrow", "Array")):
         types = sys.modules["pyarrow"].types
         if value.null_count or not (types.is_integer(value.type) or types.is_floating(value.type)):
             return None  # NumPy would ask a second time, in a way that Arrow warns of.
     with contextlib.suppress(*DLPACK_ERRORS):
         source: Any = OnHost(value) if is_on_a_device(value) else value
-        return numpy.from_dlpack(source)
+        array = numpy.from_dlpack(source)
+        # For an object that has no memory of its own, NumPy allocates some and leaves it unwritten.
+        return None if array.flags.owndata and array.size else array
     return None
 
 
@@ -187,6 +261,8 @@ def to_torch(torch: Any, array: NDArray[Any], origin: Origin) -> Any:
         tensor = torch.from_numpy(own.view(f"i{own.itemsize}")).view(getattr(torch, origin.dtype))
     else:
         tensor = torch.from_numpy(own)
+    if array.nbytes <= MOST_RESIZABLE_BYTES:
+        tensor = tensor.clone()
     if "parameter" in origin.traits:
         tensor = torch.nn.Parameter(tensor, requires_grad=False)
     return tensor.requires_grad_("requires_grad" in origin.traits)
@@ -201,10 +277,10 @@ def to_jax(jax: Any, array: NDArray[Any], origin: Origin) -> Any:
     except RuntimeError:  # JAX_PLATFORMS leaves it out.
         return array
     with jax.ensure_compile_time_eval():
-        is_dense = (
+        is_aligned = (
             array.size and array.flags.c_contiguous and array.ctypes.data % JAX_ALIGNMENT == 0
         )
-        if is_dense and (not origin.dtype or origin.dtype in DLPACK_CODES):
+        if is_aligned and (not origin.dtype or origin.dtype in DLPACK_CODES):
             # `device_put` would keep the pin after the array has gone, until the next collection.
             result = jax.dlpack.from_dlpack(Exporter(array, origin.dtype))
         else:
@@ -266,6 +342,8 @@ def reduce(value: Any) -> Any:
         return NotImplemented
     if issubclass(cls, loaded("pyarrow", "Array")):
         return reduce_arrow(value)
+    if cls is loaded("torch", "UntypedStorage"):
+        return reduce_storage(value)
     if speaks_dlpack(cls):
         parts = take_apart(value)
         return (restore, (parts[0], parts[1].mark())) if parts else NotImplemented
@@ -273,6 +351,12 @@ def reduce(value: Any) -> Any:
         return reduce_sparse(value)
     _no_arrays[key] = weakref.ref(cls, functools.partial(_no_arrays.pop, key))
     return NotImplemented
+
+
+def reduce_storage(storage: Any) -> Any:
+    """PyTorch can't load its own pickle of this, which `uint16` and its other newer dtypes use."""
+    torch = sys.modules["torch"]
+    return torch.TypedStorage(wrap_storage=storage, dtype=torch.uint8, _internal=True).__reduce__()
 
 
 def reduce_arrow(array: Any) -> Any:

@@ -6,7 +6,8 @@ import copy
 import operator
 from typing import TYPE_CHECKING, Any, NoReturn, Self
 
-from . import _native, _parts, _slabs, _values
+from . import _foreign, _native, _parts, _slabs, _values
+from ._fill_values import element as element
 from ._worker import _real
 from .errors import Refused
 
@@ -43,10 +44,12 @@ class GlobalArray:
         self._handles = tuple(handle for _, handle in tiles)
         if not tiles and fill_value is None:
             raise Refused("an array with no tiles needs a fill_value, which gives it its dtype")
-        dtype = common_dtype(self._handles) if tiles else numpy.asarray(fill_value).dtype
+        dtype = common_dtype(self._handles) if tiles else _foreign.to_numpy(fill_value).dtype
         metas = [handle._meta for handle in self._handles]
         places, fill = list(zip(offsets, metas, strict=True)), element(fill_value, dtype)
         meta = metas[0] if tiles else _values.describe((), dtype, False)
+        if not tiles and numpy.dtype(code_in(meta)) != dtype:
+            raise Refused(f"only a tile can give an array the dtype {dtype}; give an empty one")
         self._tiling = _native.Tiling(shape, (code_in(meta), dtype.itemsize), places, fill)
 
     @property
@@ -212,19 +215,24 @@ def code_in(meta: bytes) -> str:
     return array[0] if array else refuse_as_not_plain("the tile")
 
 
-def element(value: Any, dtype: Any) -> bytes | None:
-    """A fill value's bytes. A float may be rounded, but no integer is."""
+def plain(given: Any, name: str) -> NDArray[Any]:
+    """A tile's elements. One that is lazy shows its mask only once it has been read."""
     import numpy
 
-    if value is None:
-        return None
-    if numpy.ma.is_masked(value):
-        raise Refused("a gap can't be masked; give a fill_value such as NaN, and mask that")
-    try:
-        with numpy.errstate(all="raise"):
-            held = numpy.array(value, dtype)
-        if not (held.ndim or dtype.hasobject or (dtype.kind in "biuSU" and held != value)):
-            return held.tobytes()
-    except (TypeError, ValueError, ArithmeticError):
-        pass
-    raise Refused(f"the fill_value {value!r} is not an element of dtype {dtype}")
+    array = _foreign.to_numpy(given)
+    if numpy.ma.isMaskedArray(given) or array.dtype.hasobject or _values.hides_something(array):
+        refuse_as_not_plain(name)
+    return numpy.asarray(array)
+
+
+def with_roots_fill_value(array: GlobalArray, fill_value: Any) -> GlobalArray:
+    """A root with no tile learns only from the others' what dtype its fill value has."""
+    own, others = element(fill_value, array.dtype), array._tiling.fill
+    if own is None or own == others:
+        return array
+    if others is None:
+        return GlobalArray(array.shape, array.tiles, fill_value=fill_value)
+    with array:
+        raise Refused(
+            f"the root gives the fill value {fill_value!r}, and another rank {array.fill_value}"
+        )

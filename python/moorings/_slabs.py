@@ -58,11 +58,17 @@ def _elements_of(part: slice, length: int) -> range:
         raise BadIndex(f"{part} is no index: {error}") from None
 
 
+def _is_mask_or_list(part: Any) -> bool:
+    """`True`, and any tensor of one element, would pass for an integer."""
+    if type(part) is int:
+        return False
+    is_mask = str(getattr(part, "dtype", "")).endswith(("bool", "torch.uint8"))
+    return is_mask or isinstance(part, bool) or bool(getattr(part, "ndim", 0))
+
+
 def _position_of(part: Any, axis: int, length: int) -> int:
     try:
-        # To NumPy, True is a mask and not 1.
-        kind = getattr(getattr(part, "dtype", None), "kind", None)
-        position = None if isinstance(part, bool) or kind == "b" else operator.index(part)
+        position = None if _is_mask_or_list(part) else operator.index(part)
     except TypeError:
         position = None
     if position is None:

@@ -156,7 +156,7 @@ class _Routes:
         """What the native run takes, the last of which is what to return."""
         import numpy
 
-        tile = None if tile is None else _plain(tile, "the tile")
+        tile = None if tile is None else _global_array.plain(tile, "the tile")
         # A rank that gives nothing may take any dtype.
         model = out if isinstance(out, numpy.ndarray) and (tile is None or not tile.size) else tile
         dtype = numpy.dtype(float) if model is None else model.dtype
@@ -164,7 +164,7 @@ class _Routes:
             _parts.check_out(out, self.shape, dtype)
         elif self.shape is not None and tile is not None:
             out = numpy.empty_like(tile, shape=self.shape)
-        into = None if out is None else _plain(out, "`out`")[self._ascending]
+        into = None if out is None else _global_array.plain(out, "`out`")[self._ascending]
         fill = None if out is None else _global_array.element(self._fill_value, dtype)
         return tile, into, str(dtype) if dtype.kind == "V" else dtype.str, fill, step, site, out
 
@@ -246,16 +246,10 @@ def _filled(arrays: tuple[Any, ...], _: None) -> Any:
     return arrays[-1]
 
 
-def _plain(array: Any, name: str) -> NDArray[Any]:
-    import numpy
-
-    if numpy.ma.isMaskedArray(array) or (array := numpy.asarray(array)).dtype.hasobject:
-        _global_array.refuse_as_not_plain(name)
-    return array
-
-
 def _packed(tile: Any, site: str) -> Any:
-    return None if tile is None else (*_values.pack(_plain(tile, "the tile")), site, [])
+    return (
+        None if tile is None else (*_values.pack(_global_array.plain(tile, "the tile")), site, [])
+    )
 
 
 def _tile(
@@ -276,11 +270,7 @@ def _array(
     if gathered is None:
         return None
     _global_array.common_dtype(gathered[1])  # Only Python can tell structured dtypes apart.
-    array = _global_array.assemble(*gathered)
-    if array.fill_value is None and fill_value is not None:
-        # A root with no tile learns only now what dtype its fill value has.
-        return GlobalArray(array.shape, array.tiles, fill_value=fill_value)
-    return array
+    return _global_array.with_roots_fill_value(_global_array.assemble(*gathered), fill_value)
 
 
 def _boxes(

@@ -142,6 +142,103 @@ def test_a_tensor_that_is_more_than_its_elements_keeps_the_rest(put):
     assert put(torch.empty(3, device="meta")).fetch().is_meta
 
 
+def with_unit(tensor):
+    tensor.unit = "K"
+    return tensor
+
+
+class Wrapper(torch.Tensor):
+    """It has no memory of its own, as a `DTensor` has none."""
+
+    __torch_function__ = torch._C._disabled_torch_function_impl
+
+    def __new__(cls, inner):
+        wrapper = cls._make_wrapper_subclass(cls, inner.shape, dtype=inner.dtype)
+        wrapper.inner = inner
+        return wrapper
+
+    @classmethod
+    def __torch_dispatch__(cls, call, types, args=(), kwargs=None):
+        return cls(call(args[0].inner, *args[1:], **kwargs or {}))
+
+
+NEWER_DTYPES = [torch.uint16, torch.uint64, torch.float8_e4m3fn]
+
+
+@pytest.mark.parametrize("dtype", NEWER_DTYPES, ids=str)
+def test_a_tensor_of_a_newer_dtype_can_be_in_a_body(workers, dtype):
+    (near, far), levels = workers, torch.tensor([5, 10, 20]).to(dtype)[1:]
+    near.publish("levels", {"levels": levels})
+    near.send(far, levels)
+    for arrived in far.recv(timeout=60).body, far.lookup("levels")["levels"]:
+        assert contents(arrived) == contents(levels)
+
+
+@pytest.mark.parametrize("dtype", NEWER_DTYPES, ids=str)
+def test_a_tensor_of_a_newer_dtype_can_be_more_than_its_elements(put, dtype):
+    plain = torch.tensor([5, 10, 20]).to(dtype)
+    for tensor in torch.nn.Buffer(plain), plain.as_subclass(Labelled):
+        assert contents(put([tensor]).fetch()[0]) == contents(tensor)
+        handle = put(tensor)
+        assert f"torch.{handle.dtype}" == str(dtype) and np.asarray(handle).tolist() == [5, 10, 20]
+
+
+def test_a_tensor_with_no_memory_of_its_own_gives_its_elements_or_is_refused(workers, put):
+    from torch.distributed._functional_collectives import AsyncCollectiveTensor
+
+    assert np.asarray(put(AsyncCollectiveTensor(GRID[0]))).tolist() == GRID[0].tolist()
+    handle = put(Wrapper(GRID[0]))
+    assert handle.fetch().inner.equal(GRID[0])
+    with pytest.raises(moorings.Refused, match="Wrapper"):
+        np.asarray(handle)
+    with pytest.raises(moorings.Refused, match="Wrapper"):
+        moorings.Team(workers[0], [workers[0].id]).put_global(Wrapper(GRID[0]), (0, 0), (40, 50))
+
+
+@pytest.mark.parametrize("wrap", [torch.nn.Buffer, lambda it: it.as_subclass(Labelled)])
+def test_a_negated_view_that_is_more_than_its_elements_keeps_its_sign(put, wrap):
+    for view in WAVES[0].conj().imag, WAVES[0].conj():
+        assert np.asarray(put(wrap(view))).tolist() == view.tolist()
+
+
+def test_a_parameter_with_an_attribute_has_a_shape_and_parts(put):
+    handle = put(with_unit(torch.nn.Parameter(GRID[0])))
+    assert (handle.shape, handle.dtype) == ((40, 50), "float32")
+    assert handle[1].equal(GRID[0, 1]) and handle.fetch().unit == "K"
+
+
+def test_a_tensor_of_one_element_is_a_position_only_where_pytorch_takes_it_for_one(put):
+    handle = put(GRID)
+    assert handle[torch.tensor(1)].equal(GRID[1])
+    for index in [1], [[1]], True, [False], np.uint8(1):
+        with pytest.raises(moorings.BadIndex):
+            handle[torch.tensor(index)]
+
+
+def test_a_fetched_model_can_resize_its_small_buffers(put):
+    from torch.ao.quantization import PerChannelMinMaxObserver
+
+    observer = put(PerChannelMinMaxObserver()).fetch()
+    observer(GRID[0])
+    assert observer.min_val.equal(GRID[0, :, 0])
+    assert put(torch.ones(4096)).fetch().resize_(5000)[4095] == 1
+
+
+def test_bfloat16_in_the_other_byte_order_keeps_its_numbers_and_spoils_no_others(workers):
+    source = """
+        import ml_dtypes, numpy as np, moorings
+        worker, own = moorings.connect(), np.array([1.5, 2], ml_dtypes.bfloat16)
+        swapped = own.byteswap().view(own.dtype.newbyteorder())
+        for given in swapped, swapped.view([("sst", swapped.dtype)]):
+            worker.send(worker, [given])
+            lists = worker.recv(timeout=60).body, worker.put([given]).fetch()
+            for found in worker.put(given).fetch(), lists[0][0], lists[1][0]:
+                assert found.astype(float).tolist() == own.tolist() == [1.5, 2]
+    """
+    with script(source, env=os.environ | {"MOORINGS_NODE": workers[1].address}) as reader:
+        assert reader.wait(120) == 0
+
+
 @pytest.mark.parametrize("dtype", "bool int4 int32 bfloat16 float8_e5m2 float32 complex64".split())
 def test_an_array_of_jax_is_stored_as_its_elements(put, dtype):
     array = (jnp.arange(6000) % 7).reshape(60, 100).astype(dtype)

@@ -6,7 +6,7 @@ use moorings_tls::{Connection, Endpoint};
 use pyo3::{exceptions::PyConnectionError, prelude::*};
 
 /// Of what `python/moorings/run` says on it.
-const VERSION: u16 = 2;
+const VERSION: u16 = 3;
 
 #[pyclass(module = "moorings._native")]
 pub struct Tls {

@@ -3,6 +3,9 @@
 srun or mpirun starts a supervisor on each host, which calls back here and then starts its node.
 The nodes join an arbiter that runs here. Each stops when the launcher says so, or the undertaker
 for it. So no shared filesystem is needed, and nothing outlives the launcher for long.
+
+What srun or mpirun forwards can be overheard, so they get only a token. It admits one caller for
+each host, and those are told the cluster's secret. Every later call needs that secret.
 """
 
 import contextlib
@@ -31,10 +34,14 @@ from .._node_command import (
 )
 from ..errors import Refused, Unavailable
 from .channel import PING, STOP, STOP_SECONDS, Channel, address_of, say
-from .launchers import SECRET_VARIABLE, Launcher
+from .launchers import TOKEN_VARIABLE, Launcher
 
 # Callers that have yet to ask for the job by its name in TLS. Beyond this the oldest is cut off.
 MOST_STRANGERS = 128
+ONE_TOO_MANY = (
+    "more callers have the job's token than the job has hosts; "
+    "either --launcher starts too many processes, or someone has overheard it"
+)
 
 
 class Job:
@@ -47,7 +54,10 @@ class Job:
         # The same on every host, so that one MOORINGS_NODE is right everywhere.
         self._directory = path_as_typed(parent).absolute() / f"moorings-{secrets.token_hex(6)}"
         self.node = str(self._directory / "node.sock")
-        self._secret = secrets.token_hex(32)
+        self._token, self._secret = secrets.token_hex(32), secrets.token_hex(32)
+        # The token during the start, and then the secret.
+        self._callers_key = self._token
+        self._token_uses = threading.Semaphore(launcher.hosts)
         self._arbiter: LocalNode | None = None
         self._listener, self._is_over = socket.socket(), threading.Event()
         self._channels: set[Channel] = set()
@@ -98,14 +108,16 @@ class Job:
         settings = dict(self._settings)
         logs = (given := settings.pop("log_directory")) and str(make_log_directory(given))
         settings["join"] = self._start_arbiter(own_address, logs).listen
+        self._tell_undertaker(self._secret)
         for channel in in_order:
             address = hellos[channel]["address"]
             listen = f"{own_address if is_loopback(address) else address}:0"
             memory = self._launcher.memory.get(hellos[channel]["slurm_name"])
             words = flags(settings | {"listen": listen, "job_memory": memory})
-            channel.send({"flags": words, "logs": logs})
+            channel.send({"secret": self._secret, "flags": words, "logs": logs})
             settings["http"] = None
         self.page = self._hear_from_all("joined", deadline)[in_order[0]]["page"]
+        self._callers_key = self._secret
         if not os.path.exists(self.node):
             say("this host has no node: start the workers on the job's hosts, with srun or mpirun")
 
@@ -143,7 +155,7 @@ class Job:
         arguments = [host, str(port), str(self._directory), *filter(None, [self._interface])]
         self._supervisors = subprocess.Popen(
             self._launcher.words([*supervisor, *arguments]),
-            env=self._launcher.environment | {SECRET_VARIABLE: self._secret},
+            env=self._launcher.environment | {TOKEN_VARIABLE: self._token},
             # The input, the output and Ctrl-C are all the command's.
             stdin=subprocess.DEVNULL,
             stdout=sys.stderr,
@@ -159,7 +171,6 @@ class Job:
         try:
             self._undertaker = subprocess.Popen(
                 [*words, str(port), str(self._supervisors.pid)],
-                env=os.environ | {SECRET_VARIABLE: self._secret},
                 stdin=subprocess.PIPE,
                 stdout=subprocess.DEVNULL,
                 pass_fds=[port],
@@ -167,6 +178,11 @@ class Job:
             )
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+        self._tell_undertaker(self._token)
+
+    def _tell_undertaker(self, key: str) -> None:
+        assert self._undertaker and self._undertaker.stdin
+        os.write(self._undertaker.stdin.fileno(), f"{key}\n".encode())
 
     def _hear_from_all(self, what: str, deadline: float) -> dict[Channel, dict[str, Any]]:
         assert self._supervisors
@@ -192,7 +208,8 @@ class Job:
         strangers: list[Channel] = []
         while self._listener.fileno() >= 0:
             try:
-                channel = Channel(self._listener.accept()[0], self._secret, accepted=True)
+                stream, key = self._listener.accept()[0], self._callers_key
+                channel = Channel(stream, key, accepted=True)
             except (OSError, MemoryError):
                 time.sleep(0.1)
                 continue
@@ -201,12 +218,15 @@ class Job:
                 with contextlib.suppress(OSError):
                     strangers.pop(0).stream.shutdown(socket.SHUT_RDWR)
             strangers.append(channel)
-            if not in_background(self._serve, channel):
+            if not in_background(self._serve, channel, key):
                 channel.stream.close()  # A supervisor calls again.
 
-    def _serve(self, channel: Channel) -> None:
+    def _serve(self, channel: Channel, key: str) -> None:
         with channel.stream, contextlib.suppress(OSError):
             channel.shake_hands()
+            if key == self._token and not self._token_uses.acquire(blocking=False):
+                caller = channel.stream.getpeername()[0]
+                return self._news.put((channel, {"host": caller, "failure": ONE_TOO_MANY}))
             self._channels.add(channel)
             if self._is_over.is_set():
                 channel.send(STOP)

@@ -14,9 +14,9 @@ from ..errors import Refused
 from .channel import say
 from .host_lists import host_names
 
-# The secret travels in the environment, because anyone on a host can read command lines.
+# The token travels in the environment, because anyone on a host can read command lines.
 # Open MPI passes it on for its prefix. Version 4 refuses `-x` beside a job's `mca_base_env_list`.
-SECRET_VARIABLE = "OMPI_MOORINGS_JOB_SECRET"
+TOKEN_VARIABLE = "OMPI_MOORINGS_JOB_TOKEN"
 # The first with --overlap.
 OLDEST_SLURM = (20, 11)
 # Before this, two steps share processors only if both ask to.

@@ -12,8 +12,7 @@ import select
 import sys
 import time
 
-from .launchers import SECRET_VARIABLE
-from .supervisor import ANSWER_SECONDS, REFUSED_SECONDS, UNREACHABLE_SECONDS, call
+from .supervisor import ANSWER_SECONDS, REFUSED_SECONDS, SECRET_VARIABLE, UNREACHABLE_SECONDS, call
 
 
 def main(host: str, port: str, listen: str) -> None:

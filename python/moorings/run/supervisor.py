@@ -25,8 +25,10 @@ from .._node_command import executable, make_log_directory
 from ..errors import Error, Refused
 from .channel import PING, STOP, Channel, address_of, say
 from .checkpoints import note_warning
-from .launchers import SECRET_VARIABLE
+from .launchers import TOKEN_VARIABLE
 
+# For the mourner. No launcher forwards it.
+SECRET_VARIABLE = "MOORINGS_JOB_SECRET"
 CALL_SECONDS = 20
 # Linux tries a call ever more seldom, and a host must be back as soon as a cut heals.
 # But a congested link needs longer, so these take turns.
@@ -48,10 +50,19 @@ class Stopped(Exception):
 class Launcher:
     """The supervisor's connection to the launcher."""
 
-    def __init__(self, host: str, port: int, secret: str) -> None:
-        self._address, self._secret = (host, port), secret
+    _secret: str
+
+    def __init__(self, host: str, port: int, token: str) -> None:
+        self._address = (host, port)
         self._mourner: subprocess.Popen[bytes] | None = None
-        self.channel = call(self._address, secret, 0, CALL_SECONDS)
+        self.channel = call(self._address, token, 0, CALL_SECONDS)
+
+    def introduce(self, hello: dict[str, Any]) -> dict[str, Any]:
+        """Gives what the node is to start with, of which the secret replaces the token."""
+        self.channel.send(hello)
+        answer = self.receive()
+        self._secret = answer["secret"]
+        return answer
 
     def receive(self) -> Any:
         if (message := self.channel.receive()) == STOP:
@@ -181,7 +192,7 @@ def serve(launcher: Launcher, output: IO[bytes]) -> None:
             launcher.call_again(error)
 
 
-def keep_node(launcher: Launcher, directory: Path, secret: str, interface: str | None) -> None:
+def keep_node(launcher: Launcher, directory: Path, interface: str | None) -> None:
     address = address_of(interface) if interface else launcher.channel.stream.getsockname()[0]
     try:
         directory.mkdir(mode=0o700)
@@ -191,8 +202,8 @@ def keep_node(launcher: Launcher, directory: Path, secret: str, interface: str |
         stack.callback(launcher.await_mourner)
         stack.callback(shutil.rmtree, directory, ignore_errors=True)
         slurm_name = os.environ.get("SLURMD_NODENAME")
-        launcher.channel.send({"host": HOST, "address": address, "slurm_name": slurm_name})
-        output = stack.enter_context(node(directory, secret, **launcher.receive()))
+        hello = {"host": HOST, "address": address, "slurm_name": slurm_name}
+        output = stack.enter_context(node(directory, **launcher.introduce(hello)))
         # Only now, so that the node has begun by ignoring it.
         signal.signal(signal.SIGUSR1, lambda *_: note_warning(directory))
         try:
@@ -208,15 +219,15 @@ def main(host: str, port: str, directory: str, interface: str | None = None) -> 
         signal.signal(warning, signal.SIG_IGN)
     for stop in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
         signal.signal(stop, lambda *_: sys.exit())
-    secret = os.environ.pop(SECRET_VARIABLE)
+    token = os.environ.pop(TOKEN_VARIABLE)
     try:
-        launcher = Launcher(host, int(port), secret)
+        launcher = Launcher(host, int(port), token)
     except OSError as error:
         say(f"{HOST} can't reach the launcher at {host}:{port} ({error}); try --interface")
         sys.exit(1)
     with contextlib.suppress(Stopped, ConnectionError):
         try:
-            keep_node(launcher, Path(directory), secret, interface)
+            keep_node(launcher, Path(directory), interface)
         except (Error, OSError) as error:
             launcher.channel.send({"host": HOST, "failure": str(error)})
 

@@ -4,7 +4,8 @@ A supervisor can't tell a dead launcher from a firewall that refuses its calls, 
 order. This process shares the launcher's port, and gives that order once the launcher is gone.
 
 Started as `python -m moorings.run.undertaker LISTENER PID`, where PID is srun or mpirun. Only the
-launcher has the other end of its standard input.
+launcher has the other end of its standard input, whose last line is the key that the supervisors
+now call with.
 """
 
 import contextlib
@@ -17,7 +18,6 @@ from pathlib import Path
 
 from .._node_command import in_background
 from .channel import STOP, STOP_SECONDS, Channel
-from .launchers import SECRET_VARIABLE
 
 
 def started_at(pid: int) -> str | None:
@@ -38,8 +38,8 @@ def dismiss(channel: Channel) -> None:
 
 def main(descriptor: str, supervisors: str) -> None:
     listener, pid = socket.socket(fileno=int(descriptor)), int(supervisors)
-    secret, birth = os.environ.pop(SECRET_VARIABLE), started_at(pid)
-    sys.stdin.read()
+    birth = started_at(pid)
+    key = sys.stdin.read().strip().rpartition("\n")[2]
     listener.settimeout(0.1)
     for harder in (signal.SIGTERM, signal.SIGKILL):
         deadline = time.monotonic() + STOP_SECONDS
@@ -47,7 +47,7 @@ def main(descriptor: str, supervisors: str) -> None:
             if not birth or started_at(pid) != birth:
                 return
             with contextlib.suppress(OSError):
-                in_background(dismiss, Channel(listener.accept()[0], secret, accepted=True))
+                in_background(dismiss, Channel(listener.accept()[0], key, accepted=True))
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, harder)
 

@@ -1,0 +1,123 @@
+"""A handle that a queue or an executor has accepted is held until it has been pickled."""
+
+import asyncio
+import multiprocessing
+import pickle
+import sys
+import time
+from concurrent.futures import ProcessPoolExecutor
+
+import numpy as np
+import pytest
+
+import moorings
+import moorings.aio
+from support import MB, await_empty, await_stats, noise, script, takes
+
+SIZE, COUNT, SECONDS = 100_000, 20, 60
+
+
+@pytest.fixture
+def stalled():
+    """A queue that pickles nothing more until its first item has been taken."""
+    items = multiprocessing.get_context("spawn").Queue()
+    items.cancel_join_thread()
+    items.put(bytes(2 * MB))
+    yield items
+    items.close()
+
+
+def total(handle):
+    with handle:
+        return int(handle.fetch().sum())
+
+
+def in_an_array(handle):
+    array = np.empty(1, object)
+    array[0] = [handle]
+    return array
+
+
+ENDINGS = {
+    "drop": lambda worker, handles: [handle.drop() for handle in handles],
+    "close": lambda worker, handles: worker.close(),
+    "both": lambda worker, handles: ([handle.drop() for handle in handles], worker.close()),
+    "awaited close": lambda worker, handles: asyncio.run(moorings.aio.Worker(worker).close()),
+}
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+def test_handles_in_a_stalled_queue_outlast_their_end_and_no_others_do(a, b, stalled, ending):
+    handles = [a.put(noise(SIZE, seed)) for seed in range(2 * COUNT)]
+    for seed, handle in enumerate(handles[:COUNT]):
+        stalled.put(in_an_array(handle) if seed % 2 else ({0: handle},))
+    with takes(at_most=10):
+        ENDINGS[ending](a, handles)
+    await_stats(b, values=COUNT)
+    for use in moorings.Handle.fetch, pickle.dumps:
+        with pytest.raises((moorings.HandleDropped, moorings.Refused)):
+            use(handles[0])
+    stalled.get(timeout=SECONDS)
+    for seed in range(COUNT):
+        with stalled.get(timeout=SECONDS)[0][0] as handle:
+            assert np.array_equal(handle.fetch(), noise(SIZE, seed))
+    await_empty(b)
+
+
+def test_a_name_is_free_after_a_close_though_a_handle_waits(cluster, connect, a, stalled):
+    stalled.put(a.put(noise(SIZE, 1)))
+    a.close()
+    assert not a.alive and connect(cluster.nodes[0], "a").name == "a"
+    stalled.get(timeout=SECONDS)
+    assert total(stalled.get(timeout=SECONDS)) == noise(SIZE, 1).sum()
+
+
+@pytest.mark.parametrize("drops", [False, True])
+def test_a_producer_may_close_straight_after_its_puts(cluster, b, python, monkeypatch, drops):
+    program = """
+        import multiprocessing, sys, numpy, moorings
+
+        def produce():
+            sys.setswitchinterval(1e-6)
+            with moorings.connect(sys.argv[1]) as worker:
+                handles = [worker.put(numpy.full(1000, day)) for day in range(200)]
+                for handle in handles:
+                    items.put(handle)
+                    if sys.argv[2] == "True":
+                        handle.drop()
+
+        context = multiprocessing.get_context("fork")
+        items = context.Queue()
+        context.Process(target=produce).start()
+        print([items.get(timeout=60).fetch()[0] for _ in range(200)] == list(range(200)))
+    """
+    monkeypatch.setattr(sys, "executable", str(python))
+    with script(program, cluster.nodes[0].address, drops) as process:
+        assert process.communicate(timeout=120)[0] == "True\n"
+    await_empty(b)
+
+
+def test_an_argument_may_be_dropped_once_an_executor_has_it(a):
+    handles = [a.put(noise(SIZE, seed)) for seed in range(COUNT)]
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+        executor.submit(time.sleep, 0.5)
+        futures = []
+        for handle in handles:
+            with handle:
+                futures.append(executor.submit(total, handle))
+        totals = [future.result(SECONDS) for future in futures]
+        assert totals == [noise(SIZE, seed).sum() for seed in range(COUNT)]
+        await_empty(a)
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.HandleDropped, reason="bug 3231")
+def test_an_argument_may_be_dropped_once_a_pool_has_it(a):
+    context = multiprocessing.get_context("spawn")
+    go = context.Event()
+    with context.Pool(1, go.wait) as pool:
+        pool.apply_async(len, (bytes(2 * MB),))
+        with a.put(noise(SIZE, 1)) as handle:
+            result = pool.apply_async(total, (handle,))
+        go.set()
+        assert result.get(SECONDS) == noise(SIZE, 1).sum()
+    await_empty(a)

@@ -26,3 +26,9 @@ A tester checked the argument for giving up, and agrees: two keepers that are cu
 The warning ends once the group is lost, which a restart of its keepers also causes. That was only read. The same tester found [bug 281](281-status-hides-a-value-without-bytes.md), where the count could be known.
 
 **Since.** `status` says "at least" while any group is unavailable, and its JSON has `unavailable_is_at_least`. That is a narrower contract, and `test_status_says_at_least_while_the_keepers_of_an_open_ticket_are_silent` replaces the test that was expected to fail.
+
+## Listed as open again
+
+A narrower contract did not end this, so it is in the known issues again. Once the keepers are known to be dead, `status` says that nothing is lost.
+
+`test_a_lost_value_that_only_an_open_ticket_holds_is_counted`, in `tests/faults/test_what_goes_unnoticed.py`, is expected to fail.

@@ -26,3 +26,9 @@ A tester found what is given up, which came with the fix. Handles that went to D
 Another read the argument for giving up, and agrees: two owners of one object make the same call. The test of the failed attempt passes.
 
 **Since.** [The Dask adapter's last rules](../dask-stops-growing.md) says what became of this, and of its tests.
+
+## Listed as open again
+
+A narrower contract did not end this, so it is in the known issues again. Plain Dask also gives every reader the same object. A passing test still records today's behaviour, and must go with a fix.
+
+`test_in_threads_a_handle_that_both_ends_had_is_dropped_like_any_other`, in `tests/integrations/test_dask_side_paths.py`, is expected to fail.

@@ -99,3 +99,9 @@ The one value must now be freed, and the other must stay for a second put, which
 `test_each_container_holds_a_cached_pickle_that_cannot_be_seen` is expected to fail. The fetch raises `HandleExpired`, and never gives wrong data.
 
 **Attacked again.** A tester of these two mends reran the script of bug 582, which passes, and saw five cases of their tests fail without them. Of 17 objects with an expired pickle in them, the 13 that had it in a plain container or a bare array were put, and the 4 that gave it to a class or function were refused. That refuses what `API.md` promises to store, also in an `OrderedDict`, a `deque` or an array in a list, which run none of the program's code, so the argument for giving up does not cover those (bug 853). The search of 4 MiB of unrelated compressed data also held an event loop for 2.7 s, which no guide tells of; the argument about an object's own encoding was read, and is sound.
+
+## Listed as open again
+
+A narrower contract did not end this, so it is in the known issues again. Moorings no longer looks inside bytes, so a cached pickle is an ordinary open ticket. The first fetch of its container spends it, and the value is freed while the container lives. A passing test still records today's behaviour, and must go with a fix.
+
+`test_an_object_that_has_cached_its_pickle_can_be_fetched_twice`, in `tests/api/test_unfinished_pickles.py`, is expected to fail.

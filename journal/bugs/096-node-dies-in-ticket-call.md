@@ -39,3 +39,9 @@ A process that has no worker by then, and never again, counts as one that died w
 `test_a_withdrawal_does_not_overtake_the_ticket_of_a_node_that_has_died` and `test_nor_if_the_worker_that_withdrew_it_is_closed_meanwhile` fail without this.
 
 **Attacked again (bug 620).** A tester reran the case, which passes five times of five, and saw both tests fail without the fix. In seven more runs the maker's node restarted at once, the withdrawing worker's node was killed or expelled, workers came late or only briefly, or the process forked. No orphan stayed, and the ticket that `dumps` had given could still be loaded. An eighth, in which the owner was killed too, left the value unavailable and so showed nothing.
+
+## Listed as open again
+
+A narrower contract did not end this, so it is in the known issues again. `--ticket-ttl` bounds it, but there is none by default.
+
+`test_a_ticket_is_ended_if_its_makers_host_dies_in_dumps`, in `tests/api/test_unfinished_pickles.py`, is expected to fail.

@@ -17,3 +17,9 @@ the same from inside, and may have written the ticket before it fails. [The othe
 
 **Attacked.** A second reader checked the argument, and agrees. `test_what_a_failed_pickler_has_written_is_still_its_readers_to_load_or_cancel` shows a failed pickler whose ticket must stay. Only `pickle.dumps` is sure to have sent nothing, and being written in C,
 it leaves no frame by which a handle could know it.
+
+## Listed as open again
+
+A narrower contract did not end this, so it is in the known issues again. `--ticket-ttl` bounds it, but there is none by default.
+
+`test_a_plain_pickle_that_fails_keeps_nothing`, in `tests/api/test_unfinished_pickles.py`, is expected to fail.

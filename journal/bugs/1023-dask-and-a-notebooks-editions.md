@@ -29,3 +29,9 @@ That now holds for a function's enumeration too, which used to be trusted.
 **Attacked again.** A tester saw the test of the enumeration fail without the fix, and pass in three runs with it. About 50 kinds of enumeration were loaded beside cloudpickle's copy, also after use and after a relay by cloudpickle. Those that use a masked array, or a strided one in Fortran order, are now two classes where they were one (bug 1534). The argument for the part given up was only read.
 
 **Since.** [One copy of a class](../class-identity.md) says what became of this, and of its tests.
+
+## Listed as open again
+
+A narrower contract did not end this, so it is in the known issues again. There is one copy of a class, which each load fills in. So an object that was fetched changes when another version of its class is. Plain cloudpickle does the same. A passing test still records today's behaviour, and must go with a fix.
+
+`test_a_fetched_object_keeps_its_class_when_a_later_version_is_fetched`, in `tests/integrations/test_silent_misreadings.py`, is expected to fail.

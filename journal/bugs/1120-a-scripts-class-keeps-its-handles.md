@@ -11,3 +11,9 @@
 **Test.** `test_the_dropped_handle_of_a_scripts_class_lets_go_once_its_task_has` in `tests/integrations/test_dask.py` is expected to fail.
 
 **Since.** [The Dask adapter's last rules](../dask-stops-growing.md) says what became of this, and of its tests.
+
+## Listed as open again
+
+A narrower contract did not end this, so it is in the known issues again. Plain cloudpickle also replaces the class's attributes. A passing test still records today's behaviour, and must go with a fix.
+
+`test_the_dropped_handle_of_a_scripts_class_lets_go_once_its_task_has`, in `tests/integrations/test_dask_side_paths.py`, is expected to fail.

@@ -13,3 +13,9 @@
 **Test.** `an_open_ticket_waits_for_a_silent_host_that_may_have_room`, in `crates/protocol/tests/unreadable.rs`, shows the wait and both its ends.
 
 **Attacked.** A tester read the change that resumes a waiting save at its last value. The look still covers every value before it answers, so it confirms nothing sooner than before. The 43 protocol tests in its file pass, but it was not run on a real cluster. The wait for a silent host is kept, and the argument for that is sound: such a host may have room.
+
+## Listed as open again
+
+It is in the known issues, since the call waits for a host that could not have helped.
+
+`test_a_silent_host_that_is_full_and_keeps_nothing_holds_up_no_ticket`, in `tests/faults/test_endless_waits.py`, is expected to fail.

@@ -11,3 +11,9 @@
 **Test.** `test_a_take_over_that_is_interrupted_once_announced_is_undone` in `tests/faults/test_late_claims.py` is expected to fail.
 
 **Attacked.** A tester read the argument and found no flaw in it. The test failed as expected in every run beside load.
+
+## Listed as open again
+
+A narrower contract did not end this, so it is in the known issues again. The reference now says that it may have happened.
+
+`test_a_take_over_that_is_interrupted_is_undone`, in `tests/api/test_late_signals.py`, is expected to fail. It pauses the log under a loop of such calls, since only a call's last step shows it.

@@ -8,4 +8,4 @@
 
 **Still open.** No fix has been tried. The suggested rule: a handle that a call has accepted is held before that call returns, and until its reader has it or has gone. Where Moorings can't hold it, the call is refused at once. One more patch for each of Dask's paths would not do.
 
-**Test.** `test_a_shuffle_survives_restarts_of_two_nodes_that_keep_none_of_its_values`, in `tests/integrations/test_dask_side_paths.py`, is expected to fail.
+**Test.** `test_a_shuffle_survives_restarts_of_nodes_that_keep_none_of_its_values`, in `tests/integrations/test_dask_side_paths.py`, is expected to fail.

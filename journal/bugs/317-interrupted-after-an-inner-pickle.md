@@ -65,3 +65,9 @@ So we tried reading them whatever the code. That passed this case. But before Py
 `test_the_search_for_a_find_class_keeps_no_variable_of_the_loads_caller` failed, and it was undone. `test_an_unpickler_that_hides_its_find_class_has_not_spent_inner_tickets` is expected to fail.
 
 **Attacked again.** A tester saw eight cases of the test fail without the fix, and all pass in three runs with it. Nine more kinds of `find_class`, such as a lambda, a property, a descriptor and a `singledispatchmethod`, were interrupted and retried with protocols 2 and 5. All kept their inner tickets, where eight had not before. Only Python 3.11 was run, and the part given up was only read.
+
+## Listed as open again
+
+A narrower contract did not end this, so it is in the known issues again. The hook and the tracing above have been removed. An interrupted `pickle.loads` has spent the tickets that it reached, and their values are held for only 3 s more. A passing test still records today's behaviour, and must go with a fix.
+
+`test_a_pickle_can_be_loaded_again_long_after_its_interruption`, in `tests/api/test_unfinished_pickles.py`, is expected to fail.

@@ -72,3 +72,9 @@ A tester stopped about 210,000 indirect calls of `send`, `recv`, `recv_many`, `d
 **Attacked again.** A tester reran the script of bug 581 once, and it passes. The mend was otherwise only read.
 
 **Attacked again.** A tester of the mend for Python 3.13.0 sent 1,000 alarms at each of eight ways to call `send`: directly, by `partial` in three forms, `methodcaller` with and without a proxy, `operator.call` and `map`. None was raised from a call that had sent, where about 300 were in each indirect way before the mend. Another 62,000 calls under alarms, some beside threads and forks, lost and doubled nothing, and left no value. The arguments for the parts that were given up were only read, and no fix was seen for them.
+
+## Listed as open again
+
+A narrower contract did not end this, so it is in the known issues again. The undoing by tracing has been removed, so a signal just after the effect again parts a `recv` from its message. A socket does the same. A passing test still records today's behaviour, and must go with a fix.
+
+`test_a_recv_that_a_signal_stops_as_it_returns_has_taken_nothing`, in `tests/api/test_late_signals.py`, is expected to fail.

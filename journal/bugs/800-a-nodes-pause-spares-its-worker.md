@@ -32,3 +32,9 @@ So it does if no host that ran on can answer, as when it has died or is cut off.
 **Attacked,** before the second fix. A tester reran the case of bug 700, and it held; the test fails with the fix taken out. While their node was stopped again and again, 136 workers of 136 survived a pause of 95% of the limit, some of them in time namespaces, and 35 of 35 were expelled for 135% of it. Five suspensions whose processes stopped and went on up to 28 s apart expelled nobody. But a worker that is paused before its first heartbeat was still spared, which also made the new test fail 2 times of 18 on busy cores (bug 922).
 
 **Attacked again.** A tester ran the new tests three times beside load, and they passed; the three that expect an expulsion fail on the code from before the fix. In 71 suspensions with the default times, whose processes stopped and went on up to 25.5 s apart in all, nobody was expelled and no fetch failed. But while one host is late to go on, a worker waits a second for its verdict, and a fetch with a `timeout` of 0.5 s then raises `Timeout`, which it did not before (bug 1572). Jumps of the clock and time namespaces were not tried.
+
+## Listed as open again
+
+A narrower contract did not end this, so it is in the known issues again. The brief expels a worker that is silent for 30 s. With every node stopped for part of the pause, it is taken for a suspension and spared. `test_a_workers_silence_does_not_count_while_no_host_runs` demands that, so both can't pass.
+
+`test_a_worker_is_expelled_though_its_lone_node_was_stopped_for_part_of_its_pause`, in `tests/faults/test_what_goes_unnoticed.py`, is expected to fail.

@@ -22,3 +22,9 @@ NumPy makes the same call of the handle as `if handle:` or `print(handle)` does,
 **The second attempt, attacked.** A tester saw the new tests fail without the fix, and pass in three runs with it. In 1,596 assignments, of 38 values to seven kinds of array in six ways, a handle never stored another element than its value did, where neither raised. But the fix caused bug 1530: a list runs an iterator in that same instruction, so `handles[:] = filter(None, handles)` silently drops each handle whose value is false, and raises for one to an array.
 
 **Since.** [Handles and elements](../handles-and-elements.md) says what became of this, and of its tests.
+
+## Listed as open again
+
+A narrower contract did not end this, so it is in the known issues again. `bool` now raises, but an array of text still stores a handle's printed form, as it does any object's. A passing test still records today's behaviour, and must go with a fix.
+
+`test_an_array_of_text_does_not_take_a_handles_printed_form_for_its_value`, in `tests/integrations/test_silent_misreadings.py`, is expected to fail.

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from support import WrongAnswer, demand
-from support.open_bugs import raising_once, run_apart
+from support.open_bugs import SignalsWhenLoaded, raising_once, run_apart
 
 
 @pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3082")
@@ -24,14 +24,9 @@ def test_scipy_solves_with_a_fetched_factorisation(cluster):
     assert code == 0
 
 
-class Signals:
-    def __reduce__(self):
-        return signal.raise_signal, (signal.SIGUSR1,)
-
-
 @pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3087")
 def test_a_handlers_runtime_error_in_a_fetch_is_not_taken_for_a_write(a):
-    handle = a.put({"sst": np.zeros(9), "meanwhile": Signals()})
+    handle = a.put({"sst": np.zeros(9), "meanwhile": SignalsWhenLoaded()})
     with raising_once(RuntimeError("preempted")), contextlib.suppress(RuntimeError):
         handle.fetch()
         raise WrongAnswer("the program never saw the handler's exception")

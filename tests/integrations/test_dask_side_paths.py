@@ -13,9 +13,20 @@ import pandas as pd
 import pytest
 
 import moorings
-from integrations.test_dask import SECONDS, SIZE, address_of, dask_on, is_right, make
-from support import RECLAIM_SECONDS, WrongAnswer, demand, eventually, noise
-from support.open_bugs import demand_soon, let_loose_values_go, must_not_raise, publish_on
+import moorings.dask
+from integrations.test_dask import (
+    SECONDS,
+    SIZE,
+    Opaque,
+    address_of,
+    dask_on,
+    is_right,
+    make,
+    with_a_class_of_its_own,
+)
+from support import WrongAnswer, demand, eventually, noise
+from support.faults import declare_dead
+from support.open_bugs import demand_empty, let_loose_values_go, must_not_raise, publish_on
 
 pytestmark = pytest.mark.slow
 
@@ -60,7 +71,7 @@ def test_a_disk_shuffle_frees_the_values_that_nobody_reads(cluster, a):
         days = dask.bag.from_sequence(range(16), npartitions=4).map(lambda day: (day, make(day)))
         groups = days.groupby(lambda it: it[0] % 4, shuffle="disk")
         assert groups.map(lambda group: len(group[1])).take(1) == (4,)
-    demand_soon(lambda: not a.stats()["values"], RECLAIM_SECONDS, "values outlive Dask")
+    demand_empty(a)
 
 
 @pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3106")
@@ -128,33 +139,41 @@ def take_tiles(first, go=None):
     worker, block = moorings.current_worker(), np.empty(4, object)
     for place in range(4):
         block[place] = worker.lookup(f"tile/{first + place}")
-        worker.unpublish(f"tile/{first + place}")
     return block.reshape(2, 2)
 
 
 @pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3109")
-def test_a_shuffle_survives_restarts_of_two_nodes_that_keep_none_of_its_values(start, connect):
+def test_a_shuffle_survives_restarts_of_nodes_that_keep_none_of_its_values(start, connect):
     def bytes_of_shards(dask_worker):
         runs = dask_worker.plugins["shuffle"].shuffle_runs._runs
         return sum(run._disk_buffer.bytes_written for run in runs)
 
     cluster = start(5, memory="64MiB")
-    schedulers, left, _, *keepers = cluster.nodes
+    schedulers, left, right, *keepers = cluster.nodes
     for number in range(8):
         publish_on(*keepers, f"tile/{number}", noise(SIZE, number))
+    publisher = connect(keepers[0])
     connect(schedulers)
     with dask_on(cluster) as client:
         schedulers.kill()
         go = distributed.Event()
-        halves = [client.submit(take_tiles, 0, workers=["left"])]
+        halves = [client.submit(take_tiles, 0, key="first", workers=["left"])]
         halves.append(client.submit(take_tiles, 4, go, workers=["right"]))
         blocks = [dask.array.from_delayed(dask.delayed(half), (2, 2), object) for half in halves]
         future = client.compute(dask.array.concatenate(blocks).rechunk((4, 1), method="p2p"))
         del halves, blocks
         eventually(lambda: any(client.run(bytes_of_shards).values()), SECONDS)
-        for node in left, schedulers:
+        eventually(lambda: client.cluster.scheduler.tasks["first"].state == "released", SECONDS)
+        declare_dead(schedulers.id, keepers[0])
+        for number in range(4):
+            publisher.unpublish(f"tile/{number}")
+        eventually(lambda: publisher.stats()["values"] == 12, SECONDS)
+        # Dask chooses which of them has the shards.
+        for node in left, right:
             node.restart(repaired=False)
-        let_loose_values_go(connect(schedulers), held=8)  # The other four tiles, and their names.
+        let_loose_values_go(keepers[0], held=8)  # The other four tiles, and their names.
+        schedulers.restart(repaired=False)
+        connect(schedulers)
         go.set()
         if error := future.exception(SECONDS):
             with must_not_raise(*FREED):
@@ -168,3 +187,39 @@ def test_a_dataframes_column_of_handles_does_not_turn_into_text(client, a):
     with contextlib.suppress(moorings.Refused):
         first, *_ = dask.dataframe.from_pandas(table, npartitions=2).compute().sst
         demand(isinstance(first, moorings.Handle), repr(first))
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 1425")
+def test_a_handle_in_a_results_list_outlives_the_worker_that_put_it(client):
+    def connect_and_make():
+        distributed.get_worker().users = moorings.connect()
+        return [make(1)]
+
+    def close_and_check(result):
+        distributed.get_worker().users.close()
+        return is_right(result[0], 1)
+
+    made = client.submit(connect_and_make, workers=["left"])
+    with must_not_raise(moorings.HandleDropped):
+        assert client.submit(close_and_check, made, workers=["left"]).result(SECONDS)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 56")
+def test_in_threads_a_handle_that_both_ends_had_is_dropped_like_any_other(a):
+    with distributed.Client(processes=False, n_workers=1, dashboard_address=":0") as client:
+        moorings.dask.attach(client)
+        made = client.submit(lambda: Opaque((threading.Lock(), make(1))))
+        handle = made.result(SECONDS).handle[1]
+    handle.drop()
+    demand(handle.dropped, "the drop did nothing")
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 1120")
+def test_the_dropped_handle_of_a_scripts_class_lets_go_once_its_task_has(start, connect):
+    user, running = with_a_class_of_its_own(start, connect, "client.restart(); print()")
+    with running as process:
+        try:
+            assert [process.stdout.readline() for _ in range(2)] == ["4000\n", "\n"]
+            demand_empty(user)
+        finally:
+            process.communicate("\n", SECONDS)

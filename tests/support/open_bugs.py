@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import json
 import os
 import resource
 import signal
@@ -12,7 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import moorings
-from support import RECLAIM_SECONDS, WrongAnswer, eventually
+from support import RECLAIM_SECONDS, WrongAnswer, command, eventually
 from support.network import shell
 
 
@@ -32,10 +33,18 @@ def demand_soon(condition, seconds, answer):
         time.sleep(0.1)
 
 
-def let_loose_values_go(worker, held=0):
+def demand_empty(worker):
+    demand_soon(lambda: not worker.stats()["values"], RECLAIM_SECONDS, "values are still stored")
+
+
+def let_loose_values_go(asked, held=0):
     """Waits until only `held` values are stored, or for so long that the rest must be held too."""
+
+    def count():
+        return json.loads(command("status", "--json", node=asked).stdout)["values"]
+
     deadline = time.monotonic() + RECLAIM_SECONDS
-    while worker.stats()["values"] > held and time.monotonic() < deadline:
+    while count() > held and time.monotonic() < deadline:
         gc.collect()
         time.sleep(0.2)
 
@@ -94,6 +103,11 @@ def raising_once(error):
     finally:
         signal.signal(signal.SIGUSR1, before)
         assert not errors, "no signal came"
+
+
+class SignalsWhenLoaded:
+    def __reduce__(self):
+        return signal.raise_signal, (signal.SIGUSR1,)
 
 
 def narrow_the_link_to(node, mbit):

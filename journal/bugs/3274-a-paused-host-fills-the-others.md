@@ -1,0 +1,11 @@
+# Bug 3274: one paused host can stop the puts of the rest
+
+**Found by.** A model that listed what the project's own records admit.
+
+**How it shows.** With four nodes at full load, a pause of 20 s [filled the other three stores](../four-hosts.md).
+
+**Cause.** Nothing that was sent to a silent host can be freed until it answers or is expelled, and nothing slows those who send to it.
+
+**Still open.** It is untried to slow only them.
+
+**Test.** `test_what_is_sent_to_a_paused_host_does_not_stop_the_puts_of_others`, in `tests/faults/test_endless_waits.py`, is expected to fail.

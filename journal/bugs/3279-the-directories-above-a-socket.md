@@ -1,0 +1,11 @@
+# Bug 3279: the directories above a node's socket are not checked
+
+**Found by.** A model that listed what the project's own records admit.
+
+**How it shows.** A node listens in a directory whose parent anyone can write to. The page on security admits it. Both ends check the user, so the harm is that workers can't connect.
+
+**Cause.** Only the owner of the socket's own directory is checked.
+
+**Still open.** It is untried to check the whole path.
+
+**Test.** `test_a_node_does_not_listen_where_anyone_can_move_its_directory`, in `tests/operations/test_other_users.py`, is expected to fail.

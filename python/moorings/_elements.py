@@ -1,4 +1,4 @@
-"""A handle never silently passes for its elements.
+"""A handle never silently passes for its elements, and nor does a global array.
 
 Where NumPy wants one element, as in a list or in `flags[i] = handle`, it calls `bool`, `str` or
 `complex` on the handle itself. A handle to an array of no dimensions then gives its element, and
@@ -6,10 +6,12 @@ one to any other single element has no truth. A handle has no `__int__` or `__fl
 would then take it for a scalar.
 """
 
+from __future__ import annotations
+
 import datetime
 import math
 import numbers
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from . import _comparisons
 from ._native import Handle
@@ -17,8 +19,11 @@ from ._pickling import pickling_module
 from ._values import is_scalar, layout
 from .errors import Refused
 
+if TYPE_CHECKING:
+    from ._global_array import GlobalArray
 
-def convert(handle: Handle, meta: bytes, kind: type) -> Any:
+
+def convert(handle: Handle | GlobalArray, meta: bytes, kind: type) -> Any:
     """None if the handle answers for itself."""
     if kind is str and pickling_module() == "distributed.utils":
         # Dask measures the text of a task's exception, where nobody would catch an error.
@@ -27,14 +32,22 @@ def convert(handle: Handle, meta: bytes, kind: type) -> Any:
     if shape == ():
         return _only_element(handle, kind)
     if kind is bool and (is_scalar(meta) if shape is None else math.prod(shape) == 1):
+        name, read = _words_for(handle)
         raise TypeError(
-            f"{handle.id} is a single element, so its handle is neither true nor false; "
-            "test handle.fetch(), or write `handle is not None`"
+            f"{name} holds a single element, so it is neither true nor false; "
+            f"test {read}, or write `is not None`"
         )
     return None
 
 
-def _only_element(handle: Handle, kind: type) -> Any:
+def _words_for(handle: Handle | GlobalArray) -> tuple[str, str]:
+    """What an error calls it, and how to read it."""
+    if isinstance(handle, Handle):
+        return f"the handle to {handle.id}", "handle.fetch()"
+    return "this global array", "g[...]"
+
+
+def _only_element(handle: Handle | GlobalArray, kind: type) -> Any:
     import numpy
 
     array = numpy.asarray(handle)
@@ -47,17 +60,19 @@ def _only_element(handle: Handle, kind: type) -> Any:
         return str(array[()])
     if kind is complex and dtype.kind in "biufcU" and dtype.char not in "gG":
         return complex(array.item())
-    raise Refused(
-        f"no {kind.__name__} can stand for the {dtype} in {handle.id}; use handle.fetch()"
-    )
+    name, read = _words_for(handle)
+    raise Refused(f"no {kind.__name__} can stand for the {dtype} of {name}; use {read}")
 
 
-def compare(meta: bytes, other: object) -> Any:
+def compare(
+    meta: bytes, other: object, name: str = "a handle", read: str = "handle.fetch()"
+) -> Any:
     """`==` or `!=` of a handle and something that is no handle."""
     if not _is_numpys(other) and _may_mean_elements(meta, other):
+        kind = "number" if isinstance(other, numbers.Number) else type(other).__name__
         raise TypeError(
-            f"a handle can't be compared with this {type(other).__name__}, since it does not "
-            "stand for its elements; compare handle.fetch()"
+            f"{name} can't be compared with this {kind}, since it does not "
+            f"stand for its elements; compare {read}"
         )
     return NotImplemented  # NumPy's own arrays and numbers go on to fetch it.
 

@@ -30,7 +30,10 @@ def element(value: Any, dtype: Any) -> bytes | None:
         raise
     except (TypeError, ValueError, ArithmeticError):
         pass
-    raise Refused(f"the fill_value {value!r} is not an element of dtype {dtype}")
+    raise Refused(
+        f"the fill_value {value!r} is not an element of dtype {dtype}; "
+        "give one that fits exactly, or a float that may be rounded to a float"
+    )
 
 
 def _fill(place: NDArray[Any], value: Any) -> bool:

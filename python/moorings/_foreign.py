@@ -19,9 +19,12 @@ from ._native import Buffer, Piece, retype_dlpack
 from .errors import Refused
 
 if TYPE_CHECKING:
+    from collections.abc import Sequence
+
     from numpy.typing import NDArray
 
 MARK = b"@"
+AXIS = "axis="
 # DLPack's name for it.
 CPU = (1, 0)
 # What NumPy and exporters raise for an array that DLPack can't pass between them.
@@ -59,6 +62,25 @@ class Origin(NamedTuple):
     def read(cls, mark: bytes) -> Origin:
         library, *rest = mark.removeprefix(MARK).decode().split(":")
         return cls(library, "".join(rest[:1]), tuple(rest[1:]))
+
+    @property
+    def axes(self) -> list[str]:
+        """A named tensor's names, which are empty for axes that have none."""
+        return [each.removeprefix(AXIS) for each in self.traits if each.startswith(AXIS)]
+
+    def with_axes(self, names: Sequence[str | None]) -> Origin:
+        others = (each for each in self.traits if not each.startswith(AXIS))
+        axes = (AXIS + (name or "") for name in names if any(names))
+        return self._replace(traits=(*others, *axes))
+
+    def of_part(self, index: tuple[Any, ...]) -> Origin:
+        """For a basic index that has an ellipsis."""
+        if not (axes := self.axes):
+            return self
+        at, skipped = index.index(...), len(axes) + 1 - sum(part is not None for part in index)
+        parts, names = [*index[:at], *[slice(None)] * skipped, *index[at + 1 :]], iter(axes)
+        named = [(part, None if part is None else next(names)) for part in parts]
+        return self.with_axes([name for part, name in named if not isinstance(part, int)])
 
     def numpys_dtype(self, stored: Any) -> Any:
         """The package ml_dtypes teaches NumPy most of those that it lacks."""
@@ -142,7 +164,7 @@ def from_any_library(value: Any, package: str) -> tuple[NDArray[Any], Origin] | 
 def from_torch(tensor: Any) -> tuple[NDArray[Any], Origin] | None:
     if not is_exactly_torchs(tensor) or vars(tensor) or not is_dense(tensor):
         return None
-    return memory_of(tensor), dtype_and_origin(tensor)[1]
+    return memory_of(tensor), dtype_and_origin(tensor)[1].with_axes(getattr(tensor, "names", ()))
 
 
 def is_exactly_torchs(tensor: Any) -> bool:
@@ -176,7 +198,8 @@ def memory_of(tensor: Any) -> NDArray[Any]:
 
     torch, (dtype, origin) = sys.modules["torch"], dtype_and_origin(tensor)
     try:
-        plain = tensor.detach().cpu().resolve_conj().resolve_neg()
+        plain = tensor.rename(None) if any(getattr(tensor, "names", ())) else tensor
+        plain = plain.detach().cpu().resolve_conj().resolve_neg()
         if origin.dtype:
             plain = plain.view(getattr(torch, f"int{8 * dtype.itemsize}"))
         if not is_exactly_torchs(tensor):
@@ -257,12 +280,13 @@ def to_torch(torch: Any, array: NDArray[Any], origin: Origin) -> Any:
     if origin.dtype and not hasattr(torch, origin.dtype):
         return array
     own = array.copy() if min(array.strides, default=0) < 0 else writable(array)
-    if origin.dtype:
-        tensor = torch.from_numpy(own.view(f"i{own.itemsize}")).view(getattr(torch, origin.dtype))
-    else:
-        tensor = torch.from_numpy(own)
+    tensor = torch.from_numpy(own.view(f"i{own.itemsize}") if origin.dtype else own)
     if array.nbytes <= MOST_RESIZABLE_BYTES:
-        tensor = tensor.clone()
+        tensor = tensor.clone()  # Before it has its dtype, since PyTorch can't copy some.
+    if origin.dtype:
+        tensor = tensor.view(getattr(torch, origin.dtype))
+    if origin.axes and hasattr(tensor, "rename_"):
+        tensor.rename_(*(name or None for name in origin.axes))
     if "parameter" in origin.traits:
         tensor = torch.nn.Parameter(tensor, requires_grad=False)
     return tensor.requires_grad_("requires_grad" in origin.traits)

@@ -6,7 +6,7 @@ import copy
 import operator
 from typing import TYPE_CHECKING, Any, NoReturn, Self
 
-from . import _foreign, _native, _parts, _slabs, _values
+from . import _elements, _foreign, _native, _parts, _slabs, _values
 from ._fill_values import element as element
 from ._worker import _real
 from .errors import Refused
@@ -136,13 +136,32 @@ class GlobalArray:
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
         if copy is False:
             raise Refused("a global array can't be read without a copy")
-        return self.read().astype(self.dtype if dtype is None else dtype, copy=False)
+        dtype = self.dtype if dtype is None else dtype
+        return _values.guarded_array(
+            self, self._described, lambda: self.read().astype(dtype, copy=False)
+        )
 
-    def __eq__(self, other: object) -> bool:
-        """It never silently passes for its elements."""
-        if isinstance(other, int | float | complex):
-            raise TypeError("a global array can't be compared with a number; compare g[...]")
-        return NotImplemented
+    @property
+    def _described(self) -> bytes:
+        """The `meta` that a handle to all its elements would have."""
+        return _values.describe(self.shape, self.dtype, False)
+
+    def __eq__(self, other: object) -> Any:
+        if isinstance(other, GlobalArray | _native.Handle):
+            _elements.check_unequal(self._described)
+        return _elements.compare(self._described, other, "a global array", "g[...]")
+
+    def __bool__(self) -> bool:
+        return _elements.convert(self, self._described, bool) is not False
+
+    def __str__(self) -> str:
+        text = _elements.convert(self, self._described, str)
+        return repr(self) if text is None else text
+
+    def __complex__(self) -> complex:
+        if (number := _elements.convert(self, self._described, complex)) is None:
+            raise TypeError("a global array is not a number; use g[...]")
+        return complex(number)
 
     __hash__ = object.__hash__
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import TYPE_CHECKING, Any
 
-from . import _native, _slabs, _values
+from . import _foreign, _native, _slabs, _values
 from .errors import BadIndex, Refused
 
 if TYPE_CHECKING:
@@ -95,7 +95,7 @@ class Parts:
                 return lambda _: out
             if not meta:
                 return lambda _: place.data[then[0]]
-            return lambda _: _values.finish_part(place, then, layout.origin)
+            return lambda _: place[then]
         if out is not None:
             raise Refused(f"{handle.id} is masked or pickled, so give None as its `out`")
         if masking:
@@ -103,4 +103,4 @@ class Parts:
             return lambda _: masked[then]
         number = len(self.whole)
         self.whole.append(handle)
-        return lambda values: _values.part_of_pickled(values[number], index)
+        return lambda values: _foreign.to_numpy(values[number])[index]

@@ -2,6 +2,7 @@
 
 import asyncio
 import copy
+import operator
 import pickle
 import random
 
@@ -258,3 +259,31 @@ def test_asyncio_reads_the_same(a, b):
 def test_a_masked_fill_value_is_refused_and_not_read_as_zero(a):
     with pytest.raises(moorings.Refused, match="can't be masked"):
         moorings.GlobalArray(2, [(0, a.put(np.ones(1)))], fill_value=np.ma.masked)
+
+
+def of_one_tile(worker, array):
+    return GlobalArray(array.shape, [((0,) * array.ndim, worker.put(array))])
+
+
+def test_a_global_array_never_passes_for_its_elements(a):
+    day = np.datetime64("2020-01-01")
+    for elements, other in [(["sea"] * 2, "sea"), ([day] * 2, day.item()), ([1, 2], [1, 2])]:
+        g = of_one_tile(a, np.array(elements))
+        for compare in operator.eq, operator.ne:
+            with pytest.raises(TypeError, match=r"compare g\[...\]"):
+                compare(g, other)
+        assert g and g in [None, g]
+    with pytest.raises(TypeError, match="neither true nor false"):
+        bool(of_one_tile(a, np.array([False])))
+    assert not of_one_tile(a, np.array(False))
+    assert str(of_one_tile(a, np.array("sea"))) == "sea"
+    for element, other in [(1.0, 1.0), ("sea", "sea"), (1.0, of_one_tile(a, np.array(1.0)))]:
+        with pytest.raises(TypeError):
+            np.array_equal([of_one_tile(a, np.array(element))], [other])
+
+
+def test_a_global_array_that_cannot_be_read_is_not_called_unequal(a):
+    with of_one_tile(a, np.arange(9.0)) as g:
+        assert np.array_equal(g, np.arange(9.0))
+    with pytest.raises(moorings.HandleDropped):
+        np.array_equal(g, np.arange(9.0))

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import random
 
 import array_api_strict as strict
 import jax
@@ -13,6 +14,7 @@ import torch
 import moorings
 import moorings.aio
 from support import MB, await_stats, copied_bytes, script
+from support.every_way import Drawn, check_every_way
 
 jax.config.update("jax_num_cpu_devices", 2)
 pytestmark = pytest.mark.filterwarnings("error:.*not writable")
@@ -215,6 +217,27 @@ def test_a_tensor_of_one_element_is_a_position_only_where_pytorch_takes_it_for_o
             handle[torch.tensor(index)]
 
 
+def test_the_parts_of_a_pickled_tensor_are_numpys_too(workers, put):
+    (row,) = workers[1].fetch_parts([(put(torch.nn.Buffer(GRID[0])), np.s_[1, ::-1])])
+    assert type(row) is np.ndarray and row.tolist() == GRID[0, 1].tolist()[::-1]
+
+
+@pytest.mark.filterwarnings("ignore:Named tensors")
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
+def test_a_named_tensor_and_its_parts_keep_their_names(put, dtype):
+    tensor = GRID.to(dtype).rename("depth", None, "lon")
+    handle = put(tensor)
+    assert handle.fetch().names == put([tensor]).fetch()[0].names == tensor.names
+    for index in np.s_[1], np.s_[:, 1], np.s_[..., 1], np.s_[1, ..., ::2], np.s_[1, 2, 3]:
+        assert handle[index].names == tensor[index].names
+    assert handle[None, 1].names == (None, None, "lon")
+
+
+@pytest.mark.xfail(strict=True, reason="bug 3090")
+def test_a_large_fetched_tensor_can_grow(put):
+    assert put(torch.ones(5000)).fetch(writable=True).resize_(6000)[4999] == 1
+
+
 def test_a_fetched_model_can_resize_its_small_buffers(put):
     from torch.ao.quantization import PerChannelMinMaxObserver
 
@@ -222,6 +245,26 @@ def test_a_fetched_model_can_resize_its_small_buffers(put):
     observer(GRID[0])
     assert observer.min_val.equal(GRID[0, :, 0])
     assert put(torch.ones(4096)).fetch().resize_(5000)[4095] == 1
+
+
+def test_a_small_tensor_that_pytorch_cannot_copy_is_fetched(put):
+    fetched = put(torch.arange(3).byte().view(torch.uint4)).fetch()
+    assert fetched.dtype == torch.uint4 and fetched.view(torch.uint8).tolist() == [0, 1, 2]
+
+
+class Field(np.ma.MaskedArray):
+    pass
+
+
+@pytest.mark.parametrize("cls", [np.ma.MaskedArray, Field])
+@pytest.mark.parametrize("dtype", ["bfloat16", "M8[6h]"])
+def test_a_masked_array_whose_default_fill_value_does_not_fit_is_read_back(workers, cls, dtype):
+    array = cls(np.arange(3).astype(dtype), mask=[0, 1, 0])
+    repr(array)  # This gives it that fill value.
+    workers[0].publish("masked", [array, workers[0].put(array)])
+    body, handle = workers[1].lookup("masked")
+    for found in body, handle.fetch():
+        assert type(found) is cls and found.tolist() == array.tolist()
 
 
 def test_bfloat16_in_the_other_byte_order_keeps_its_numbers_and_spoils_no_others(workers):
@@ -320,3 +363,44 @@ def test_asyncio_puts_and_fetches_tensors(workers):
             assert isinstance(await worker.fetch(await worker.put_async(jnp.ones(3))), jax.Array)
 
     asyncio.run(main())
+
+
+SHARED_DTYPES = """bool int8 int16 int32 uint8 uint16 uint32 float16 bfloat16 float32 complex64
+    float8_e4m3fn float8_e5m2 float8_e4m3fnuz""".split()
+
+
+def random_numbers(rng, dtype):
+    shape = [rng.choice([0, 1, 2, 3, 5, 5, 24]) for _ in range(rng.randint(0, 3))]
+    real, imaginary = np.random.default_rng(rng.getrandbits(32)).integers(0, 7, (2, *shape))
+    return np.asarray(real + 1j * imaginary if "complex" in dtype else real)
+
+
+def drawn_from_pytorch(rng):
+    dtype = rng.choice([*SHARED_DTYPES, "uint64", "float64", "complex64", "complex128"])
+    tensor = torch.tensor(random_numbers(rng, dtype)).to(getattr(torch, dtype))
+    tensor = tensor.permute(rng.sample(range(tensor.ndim), tensor.ndim))
+    tensor = tensor[tuple(slice(rng.randint(0, 1), None, rng.randint(1, 2)) for _ in tensor.shape)]
+    if tensor.is_complex():
+        tensor = rng.choice([tensor, tensor.conj(), tensor.conj().imag])
+    if rng.random() < 0.2:
+        tensor = tensor.expand(2, *tensor.shape)
+    numpys = np.array(tensor.tolist(), str(tensor.dtype).removeprefix("torch.")).reshape(
+        tensor.shape
+    )
+    parameter = torch.nn.Parameter(tensor, tensor.is_floating_point())
+    given = rng.choice([tensor, parameter, torch.nn.Buffer(tensor), tensor.as_subclass(Labelled)])
+    given = with_unit(given) if rng.random() < 0.3 else given
+    return Drawn(given, numpys, lambda it: (contents(it), vars(it)))
+
+
+def drawn_from_jax(rng):
+    dtype = rng.choice([*SHARED_DTYPES, "int4"])
+    array = jnp.asarray(random_numbers(rng, dtype), dtype)
+    return Drawn(array, np.asarray(array), lambda it: (type(it), it.dtype, it.shape, it.tolist()))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_every_way_in_and_out_gives_what_pytorch_or_jax_says(workers, tmp_path, seed):
+    rng = random.Random(seed)
+    draws = [drawn_from_pytorch] * 30 + [drawn_from_jax] * 10
+    check_every_way(rng, [draw(rng) for draw in draws], *workers, tmp_path / "saves")

@@ -87,7 +87,8 @@ def test_a_part_of_a_tensor_can_be_reversed(put):
 def test_tensors_are_read_in_parts_and_as_tiles(workers, put):
     north, south = put(GRID[0]), put(jnp.asarray(GRID[1].numpy()))
     row, element = workers[1].fetch_parts([(north, 2), (south, (0, 1))])
-    assert row.equal(GRID[0, 2]) and isinstance(element, jax.Array) and element == 2001
+    assert type(row) is np.ndarray and np.array_equal(row, GRID[0, 2])
+    assert type(element) is np.float32 and element == 2001
     whole = moorings.GlobalArray((80, 50), [((0, 0), north), ((40, 0), south)])[...]
     assert type(whole) is np.ndarray and np.array_equal(whole, GRID[:2].reshape(80, 50))
 

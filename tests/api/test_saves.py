@@ -53,6 +53,20 @@ def test_the_committed_save_of_version_1_is_as_specified():
         assert (len(data), zlib.crc32(data)) == (value["offset"] + value["nbytes"], value["crc32"])
 
 
+def test_the_committed_save_of_version_2_opens(a, b):
+    a.load(sample_save.VERSION_2)
+    sample_save.check(b)
+    sample_save.check_without_other_libraries(b)
+
+
+def test_the_committed_save_of_version_2_is_as_specified():
+    line, rest = (sample_save.VERSION_2 / "manifest.json").read_bytes().split(b"\n", 1)
+    assert line == b'{"format": "moorings-save", "version": 2, "crc32": %d,' % zlib.crc32(rest)
+    lineage = json.loads(line + rest)["lineage"]
+    assert list(lineage) == ["id", "cluster", "run", "prefix", "supersedes"]
+    assert [list(it) for it in lineage["supersedes"]] == [["number", "id", "prefix", "is_ancestor"]]
+
+
 def test_numpy_alone_reads_the_arrays_and_each_host_has_written_a_share(a, b, c, folder):
     arrays = sample_save.arrays() + [noise(n) for n in (300_000, 4 * MB, 9 * MB + 1, 21 * MB)]
     arrays += [noise(6 * MB) for _ in range(6)]

@@ -16,6 +16,7 @@ import numpy as np
 import moorings
 
 VERSION_1 = Path(__file__).parents[1] / "saves" / "version-1"
+VERSION_2 = VERSION_1.with_name("version-2")
 PLAIN = {"none": None, "truth": (True, False), 7: [-(2**63), 0.25, "sjø", b"\0\xff"]}
 BEYOND_PLAIN = [np.float32(1.5), datetime.date(1999, 12, 31), {1, 2}, range(3), slice(1, None)]
 
@@ -130,4 +131,5 @@ if __name__ == "__main__":
         words = sys.argv[2], "-Bc", "import sample_save; sample_save.publish_tensors()"
         subprocess.run(words, cwd=Path(__file__).parent, check=True)
         worker.save(folder)
-        shutil.copytree(f"{folder}/save-000001", sys.argv[1])
+        worker.save(folder)  # So that it has an ancestor.
+        shutil.copytree(f"{folder}/save-000002", sys.argv[1])

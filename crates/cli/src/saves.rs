@@ -3,16 +3,24 @@
 use std::{
     io::{self, Write},
     path::PathBuf,
+    process,
+    time::Duration,
 };
 
 use anyhow::Result;
-use moorings_client::{self as client, ErrorKind, Saved, Wait, Worker, WorkerId};
+use moorings_client::{self as client, Checkpoint, Saved, Wait, Worker, WorkerId};
 use signal_hook::{
     consts::{SIGUSR1, SIGUSR2},
     iterator::Signals,
 };
 
 use crate::{inspect::NodeToAsk, words::size};
+
+/// The exit code that tells `moorings run` not to try again.
+const SET_ASIDE: i32 = 3;
+
+/// After this, `moorings run` tries another node.
+const CONNECT_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Save {
@@ -31,7 +39,7 @@ pub struct Save {
 
 #[derive(clap::Args)]
 pub struct Load {
-    /// What `save` was given, for its newest save, or one of the saves in that.
+    /// What `save` was given, for the newest save of each name, or one of the saves in that.
     #[arg(value_name = "DIR")]
     directory: PathBuf,
     /// For `moorings run`: having no save is no error, and being unable to take one is.
@@ -50,36 +58,47 @@ pub struct Scribe {
 impl Save {
     pub fn run(self) -> Result<()> {
         let Self { directory, prefix, as_checkpoint, node } = self;
-        as_worker(&node, |worker| {
-            if as_checkpoint && worker.published(&prefix, Wait::FOREVER)?.is_empty() {
-                return Ok(format!(
-                    "nothing is published, so {} is as it was",
-                    directory.display()
-                ));
-            }
-            let saved =
-                worker.save_keeping(as_checkpoint.into(), &directory, &prefix, Wait::FOREVER)?;
-            Ok(format!("saved {} to {}", contents(&saved), saved.path.display()))
-        })
+        let mut is_set_aside = false;
+        let patience = if as_checkpoint { Wait::at_most(CONNECT_WITHIN) } else { Wait::FOREVER };
+        as_worker(&node, patience, |worker| {
+            let outcome = if as_checkpoint {
+                worker.save_checkpoint(&directory, Wait::FOREVER)?
+            } else {
+                Checkpoint::Saved(worker.save(&directory, &prefix, Wait::FOREVER)?)
+            };
+            Ok(match outcome {
+                Checkpoint::Saved(it) => {
+                    format!("saved {} to {}", contents(&it), it.path.display())
+                }
+                Checkpoint::SetAside(why) => {
+                    is_set_aside = true;
+                    format!("moorings: {why}")
+                }
+                Checkpoint::Needless => {
+                    format!("nothing is published, so {} is as it was", directory.display())
+                }
+            })
+        })?;
+        if is_set_aside {
+            process::exit(SET_ASIDE);
+        }
+        Ok(())
     }
 }
 
 impl Load {
     pub fn run(self) -> Result<()> {
         let Self { directory, as_checkpoint, node } = self;
-        let load = |worker: &Worker| {
-            if as_checkpoint {
-                worker.rehearse_save(&directory, Wait::FOREVER)?;
-            }
-            worker.load(&directory, Wait::FOREVER)
-        };
-        as_worker(&node, |worker| match load(worker) {
-            Err(error) if as_checkpoint && error.kind == ErrorKind::NotFound => {
-                Ok(format!("there is no save in {} yet", directory.display()))
-            }
-            loaded => {
-                loaded.map(|it| format!("loaded {} from {}", contents(&it), it.path.display()))
-            }
+        as_worker(&node, Wait::FOREVER, |worker| {
+            let loaded = if as_checkpoint {
+                worker.load_checkpoint(&directory, Wait::FOREVER)?
+            } else {
+                Some(worker.load(&directory, Wait::FOREVER)?)
+            };
+            Ok(match loaded {
+                Some(it) => format!("loaded {} from {}", contents(&it), it.path.display()),
+                None => format!("there is no save in {} yet", directory.display()),
+            })
         })
     }
 }
@@ -92,8 +111,12 @@ impl Scribe {
     }
 }
 
-fn as_worker(node: &NodeToAsk, work: impl FnOnce(&Worker) -> client::Result<String>) -> Result<()> {
-    let worker = Worker::connect(Some(&node.socket()), None, Wait::FOREVER)?;
+fn as_worker(
+    node: &NodeToAsk,
+    patience: Wait,
+    work: impl FnOnce(&Worker) -> client::Result<String>,
+) -> Result<()> {
+    let worker = Worker::connect(Some(&node.socket()), None, patience)?;
     let outcome = work(&worker);
     _ = worker.close(Wait::at_most(Worker::CLOSE_PATIENCE));
     // It has been done, even if nobody reads this.

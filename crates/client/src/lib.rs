@@ -65,7 +65,7 @@ pub use moorings_shm::{
 pub use moorings_types::{Axis, ClusterId, Slab, WorkerId};
 pub use put::{Draft, Value};
 pub use recv::{Body, Message};
-pub use saves::{Saved, work_as_scribe};
+pub use saves::{Checkpoint, Saved, work_as_scribe};
 pub use select::Select;
 pub use session::unflushed::Caller;
 pub use started_put::StartedPut;

@@ -1,6 +1,7 @@
 //! The employer's side: finding a scribe on each host, and sharing the values out among them.
 //!
-//! Any scribe can do any other's work, so one that is lost or never comes costs only time.
+//! Any scribe can do any other's work, so one that is lost or never comes costs only time. In a save, so
+//! does one whose disk fails or hangs.
 
 use std::{
     cmp::Reverse,
@@ -15,12 +16,26 @@ use moorings_types::{GroupId, NodeId, WorkerId};
 use super::{
     UNTIL_CLOSED,
     manifest::Stored,
+    progress::note_step,
+    remark,
     scribe::{self, Report, Task},
 };
-use crate::{Error, ErrorKind, Handle, Message, Result, Wait, Worker, error::nonsense};
+use crate::{Error, ErrorKind, Handle, Message, Result, Wait, Worker, awake_time, error::nonsense};
 
 const GREETINGS_WITHIN: Duration = Duration::from_secs(15);
 const LOOK_FOR_LOSSES_EVERY: Duration = Duration::from_millis(50);
+
+/// A scribe with a task is stuck once it has got nowhere for so long.
+const STUCK_AFTER: Duration = Duration::from_secs(30);
+
+/// What to do about a scribe that can't do its share.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum IfStuck {
+    /// Another does it, after an error too.
+    MoveShare,
+    Wait,
+    Fail,
+}
 
 /// A task has one value, or else stays within these.
 pub(super) const MOST_TASK_VALUES: usize = 64;
@@ -59,11 +74,17 @@ struct Scribe {
     /// The cost of all that it has been dealt.
     dealt: u64,
     waiting: VecDeque<usize>,
+    /// When it was last heard from, or given a task.
+    active_at: Duration,
     /// Its tasks' places and bytes, by the first of those places.
     tasks: BTreeMap<usize, (Vec<usize>, u64)>,
 }
 
 impl Scribe {
+    fn into_share(self) -> impl Iterator<Item = usize> {
+        self.tasks.into_values().flat_map(|it| it.0).chain(self.waiting)
+    }
+
     /// How full it would be with so much more, if each store were of one size.
     fn burden(&self, more: u64) -> u128 {
         (u128::from(self.dealt.saturating_add(more)) << 48) / u128::from(self.store_bytes.max(1))
@@ -81,6 +102,7 @@ impl Scribe {
         let has_room =
             self.tasks.len() < 2 * scribe::THREADS && pinned <= self.store_bytes / STORE_PARTS;
         (has_room || self.tasks.is_empty()).then(|| {
+            self.active_at = awake_time();
             &*self.tasks.entry(first).or_insert((self.waiting.drain(..count).collect(), nbytes)).0
         })
     }
@@ -102,31 +124,49 @@ impl<'a> Crew<'a> {
             let Some(store_bytes) = awaited.remove(&id.node) else { continue };
             let (loss, waiting, tasks) = (loss.clone(), VecDeque::new(), BTreeMap::new());
             employer.watch(id, move |_| _ = loss.send(id.node))?;
-            crew.scribes.insert(id.node, Scribe { id, store_bytes, dealt: 0, waiting, tasks });
+            crew.scribes.insert(
+                id.node,
+                Scribe { id, store_bytes, dealt: 0, waiting, active_at: awake_time(), tasks },
+            );
         }
         Ok(crew)
     }
 
     /// Has each item done once. `task_for` is given places among `items`.
     pub fn run(
-        mut self,
+        &mut self,
+        if_stuck: IfStuck,
         items: &[Item],
         task_for: impl Fn(&[usize]) -> Result<(Task, Vec<Handle>)>,
     ) -> Result<Vec<Done>> {
-        let (mut done, mut left) = (Vec::new(), items.len());
+        let (mut done, mut failures, mut left) = (Vec::new(), Vec::new(), items.len());
         let mut undealt = Vec::from_iter(0..items.len());
         while left > 0 {
             for lost in self.lost.try_iter().filter_map(|host| self.scribes.remove(&host)) {
-                undealt.extend(lost.tasks.into_values().flat_map(|it| it.0).chain(lost.waiting));
+                undealt.extend(lost.into_share());
             }
             let mut to_feed = Vec::new();
             if !undealt.is_empty() {
                 self.deal(std::mem::take(&mut undealt), items)?;
                 to_feed.extend(self.scribes.keys());
             } else if let Some(message) = self.hear(Wait::at_most(LOOK_FOR_LOSSES_EVERY))? {
-                to_feed.push(message.sender.node);
-                let report = self.take_report(message)?;
-                done.extend(report.inspect(|it| left -= it.places.len()));
+                let host = message.sender.node;
+                to_feed.push(host);
+                match self.take_report(message) {
+                    Err(error)
+                        if if_stuck == IfStuck::MoveShare
+                            && matches!(error.kind, ErrorKind::NotSaved | ErrorKind::StoreFull)
+                            && self.scribes.len() > 1 =>
+                    {
+                        undealt.extend(
+                            self.scribes.remove(&host).into_iter().flat_map(Scribe::into_share),
+                        );
+                        failures.push(error);
+                    }
+                    report => done.extend(report?.inspect(|it| left -= it.places.len())),
+                }
+            } else {
+                to_feed.extend(self.relieve_one(if_stuck)?);
             }
             for host in to_feed {
                 let Some(scribe @ &mut Scribe { id, .. }) = self.scribes.get_mut(&host) else {
@@ -144,14 +184,39 @@ impl<'a> Crew<'a> {
                 }
             }
         }
+        failures
+            .iter()
+            .for_each(|it| remark(&format!("other hosts wrote one's share, since {it}")));
         Ok(done)
+    }
+
+    /// Gives a stuck scribe's share to one that has finished its own, and says which that is. While
+    /// none has, the whole disk may be slow, and nothing would be gained.
+    fn relieve_one(&mut self, if_stuck: IfStuck) -> Result<Option<NodeId>> {
+        let now = awake_time();
+        let is_stuck = |it: &Scribe| !it.tasks.is_empty() && it.active_at + STUCK_AFTER < now;
+        let stuck = self.scribes.iter().find(|(_, it)| is_stuck(it));
+        let Some((&stuck, _)) = stuck else { return Ok(None) };
+        let what = format!("{stuck} has written nothing for {STUCK_AFTER:?}");
+        match (if_stuck, self.scribes.iter().find(|(_, it)| it.tasks.is_empty())) {
+            (IfStuck::Fail, _) => {
+                Err(Error::new(ErrorKind::NotSaved, format!("{what}; check its disk")))
+            }
+            (IfStuck::MoveShare, Some((&idle, _))) => {
+                remark(&format!("{what}, so {idle} takes its share"));
+                let share = self.scribes.remove(&stuck).into_iter().flat_map(Scribe::into_share);
+                self.scribes.entry(idle).and_modify(|it| it.waiting.extend(share));
+                Ok(Some(idle))
+            }
+            _ => Ok(None),
+        }
     }
 
     pub fn run_on_each(mut self, task: impl Fn() -> Task) -> Result<()> {
         // Scribes of one size are dealt one item each.
         self.scribes.values_mut().for_each(|scribe| scribe.store_bytes = 1);
         let items = Vec::from_iter(self.scribes.keys().map(|_| Item { nbytes: 0, group: None }));
-        self.run(&items, |_| Ok((task(), Vec::new()))).map(drop)
+        self.run(IfStuck::Fail, &items, |_| Ok((task(), Vec::new()))).map(drop)
     }
 
     /// The longest first, each to whichever of its keepers has least, or else to any that has.
@@ -181,6 +246,11 @@ impl<'a> Crew<'a> {
         let Some(scribe) = self.scribes.get_mut(&sender.node).filter(|it| it.id == sender) else {
             return Ok(None);
         };
+        note_step();
+        scribe.active_at = awake_time();
+        if body.is_empty() {
+            return Ok(None);
+        }
         let (number, report): (usize, Report) =
             postcard::from_bytes(&body).map_err(|_| nonsense("a scribe's report"))?;
         let files =

@@ -5,9 +5,9 @@
 //! shared disks lack: a writer whose folder has been renamed away can only fail.
 
 use std::{
-    fs::{self, File},
-    hash::{BuildHasher, RandomState},
+    fs::{self, File, Permissions},
     io,
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     thread,
     time::Duration,
@@ -19,74 +19,122 @@ use rustix::{
 };
 
 use super::{
-    files::{cannot_write, sync_folder},
+    files::{cannot_write, folder_maker, sync_folder},
     manifest,
+    progress::{Standstill, note_step},
+    random_id, remark,
 };
 use crate::{Error, ErrorKind, Result, Wait, error::refused};
 
 const LOCK: &str = "moorings.lock";
 const WHOLE: &str = "save-";
+const ASIDE: &str = "aside-";
 const PARTIAL: &str = "partial-";
 
 /// A save that was given up a moment ago may still be clearing up.
 const LOCK_WITHIN: Duration = Duration::from_secs(1);
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
+/// A checkpoint takes the lock from a holder that has written nothing for so long.
+const OVERTAKE_AFTER: Duration = Duration::from_secs(60);
+
 #[derive(Default)]
-struct Listing {
+pub(super) struct Listing {
     /// The newest is last.
-    saves: Vec<(u64, PathBuf)>,
+    pub saves: Vec<(u64, PathBuf)>,
+    /// Whole too, but a rival was there first.
+    pub aside: Vec<(u64, PathBuf)>,
     partial: Vec<PathBuf>,
-    foreign: Option<PathBuf>,
+    foreign: Vec<String>,
 }
 
 impl Listing {
-    fn of(directory: &Path) -> Result<Self> {
+    pub fn of(directory: &Path) -> Result<Self> {
         let mut found = Self::default();
         match found.add_entries(directory) {
             Err(why) if why.kind() != io::ErrorKind::NotFound => Err(refused(format!(
                 "can't list {} ({why}); name a directory of yours",
                 directory.display()
             ))),
-            _ => Ok(found),
+            _ => match directory.ancestors().find(|it| is_dangling(it)) {
+                Some(link) => Err(refused(format!(
+                    "{} is a link to nothing; mount its disk, or make what it leads to",
+                    link.display()
+                ))),
+                None => Ok(found),
+            },
         }
     }
 
     fn add_entries(&mut self, directory: &Path) -> io::Result<()> {
+        let mut has_lock = false;
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
             let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
             let is_random = |it: &str| it.len() == 16 && u64::from_str_radix(it, 16).is_ok();
-            let number = name.strip_prefix(WHOLE).and_then(|it| it.parse::<u32>().ok());
-            if let Some(number) = number.map(u64::from).filter(|it| whole_name(*it) == name) {
+            let number_after = |kind| {
+                let number = name.strip_prefix(kind)?.parse::<u32>().ok()?.into();
+                (numbered(kind, number) == name).then_some(number)
+            };
+            if let Some(number) = number_after(WHOLE) {
                 self.saves.push((number, path));
+            } else if let Some(number) = number_after(ASIDE) {
+                self.aside.push((number, path));
             } else if name.strip_prefix(PARTIAL).is_some_and(is_random) {
                 self.partial.push(path);
-            } else if name != LOCK {
-                self.foreign = Some(path);
+            } else if name == LOCK {
+                has_lock = true;
+            } else {
+                self.foreign.push(name);
             }
         }
+        if has_lock || !self.saves.is_empty() {
+            // File browsers and NFS leave these about.
+            self.foreign.retain(|name| !name.starts_with('.'));
+        }
         self.saves.sort();
+        self.aside.sort();
         Ok(())
+    }
+
+    /// Why there is nothing to load. What is not empty must not pass for that, or a job would start afresh.
+    pub fn emptiness(&self, directory: &Path) -> Option<Error> {
+        if !self.saves.is_empty() || !self.foreign.is_empty() {
+            return None;
+        }
+        let none = format!("there is no save in {}", directory.display());
+        if let Some((_, path)) = self.aside.last() {
+            let path = path.display();
+            return Some(refused(format!(
+                "{none} but {path}; load that path itself, or remove it"
+            )));
+        }
+        let but =
+            if self.partial.is_empty() { "" } else { ", but only a partial one, never finished" };
+        Some(Error::new(ErrorKind::NotFound, format!("{none}{but}; check the path")))
     }
 }
 
-fn whole_name(number: u64) -> String {
-    format!("{WHOLE}{number:06}")
+fn is_dangling(path: &Path) -> bool {
+    // With a slash at its end, the link would be followed.
+    path.components().as_path().is_symlink() && !path.exists()
+}
+
+fn numbered(kind: &str, number: u64) -> String {
+    format!("{kind}{number:06}")
 }
 
 fn partial_name() -> String {
-    format!("{PARTIAL}{:016x}", RandomState::new().hash_one(std::process::id()))
+    format!("{PARTIAL}{}", random_id())
 }
 
-/// The directory's newest save, or the directory itself if it is one.
-pub(super) fn newest(directory: &Path) -> Result<PathBuf> {
-    let Listing { mut saves, partial, foreign } = Listing::of(directory)?;
-    // What is not empty must not pass for having no save, or a job would start afresh.
-    saves.pop().map(|(_, path)| path).or(foreign.map(|_| directory.into())).ok_or_else(|| {
-        let but = if partial.is_empty() { "" } else { ", but only a partial one, never finished" };
-        let message = format!("there is no save in {}{but}; check the path", directory.display());
-        Error::new(ErrorKind::NotFound, message)
+/// Comes before a save, so that not even the lock is left in somebody else's directory.
+pub(super) fn check_is_for_saves(directory: &Path) -> Result<()> {
+    Listing::of(directory)?.foreign.first().map_or(Ok(()), |name| {
+        Err(refused(format!(
+            "{} has something else in it, {name:?}; give saves a directory of their own",
+            directory.display()
+        )))
     })
 }
 
@@ -112,57 +160,77 @@ impl Drop for Lock {
     }
 }
 
+/// What to do if another save is under way.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum IfBusy {
+    Refuse,
+    Wait,
+}
+
 /// A save that is being written. Dropping it removes it.
 pub(super) struct Unfinished {
     pub path: PathBuf,
-    earlier: Vec<(u64, PathBuf)>,
+    pub earlier: Listing,
     lock: Option<Lock>,
 }
 
 impl Unfinished {
-    pub fn begin(directory: &Path) -> Result<Self> {
-        // First, so that not even the lock is left in somebody else's directory.
-        if let Some(foreign) = Listing::of(directory)?.foreign {
-            return Err(refused(format!(
-                "{} has something else in it, {:?}; give saves a directory of their own",
-                directory.display(),
-                foreign.file_name().unwrap_or_default()
-            )));
-        }
+    pub fn begin(directory: &Path, if_busy: IfBusy) -> Result<Self> {
         make_durably(directory)?;
-        let lock = Some(lock(directory)?);
-        let Listing { saves, partial, .. } = Listing::of(directory)?;
-        partial.iter().for_each(|abandoned| remove(abandoned));
+        let lock = Some(lock(directory, if_busy)?);
         let path = directory.join(partial_name());
-        fs::create_dir(&path).map_err(|why| cannot_write(&path, &why))?;
-        Ok(Self { path, earlier: saves, lock })
+        let clear = || {
+            let partial = Listing::of(directory)?.partial;
+            partial.iter().filter(|it| **it != path).for_each(|abandoned| remove(abandoned));
+            Listing::of(directory)
+        };
+        // Once for the room, and again for whoever has begun meanwhile: any later one will fail this.
+        clear()?;
+        folder_maker().create(&path).map_err(|why| cannot_write(&path, &why))?;
+        Ok(Self { earlier: clear()?, path, lock })
     }
 
-    pub fn previous(&self) -> Option<&Path> {
-        self.earlier.last().map(|(_, path)| &**path)
+    /// Every file and inner folder must have been synced.
+    pub fn commit(&self) -> Result<PathBuf> {
+        self.rename(WHOLE, &self.earlier.saves)
     }
 
-    /// Every file and inner folder must have been synced. So many of the earlier saves stay, and so
-    /// does any that this one does not replace, or in which somebody has left a file.
-    pub fn commit(self, keep: usize, replaces: impl Fn(&Path) -> bool) -> Result<PathBuf> {
-        let number = self.earlier.last().map_or(1, |(last, _)| last + 1);
-        let whole = self.path.with_file_name(whole_name(number));
+    /// The same, but a load of the directory passes over it.
+    pub fn set_aside(&self) -> Result<PathBuf> {
+        self.rename(ASIDE, &self.earlier.aside)
+    }
+
+    fn rename(&self, kind: &str, earlier: &[(u64, PathBuf)]) -> Result<PathBuf> {
+        let number = earlier.last().map_or(1, |(last, _)| last + 1);
+        let whole = self.path.with_file_name(numbered(kind, number));
         sync_folder(&self.path)?;
         fs::rename(&self.path, &whole).map_err(|why| cannot_write(&whole, &why))?;
-        sync_folder(&whole.with_file_name(""))?;
-        for (_, old) in self.earlier.iter().rev().skip(keep) {
-            if !replaces(old) || !has_only_a_saves_files(old).unwrap_or(false) {
-                continue;
-            }
-            // One that is being loaded goes next time.
-            let manifest = File::options().write(true).open(old.join(manifest::FILE)).ok();
-            let how = FlockOperation::NonBlockingLockExclusive;
-            if manifest.and_then(|file| Lock::take(file, how)).is_some() {
-                remove(old);
-            }
-        }
-        Ok(whole)
+        sync_folder(&whole.with_file_name("")).map(|()| whole)
     }
+}
+
+/// Removes these saves, but none in which somebody has left a file. One that is being loaded goes next time.
+pub(super) fn retire(saves: &[PathBuf]) {
+    for old in saves.iter().filter(|it| is_removable(it)) {
+        let manifest = File::options().write(true).open(old.join(manifest::FILE)).ok();
+        let how = FlockOperation::NonBlockingLockExclusive;
+        if manifest.and_then(|file| Lock::take(file, how)).is_some() {
+            remove(old);
+        }
+    }
+}
+
+pub(super) fn is_removable(save: &Path) -> bool {
+    has_only_a_saves_files(save).unwrap_or(false)
+}
+
+/// The lengths of its files, as far as they can be read.
+pub(super) fn bytes_in(folder: &Path) -> u64 {
+    let bytes = |entry: fs::DirEntry| {
+        let found = entry.metadata().inspect(|_| note_step()).ok()?;
+        Some(if found.is_dir() { bytes_in(&entry.path()) } else { found.len() })
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().filter_map(bytes).sum()
 }
 
 impl Drop for Unfinished {
@@ -192,30 +260,65 @@ fn has_only_a_saves_files(save: &Path) -> io::Result<bool> {
 
 fn make_durably(directory: &Path) -> Result<()> {
     let new = Vec::from_iter(directory.ancestors().take_while(|it| !it.exists()));
-    fs::create_dir_all(directory).map_err(|why| cannot_write(directory, &why))?;
+    folder_maker()
+        .recursive(true)
+        .create(directory)
+        .map_err(|why| cannot_write(directory, &why))?;
     new.into_iter().filter_map(Path::parent).try_for_each(sync_folder)
 }
 
-fn lock(directory: &Path) -> Result<Lock> {
-    let (path, patience) = (directory.join(LOCK), Wait::at_most(LOCK_WITHIN));
+fn lock(directory: &Path, if_busy: IfBusy) -> Result<Lock> {
+    let (path, mut standstill) = (directory.join(LOCK), None);
     loop {
-        let file = File::options().append(true).create(true).open(&path);
-        let file = file.map_err(|why| cannot_write(&path, &why))?;
+        if let Some(lock) = lock_soon(&path).map_err(|why| cannot_write(&path, &why))? {
+            return Ok(lock);
+        }
+        let busy = format!("another save to {} is under way", directory.display());
+        if if_busy == IfBusy::Refuse {
+            return Err(refused(format!("{busy}; wait for it")));
+        }
+        let standstill = standstill.get_or_insert_with(|| {
+            remark(&format!("waiting, since {busy}"));
+            Standstill::new()
+        });
+        let written = Listing::of(directory)?.partial.iter().map(|it| bytes_in(it)).sum();
+        if standstill.length_at(written) > OVERTAKE_AFTER {
+            remark(&format!(
+                "it has written nothing for {OVERTAKE_AFTER:?}, so this one goes first"
+            ));
+            fs::remove_file(&path).map_err(|why| cannot_write(&path, &why))?;
+            *standstill = Standstill::new();
+        }
+        note_step();
+    }
+}
+
+fn lock_soon(path: &Path) -> io::Result<Option<Lock>> {
+    // Whoever can open it can lock it, so others may only if they can write to the directory.
+    let allowed = 0o600 | fs::metadata(path.with_file_name(""))?.permissions().mode() & 0o022;
+    let patience = Wait::at_most(LOCK_WITHIN);
+    loop {
+        let file = File::options().append(true).create(true).mode(allowed).open(path)?;
+        let mode = file.metadata()?.permissions().mode();
+        _ = file.set_permissions(Permissions::from_mode(mode & allowed));
         match Lock::take(file, FlockOperation::NonBlockingLockExclusive) {
-            Some(lock) => return Ok(lock),
-            None if patience.has_run_out() => {
-                let directory = directory.display();
-                return Err(refused(format!(
-                    "another save to {directory} is under way; wait for it"
-                )));
-            }
-            None => thread::sleep(TRY_AGAIN_AFTER),
+            None if !patience.has_run_out() => thread::sleep(TRY_AGAIN_AFTER),
+            lock => return Ok(lock),
         }
     }
 }
 
 /// Whatever is left, the next save removes.
 fn remove(folder: &Path) {
-    let aside = folder.with_file_name(partial_name());
-    _ = fs::rename(folder, &aside).and_then(|()| fs::remove_dir_all(aside));
+    let doomed = folder.with_file_name(partial_name());
+    if fs::rename(folder, &doomed).is_ok() {
+        for share in fs::read_dir(&doomed).into_iter().flatten().flatten() {
+            // A link may lead to a save that is somebody else's.
+            if !doomed.is_symlink() {
+                _ = fs::remove_dir_all(share.path());
+            }
+            note_step();
+        }
+        _ = fs::remove_dir_all(doomed);
+    }
 }

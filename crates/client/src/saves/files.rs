@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     io::{self, Read, Write},
     num::NonZeroU64,
-    os::unix::fs::FileExt,
+    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
     path::Path,
     sync::Mutex,
 };
@@ -17,6 +17,7 @@ use rustix::fs::{Advice, fadvise};
 use super::{
     UNTIL_CLOSED, in_parallel,
     manifest::{FAILS_CHECKSUM, Stored, damaged},
+    progress::note_step,
 };
 use crate::{
     Error, ErrorKind, Result, Worker,
@@ -31,14 +32,23 @@ const STEP_BYTES: usize = 256 << 10;
 /// The disk is set to work after each of these, and not only by the sync at the end.
 const WRITE_BACK_BYTES: usize = 8 << 20;
 
+/// A load unpickles, so whatever the umask, only its owner may change a save.
+pub(super) fn folder_maker() -> fs::DirBuilder {
+    let mut maker = fs::DirBuilder::new();
+    maker.mode(0o755);
+    maker
+}
+
 /// Makes a new file, and gives it with its checksum. The caller must [`sync`] it.
 pub(super) fn write(path: &Path, parts: &[&[u8]]) -> Result<(File, u32)> {
     let write = || {
-        let (mut file, mut sum, mut written) = (File::create_new(path)?, Hasher::new(), 0);
+        let mut file = File::options().write(true).create_new(true).mode(0o644).open(path)?;
+        let (mut sum, mut written) = (Hasher::new(), 0);
         for run in parts.iter().flat_map(|part| part.chunks(WRITE_BACK_BYTES)) {
             for step in run.chunks(STEP_BYTES) {
                 sum.update(step);
                 file.write_all(step)?;
+                note_step();
             }
             if run.len() == WRITE_BACK_BYTES {
                 _ = fadvise(&file, written, NonZeroU64::new(run.len() as u64), Advice::DontNeed);
@@ -52,7 +62,7 @@ pub(super) fn write(path: &Path, parts: &[&[u8]]) -> Result<(File, u32)> {
 }
 
 pub(super) fn sync(file: &File, path: &Path) -> Result<()> {
-    file.sync_all().map_err(|why| cannot_write(path, &why))
+    file.sync_all().map(|()| note_step()).map_err(|why| cannot_write(path, &why))
 }
 
 pub(super) fn write_synced(path: &Path, bytes: &[u8]) -> Result<u32> {
@@ -184,6 +194,7 @@ impl<'a> Opened<'a> {
                 .read_exact_at(step, at)
                 .map_err(|why| cannot_read(self.save, &self.stored.file, &why))?;
             sum.update(step);
+            note_step();
         }
         Ok(())
     }

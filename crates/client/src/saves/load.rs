@@ -6,60 +6,125 @@ use moorings_types::WorkerId;
 
 use super::{
     CALLS_AT_ONCE, Saved, UNTIL_CLOSED,
-    crew::{Crew, Item},
-    directory::{Lock, newest},
+    crew::{Crew, IfStuck, Item},
+    directory::{Listing, Lock},
     files, in_parallel,
-    manifest::{self, FAILS_CHECKSUM, Manifest, OBJECTS_FILE, damaged},
+    lineage::{Family, Found, Selection},
+    manifest::{FAILS_CHECKSUM, MOST_NAMES, Name, OBJECTS_FILE, damaged},
+    marks::{self, Mark},
+    progress::note_step,
+    remark,
     scribe::Task,
 };
-use crate::{Handle, Result, Worker};
+use crate::{Handle, Result, Worker, error::refused};
 
 /// The names are published only while `by`, if given, has its own name.
 pub(super) fn load(employer: &Worker, directory: &Path, by: Option<WorkerId>) -> Result<Saved> {
-    let (ref save, _lock) = loop {
-        let save = newest(directory)?;
-        let lock = Lock::to_read(&save);
-        if newest(directory)? == save {
-            break (save, lock);
-        }
-    };
-    let manifest = Manifest::from_bytes(&files::read(save, manifest::FILE)?, save)?;
-    let objects = files::read(save, OBJECTS_FILE)?;
-    let mut rest = &objects[..];
-    let names = manifest.names.iter().map(|it| Some((it, rest.split_off(..it.nbytes)?)));
-    let names = (names.collect::<Option<Vec<_>>>())
-        .filter(|_| rest.is_empty() && crc32fast::hash(&objects) == manifest.names_crc32)
-        .ok_or_else(|| damaged(save, OBJECTS_FILE, FAILS_CHECKSUM))?;
-    let values = put_values(employer, save, &manifest.values)?;
-    let bodies = in_parallel(CALLS_AT_ONCE, &names, |(it, payload)| {
-        let handles = handles_to(&it.handles, &values)?;
-        let (body, held, _) = employer.put_body(&it.name, payload, &handles, UNTIL_CLOSED)?;
-        Ok((body, (it.name.clone(), held)))
-    })?;
+    let (family, visit, _locks) = open(employer, directory)?;
+    let Selection { parts, marks, remarks } = family.select()?;
+    if parts.iter().flat_map(|(_, taken)| taken).filter(|it| **it).count() > MOST_NAMES {
+        return Err(refused(format!(
+            "the saves in {} have over {MOST_NAMES} names in all; load each by its own path",
+            directory.display()
+        )));
+    }
+    let path = if let [(only, _)] = parts[..] { &only.path } else { directory };
+    let mut loaded = Saved { path: path.into(), names: Vec::new(), values: 0, nbytes: 0 };
+    let (mut bodies, mut held_values) = (Vec::new(), Vec::new());
+    let mut crew = Crew::hire(employer)?;
+    for (save, taken) in &parts {
+        let objects = files::read(&save.path, OBJECTS_FILE)?;
+        let names = with_payloads(save, &objects)?.into_iter().zip(taken);
+        let names = Vec::from_iter(names.filter_map(|(name, is_taken)| is_taken.then_some(name)));
+        let values = put_values(&mut crew, save, &names)?;
+        bodies.extend(in_parallel(CALLS_AT_ONCE, &names, |(it, payload)| {
+            note_step();
+            let handles = handles_to(&it.handles, &values)?;
+            let (body, held, _) = employer.put_body(&it.name, payload, &handles, UNTIL_CLOSED)?;
+            Ok((body, (it.name.clone(), held)))
+        })?);
+        loaded.names.extend(names.iter().map(|(it, _)| it.name.clone()));
+        loaded.nbytes += names.iter().map(|(it, _)| it.nbytes as u64).sum::<u64>();
+        held_values.extend(values.into_iter().flatten());
+    }
     let (_bodies, names): (Vec<_>, _) = bodies.into_iter().unzip();
     employer.publish_together(names, by, UNTIL_CLOSED)?;
-    Ok(manifest.summary(save))
+    marks::remember(employer, &[visit, marks].concat())?;
+    remarks.iter().for_each(|it| remark(it));
+    loaded.names.sort();
+    loaded.values = held_values.len();
+    loaded.nbytes += held_values.iter().map(Handle::nbytes).sum::<u64>();
+    Ok(loaded)
 }
 
+/// The directory's saves, or the directory itself if it is one. None is removed while its lock is kept.
+fn open(employer: &Worker, directory: &Path) -> Result<(Family, Vec<Mark>, Vec<Lock>)> {
+    loop {
+        let listing = Listing::of(directory)?;
+        if let Some(error) = listing.emptiness(directory) {
+            marks::remember(employer, &[Mark::visited(directory)])?;
+            return Err(error);
+        }
+        if listing.saves.is_empty() {
+            let locks = Vec::from_iter(Lock::to_read(directory));
+            // Whoever picks one save has passed over the others on purpose.
+            let real = directory.canonicalize().unwrap_or_else(|_| directory.into());
+            let parent = real.parent().unwrap_or(&real);
+            let visit = Family::read(&Listing::of(parent).unwrap_or_default().saves).visit(parent);
+            return Ok((Family::read(&[(0, directory.into())]), visit, locks));
+        }
+        let locks = listing.saves.iter().filter_map(|(_, save)| Lock::to_read(save)).collect();
+        let family = Family::read(&listing.saves);
+        if Listing::of(directory)?.saves == listing.saves {
+            for (_, path) in &listing.aside {
+                remark(&format!("{} is not loaded, since a rival was saved first", path.display()));
+            }
+            let visit = family.visit(directory);
+            return Ok((family, visit, locks));
+        }
+    }
+}
+
+fn with_payloads<'a>(save: &'a Found, objects: &'a [u8]) -> Result<Vec<(&'a Name, &'a [u8])>> {
+    let mut rest = objects;
+    let names = save.manifest.names.iter().map(|it| Some((it, rest.split_off(..it.nbytes)?)));
+    (names.collect::<Option<Vec<_>>>())
+        .filter(|_| rest.is_empty() && crc32fast::hash(objects) == save.manifest.names_crc32)
+        .ok_or_else(|| damaged(&save.path, OBJECTS_FILE, FAILS_CHECKSUM))
+}
+
+/// Gives a handle in the place of each value that these names hold.
+///
 /// No node knows of nesting, so the scribes put every value alone, and containers are made here.
-fn put_values(employer: &Worker, save: &Path, values: &[manifest::Value]) -> Result<Vec<Handle>> {
+fn put_values(
+    crew: &mut Crew,
+    save: &Found,
+    names: &[(&Name, &[u8])],
+) -> Result<Vec<Option<Handle>>> {
+    let values = &save.manifest.values;
+    let mut is_held = vec![false; values.len()];
+    names.iter().flat_map(|(it, _)| &it.handles).for_each(|&at| is_held[at] = true);
+    for (at, value) in values.iter().enumerate().rev() {
+        value.handles.iter().for_each(|&inner| is_held[inner] |= is_held[at]);
+    }
+    let wanted = Vec::from_iter(values.iter().enumerate().filter(|(at, _)| is_held[*at]));
     let items =
-        Vec::from_iter(values.iter().map(|it| Item { nbytes: it.stored.nbytes, group: None }));
-    let done = Crew::hire(employer)?.run(&items, |places| {
-        let values = places.iter().map(|&at| (values[at].stored.clone(), values[at].meta()));
-        Ok((Task::Read { save: save.into(), values: values.collect() }, Vec::new()))
+        Vec::from_iter(wanted.iter().map(|(_, it)| Item { nbytes: it.stored.nbytes, group: None }));
+    let done = crew.run(IfStuck::Wait, &items, |places| {
+        let values = places.iter().map(|&at| (wanted[at].1.stored.clone(), wanted[at].1.meta()));
+        Ok((Task::Read { save: save.path.clone().into(), values: values.collect() }, Vec::new()))
     })?;
     let mut bare =
         Vec::from_iter(done.into_iter().flat_map(|it| it.places.into_iter().zip(it.handles)));
     bare.sort_unstable_by_key(|(place, _)| *place);
-    assert_eq!(bare.len(), values.len(), "each value is put once");
-    let mut handles = Vec::with_capacity(values.len());
-    for ((_, handle), value) in bare.into_iter().zip(values) {
-        handles.push(handle.containing(handles_to(&value.handles, &handles)?)?);
+    assert_eq!(bare.len(), wanted.len(), "each value is put once");
+    let mut handles = Vec::from_iter(values.iter().map(|_| None));
+    for ((_, handle), (at, value)) in bare.into_iter().zip(wanted) {
+        handles[at] = Some(handle.containing(handles_to(&value.handles, &handles)?)?);
     }
     Ok(handles)
 }
 
-fn handles_to(places: &[usize], values: &[Handle]) -> Result<Vec<Handle>> {
-    places.iter().map(|&at| values[at].duplicate()).collect()
+fn handles_to(places: &[usize], values: &[Option<Handle>]) -> Result<Vec<Handle>> {
+    places.iter().map(|&at| values[at].as_ref().expect("it is held").duplicate()).collect()
 }

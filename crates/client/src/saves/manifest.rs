@@ -3,7 +3,10 @@
 //! Every later release must read what this one writes. So these types are the format's alone, and
 //! none of them is shared with the wire.
 
-use std::path::{Component, Path};
+use std::{
+    collections::BTreeSet,
+    path::{Component, Path},
+};
 
 use moorings_ipc::check_published_name;
 use serde::{Deserialize, Serialize};
@@ -15,7 +18,7 @@ pub(super) const FILE: &str = "manifest.json";
 /// The names' objects, end to end.
 pub(super) const OBJECTS_FILE: &str = "names.bin";
 
-const VERSION: u64 = 1;
+const VERSION: u64 = 2;
 /// How the manifest of every version begins.
 const START: &str = r#"{"format": "moorings-save", "version": "#;
 
@@ -24,6 +27,8 @@ pub(super) const MOST_NAMES: usize = 50_000;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Manifest {
+    /// Version 1 has none.
+    pub lineage: Option<Lineage>,
     pub names_crc32: u32,
     /// Sorted.
     pub names: Vec<Name>,
@@ -49,6 +54,28 @@ pub(super) struct Value {
     pub python: Vec<u8>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub handles: Vec<usize>,
+}
+
+/// Where a save comes from.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Lineage {
+    pub id: String,
+    /// The one that made it.
+    pub cluster: String,
+    /// The same in all that descend from one first save.
+    pub run: String,
+    pub prefix: String,
+    pub supersedes: BTreeSet<Superseded>,
+}
+
+/// An earlier save of the directory, whose names under `prefix` are no longer to be loaded.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Superseded {
+    pub number: u64,
+    /// Absent if its manifest could not be read.
+    pub id: Option<String>,
+    pub prefix: String,
+    pub is_ancestor: bool,
 }
 
 /// A file, of which the value's bytes are all but the first `offset`.
@@ -104,32 +131,38 @@ impl Manifest {
             Vec::from_iter(items.iter().map(line)).join(",\n")
         }
         let (sum, names, values) = (self.names_crc32, lines(&self.names), lines(&self.values));
+        let lineage = lines(&[&self.lineage]);
         let rest = format!(
-            "\"names_crc32\": {sum},\n\"names\": [\n{names}\n],\n\"values\": [\n{values}\n]}}\n"
+            "\"lineage\": {lineage},\n\"names_crc32\": {sum},\n\"names\": [\n{names}\n],\n\"values\": [\n{values}\n]}}\n"
         );
-        (first_line(rest.as_bytes()) + &rest).into_bytes()
+        (first_line(VERSION, rest.as_bytes()) + &rest).into_bytes()
     }
 
     pub fn from_bytes(bytes: &[u8], save: &Path) -> Result<Self> {
         let line_len = bytes.iter().position(|byte| *byte == b'\n').map_or(0, |end| end + 1);
         let (line, rest) = bytes.split_at(line_len);
-        if let Some(version) = version_in(line).filter(|version| *version > VERSION) {
+        let version = version_in(line).unwrap_or(VERSION);
+        if version > VERSION {
             return Err(refused(format!(
                 "{} is in version {version} of the format, which is newer than this release's \
                  {VERSION}; install a newer Moorings",
                 save.display()
             )));
         }
-        if line != first_line(rest).as_bytes() {
+        if line != first_line(version, rest).as_bytes() {
             return Err(damaged(save, FILE, FAILS_CHECKSUM));
         }
         let manifest: Self = serde_json::from_slice(bytes)
             .map_err(|why| damaged(save, FILE, &format!("is malformed ({why})")))?;
+        if version != 1 + u64::from(manifest.lineage.is_some()) {
+            return Err(damaged(save, FILE, "is not of the version that it gives"));
+        }
         manifest.flaw().map_or(Ok(manifest), |flaw| Err(damaged(save, FILE, flaw)))
     }
 
     fn flaw(&self) -> Option<&'static str> {
-        let Self { names, values, .. } = self;
+        let Self { names, values, lineage, .. } = self;
+        let prefix = lineage.as_ref().map_or("", |it| &it.prefix);
         let are_before = |handles: &[usize], end| handles.iter().all(|place| *place < end);
         let is_inside = |file: &str| {
             Path::new(file).components().all(|part| matches!(part, Component::Normal(_)))
@@ -140,6 +173,8 @@ impl Manifest {
             || !names.iter().all(|name| are_before(&name.handles, values.len()))
         {
             Some("has a handle to no earlier value")
+        } else if !names.iter().all(|it| it.name.starts_with(prefix)) {
+            Some("has a name outside its prefix")
         } else if !names.is_sorted_by(|a, b| a.name < b.name)
             || names.iter().any(|it| check_published_name(&it.name).is_err())
             || names.len() > MOST_NAMES
@@ -161,8 +196,8 @@ impl Manifest {
     }
 }
 
-fn first_line(rest: &[u8]) -> String {
-    format!("{START}{VERSION}, \"crc32\": {},\n", crc32fast::hash(rest))
+fn first_line(version: u64, rest: &[u8]) -> String {
+    format!("{START}{version}, \"crc32\": {},\n", crc32fast::hash(rest))
 }
 
 fn version_in(line: &[u8]) -> Option<u64> {
@@ -190,7 +225,12 @@ mod tests {
         let value = Value::new(stored, &meta, Vec::new()).unwrap();
         assert_eq!(value.meta(), meta);
         let name = Name { name: "../\"sst\"".into(), nbytes: 2, handles: vec![0, 0] };
-        Manifest { names_crc32: 1, names: vec![name], values: vec![value] }
+        Manifest {
+            lineage: Some(Lineage::default()),
+            names_crc32: 1,
+            names: vec![name],
+            values: vec![value],
+        }
     }
 
     fn read(bytes: &[u8]) -> Result<Manifest> {

@@ -7,13 +7,18 @@
 mod crew;
 mod directory;
 mod files;
+mod lineage;
 mod load;
 mod manifest;
+mod marks;
 mod npy;
+mod progress;
 mod save;
 mod scribe;
 
 use std::{
+    hash::{BuildHasher, RandomState},
+    io::{self, Write},
     path::{self, Path, PathBuf},
     sync::{
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -25,6 +30,7 @@ use std::{
 
 pub use scribe::work_as_scribe;
 
+use self::progress::Standstill;
 use crate::{Error, ErrorKind, Result, Wait, Worker, error::refused, path_as_typed, task};
 
 /// An employer or a scribe has no deadline. Closing it ends whatever it waits for.
@@ -32,6 +38,9 @@ const UNTIL_CLOSED: Wait = Wait::FOREVER;
 
 /// How often a caller that waits makes sure that it has not been closed itself.
 const CHECK_EVERY: Duration = Duration::from_millis(20);
+
+/// A checkpoint that has got nowhere for so long fails, so that another host can try.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(90);
 
 /// For calls that only wait for other hosts.
 const CALLS_AT_ONCE: usize = 16;
@@ -45,43 +54,63 @@ pub struct Saved {
     pub nbytes: u64,
 }
 
+/// What came of a job's last save.
+#[derive(Debug)]
+pub enum Checkpoint {
+    Saved(Saved),
+    /// It is whole, but another cluster's stays the newest. This says where both are.
+    SetAside(Error),
+    /// Nothing is published, and nothing was loaded or saved before.
+    Needless,
+}
+
 impl Worker {
     /// Writes the published names that start with `prefix`, as they are at one index of the log and with
-    /// every value that they hold, to a directory that all hosts share. That replaces its earlier saves.
+    /// every value that they hold, to a directory that all hosts share. That replaces the
+    /// saves that it descends from.
     ///
     /// After a timeout or an interruption, the directory may have the old save or the new.
     pub fn save(&self, directory: &Path, prefix: &str, wait: Wait) -> Result<Saved> {
-        self.save_keeping(0, directory, prefix, wait)
-    }
-
-    /// The same, but so many of the earlier saves stay.
-    pub fn save_keeping(
-        &self,
-        earlier: usize,
-        directory: &Path,
-        prefix: &str,
-        wait: Wait,
-    ) -> Result<Saved> {
         let (directory, prefix) = (for_every_host(directory)?, prefix.to_owned());
-        self.employ("a save", wait, move |it| save::save(it, &directory, &prefix, earlier))
+        let save = move |it: &Worker| save::save(it, &directory, &prefix, false);
+        match self.employ("a save", Duration::MAX, wait, save)? {
+            Checkpoint::Saved(saved) => Ok(saved),
+            Checkpoint::SetAside(error) => Err(error),
+            Checkpoint::Needless => unreachable!("only a checkpoint is left out"),
+        }
     }
 
-    /// Checks every byte of the directory's newest save, and publishes all of its names or none.
+    /// A job's last save, of every name. The one that it follows stays.
+    pub fn save_checkpoint(&self, directory: &Path, wait: Wait) -> Result<Checkpoint> {
+        let directory = for_every_host(directory)?;
+        self.employ("a save", GIVE_UP_AFTER, wait, move |it| save::save(it, &directory, "", true))
+    }
+
+    /// Checks every byte of the newest save of each name in the directory, and publishes them all or none.
     pub fn load(&self, directory: &Path, wait: Wait) -> Result<Saved> {
         let (directory, by) = (for_every_host(directory)?, self.name().map(|_| self.worker_id()));
-        self.employ("a load", wait, move |it| load::load(it, &directory, by))
+        self.employ("a load", Duration::MAX, wait, move |it| load::load(it, &directory, by))
     }
 
-    /// Makes the directory, and fails as a save would if some host can't write to it.
-    pub fn rehearse_save(&self, directory: &Path, wait: Wait) -> Result<()> {
+    /// A job's first load, if there is a save. It makes the directory, and fails if that could not take another.
+    pub fn load_checkpoint(&self, directory: &Path, wait: Wait) -> Result<Option<Saved>> {
         let directory = for_every_host(directory)?;
-        self.employ("a save", wait, move |it| save::rehearse(it, &directory))
+        self.employ("a load", Duration::MAX, wait, move |it| {
+            directory::check_is_for_saves(&directory)?;
+            let loaded = match load::load(it, &directory, None) {
+                Err(error) if error.kind == ErrorKind::NotFound => None,
+                loaded => Some(loaded?),
+            };
+            save::rehearse(it, &directory, loaded.as_ref().map_or(0, |it| it.nbytes))?;
+            Ok(loaded)
+        })
     }
 
     /// With a thread of its own, no disk holds up an event loop, a timeout or Ctrl-C.
     fn employ<T: Send + 'static>(
         &self,
         what: &str,
+        longest_standstill: Duration,
         wait: Wait,
         work: impl FnOnce(&Worker) -> Result<T> + Send + 'static,
     ) -> Result<T> {
@@ -98,8 +127,14 @@ impl Worker {
             Error::new(ErrorKind::Unavailable, message)
         })?;
         let mut timer = wait.start();
+        let mut standstill = Standstill::new();
         let mut await_outcome = || loop {
             self.check()?;
+            if standstill.length_at(progress::steps()) > longest_standstill {
+                let message =
+                    format!("{what} has got nowhere for {longest_standstill:?}; check the disk");
+                return Err(Error::new(ErrorKind::Unavailable, message));
+            }
             let mut longest = timer.next_sleep(what)?.min(CHECK_EVERY);
             if task::is_running() {
                 task::sleep(std::mem::take(&mut longest).min(task::POLL_INTERVAL))?;
@@ -111,6 +146,15 @@ impl Worker {
         };
         await_outcome().inspect_err(|_| _ = employer.session().leave(false))
     }
+}
+
+/// For what the user should know of a call that succeeds, whatever language made it.
+fn remark(text: &str) {
+    _ = io::stderr().write_all(format!("moorings: {text}\n").as_bytes());
+}
+
+fn random_id() -> String {
+    format!("{:016x}", RandomState::new().hash_one(std::process::id()))
 }
 
 fn for_every_host(directory: &Path) -> Result<PathBuf> {

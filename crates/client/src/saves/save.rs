@@ -6,11 +6,14 @@ use moorings_types::{TicketId, ValueId};
 use rustc_hash::FxHashMap;
 
 use super::{
-    CALLS_AT_ONCE, Saved, UNTIL_CLOSED,
-    crew::{Crew, Item},
-    directory::Unfinished,
+    CALLS_AT_ONCE, Checkpoint, UNTIL_CLOSED,
+    crew::{Crew, IfStuck, Item},
+    directory::{IfBusy, Unfinished, bytes_in, check_is_for_saves, is_removable, retire},
     files, in_parallel,
-    manifest::{self, MOST_NAMES, Manifest, Name},
+    lineage::{Family, Succession},
+    manifest::{self, Lineage, MOST_NAMES, Manifest, Name},
+    progress::note_step,
+    remark,
     scribe::Task,
 };
 use crate::{
@@ -22,51 +25,106 @@ use crate::{
 /// For how long names that keep being replaced may outrun a save.
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(120);
 
+const PROBE_BYTES: usize = 8 << 10;
+
 /// What a name means: its payload, and its handles.
 type Object = (Vec<u8>, Vec<Handle>);
 
+/// A checkpoint can't be repeated later, so it passes over stray files and waits for the lock. It keeps its parents.
 pub(super) fn save(
     employer: &Worker,
     directory: &Path,
     prefix: &str,
-    keep: usize,
-) -> Result<Saved> {
+    is_checkpoint: bool,
+) -> Result<Checkpoint> {
+    if !is_checkpoint {
+        check_is_for_saves(directory)?;
+    }
     // Before the names are read, so that a later save never has earlier names.
-    let unfinished = Unfinished::begin(directory)?;
+    let if_busy = if is_checkpoint { IfBusy::Wait } else { IfBusy::Refuse };
+    let unfinished = Unfinished::begin(directory, if_busy)?;
+    let family = Family::read(&unfinished.earlier.saves);
+    // Likewise, or the names from before a load could pass for its descendants.
+    let marks = family.recall(employer, directory)?;
     let objects = hold_names(employer, prefix)?;
-    if objects.is_empty() && unfinished.previous().is_some_and(|it| !has_only(it, |_| false)) {
+    let names = Vec::from_iter(objects.iter().map(|(name, _)| &**name));
+    let Succession { lineage, rival, parents, grandparents, has_parent_with_names, remarks } =
+        family.succession(employer, &marks, prefix, &names);
+    if names.is_empty() && is_checkpoint && !has_parent_with_names {
+        return Ok(Checkpoint::Needless);
+    }
+    if names.is_empty() && !is_checkpoint && family.may_have_names() {
         let which = if prefix.is_empty() { String::new() } else { format!(" under {prefix:?}") };
         return Err(refused(format!(
             "nothing is published{which}, and that would replace the save in {}; remove it yourself if you mean to",
             directory.display()
         )));
     }
+    if let Some(rival) = rival {
+        write(employer, &unfinished.path, objects, lineage)?;
+        let path = unfinished.set_aside()?;
+        retire(&Family::read(&unfinished.earlier.aside).made_by(employer, prefix));
+        return Ok(Checkpoint::SetAside(refused(format!(
+            "another cluster has saved these names meanwhile, as {}, and that is what will be loaded. \
+             This cluster's are kept in {}; to go on from them, load that path and save again",
+            rival.display(),
+            path.display()
+        ))));
+    }
+    retire(&grandparents);
+    let manifest = write(employer, &unfinished.path, objects, lineage)?;
+    let path = unfinished.commit()?;
+    if !is_checkpoint {
+        retire(&parents);
+    }
+    remarks.iter().for_each(|it| remark(it));
+    Ok(Checkpoint::Saved(manifest.summary(&path)))
+}
+
+fn write(
+    employer: &Worker,
+    path: &Path,
+    objects: Vec<(String, Object)>,
+    lineage: Lineage,
+) -> Result<Manifest> {
     let (mut values, mut names, mut payloads) = (Values::default(), Vec::new(), Vec::new());
     for (name, (payload, handles)) in objects {
         let handles = values.add(handles).map_err(|error| unreadable(&name, error))?;
         names.push(Name { name, nbytes: payload.len(), handles });
         payloads.extend(payload);
     }
-    let path = &unfinished.path;
     let values = values.write(employer, path)?;
     let names_crc32 = files::write_synced(&path.join(manifest::OBJECTS_FILE), &payloads)?;
-    let manifest = Manifest { names_crc32, names, values };
+    let manifest = Manifest { lineage: Some(lineage), names_crc32, names, values };
     files::write_synced(&path.join(manifest::FILE), &manifest.to_bytes())?;
-    employer.check()?;
-    let replaces = |earlier: &Path| has_only(earlier, |it| it.name.starts_with(prefix));
-    Ok(manifest.summary(&unfinished.commit(keep, replaces)?))
+    employer.check().map(|()| manifest)
 }
 
-pub(super) fn rehearse(employer: &Worker, directory: &Path) -> Result<()> {
-    let unfinished = Unfinished::begin(directory)?;
+/// Fails as a checkpoint of so many bytes would.
+pub(super) fn rehearse(employer: &Worker, directory: &Path, nbytes: u64) -> Result<()> {
+    let unfinished = Unfinished::begin(directory, IfBusy::Wait)?;
+    let family = Family::read(&unfinished.earlier.saves);
+    let spare =
+        family.succession(employer, &family.recall(employer, directory)?, "", &[]).grandparents;
+    let spare_bytes: u64 = spare.iter().filter(|it| is_removable(it)).map(|it| bytes_in(it)).sum();
+    if spare_bytes == 0 {
+        // Only a write shows a quota that is used up.
+        files::write_synced(&unfinished.path.join(manifest::OBJECTS_FILE), &[1; PROBE_BYTES])?;
+    }
+    // Some disks give no size.
+    if let Ok(disk) = rustix::fs::statvfs(directory)
+        && let room = disk.f_bavail.saturating_mul(disk.f_frsize).saturating_add(spare_bytes)
+        && disk.f_blocks > 0
+        && room < nbytes
+    {
+        let message = format!(
+            "{} has room for {room} more bytes, and its last save took {nbytes}; make room for two saves",
+            directory.display()
+        );
+        return Err(Error::new(ErrorKind::NotSaved, message));
+    }
     let save = unfinished.path.as_os_str();
     Crew::hire(employer)?.run_on_each(|| Task::Write { save: save.into(), values: Vec::new() })
-}
-
-/// Whether all of a save's names are such. One whose manifest can't be read may be anything.
-fn has_only(save: &Path, such: impl Fn(&Name) -> bool) -> bool {
-    let manifest = files::read(save, manifest::FILE).and_then(|it| Manifest::from_bytes(&it, save));
-    manifest.is_ok_and(|it| it.names.iter().all(such))
 }
 
 /// The names as they are at one index of the log. If an edition is freed before it is held, they are
@@ -93,6 +151,7 @@ fn hold_names(employer: &Worker, prefix: &str) -> Result<Vec<(String, Object)>> 
         }
         known = current;
         known.extend(in_parallel(CALLS_AT_ONCE, &unread, |(name, edition)| {
+            note_step();
             match employer.read(name, *edition, UNTIL_CLOSED) {
                 Err(error) if !is_about_the_edition(&error) => Err(error),
                 read => Ok((edition.0, read.map(|(body, handles)| (body.to_vec(), handles)))),
@@ -157,13 +216,16 @@ impl Values {
             nbytes: it.nbytes(),
             group: Some(it.stored_as().group()),
         };
-        let done =
-            Crew::hire(employer)?.run(&Vec::from_iter(self.all.iter().map(item)), |places| {
+        let done = Crew::hire(employer)?.run(
+            IfStuck::MoveShare,
+            &Vec::from_iter(self.all.iter().map(item)),
+            |places| {
                 let values = places.iter().map(|&at| (at, self.all[at].0.nbytes())).collect();
                 let handles =
                     places.iter().map(|&at| self.all[at].0.bare()).collect::<Result<_>>()?;
                 Ok((Task::Write { save: save.into(), values }, handles))
-            })?;
+            },
+        )?;
         let mut files =
             Vec::from_iter(done.into_iter().flat_map(|it| it.places.into_iter().zip(it.files)));
         files.sort_unstable_by_key(|(place, _)| *place);

@@ -1,8 +1,9 @@
 //! A scribe: the worker that writes or reads one host's share of a save, as its employer asks.
 
-use std::{ffi::OsString, fs, io, path::Path, thread};
+use std::{ffi::OsString, io, path::Path, thread, time::Duration};
 
 use moorings_types::WorkerId;
+use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -10,12 +11,16 @@ use super::{
     crew::MOST_TASK_VALUES,
     files::{self, Opened},
     manifest::Stored,
-    npy,
+    npy, progress,
 };
-use crate::{Handle, Result, Tag, Wait, Worker, error::nonsense, label::Label, put::WHAT};
+use crate::{
+    ErrorKind, Handle, Result, Tag, Wait, Worker, error::nonsense, label::Label, put::WHAT,
+};
 
 /// How many tasks it does at once.
 pub(super) const THREADS: usize = 8;
+
+const TELL_OF_PROGRESS_EVERY: Duration = Duration::from_secs(2);
 
 /// Sent with a number, which comes back with the [`Report`].
 #[derive(Serialize, Deserialize)]
@@ -26,7 +31,7 @@ pub(super) enum Task {
     Read { save: OsString, values: Vec<(Stored, Vec<u8>)> },
 }
 
-/// The files that were written and synced. A scribe's first message is empty, and is no report.
+/// The files that were written and synced. An empty message is no report, but a greeting or a sign of progress.
 pub(super) type Report = Result<Vec<Stored>>;
 
 /// What all its messages have.
@@ -49,10 +54,16 @@ pub fn work_as_scribe(address: &Path, employer: WorkerId) -> Result<()> {
         };
         thread::Builder::new().spawn(work).is_ok()
     };
-    if (0..THREADS).filter(start).count() > 0
-        && scribe.send_tagged(employer.into(), Some(&tag()), &[], &[], UNTIL_CLOSED).is_ok()
-    {
-        _ = scribe.await_gone(employer, UNTIL_CLOSED);
+    let call = || scribe.send_tagged(employer.into(), Some(&tag()), &[], &[], UNTIL_CLOSED);
+    if (0..THREADS).filter(start).count() > 0 && call().is_ok() {
+        let mut told = 0;
+        while (scribe.await_gone(employer, Wait::at_most(TELL_OF_PROGRESS_EVERY)))
+            .is_err_and(|error| error.kind == ErrorKind::Timeout)
+        {
+            if std::mem::replace(&mut told, progress::steps()) != told {
+                _ = call();
+            }
+        }
     }
     scribe.close(Wait::at_most(Worker::CLOSE_PATIENCE))
 }
@@ -68,10 +79,9 @@ fn take_a_task(scribe: &Worker, employer: WorkerId) -> Result<()> {
     let mut handles = Vec::new();
     let report: Report = match task {
         Task::Write { save, values } => write(scribe, save.as_ref(), &values, &message.handles),
-        Task::Read { save, values } => read(scribe, save.as_ref(), &values).map(|read| {
-            handles = read;
-            Vec::new()
-        }),
+        Task::Read { save, values } => (values.chunks(files_at_once()))
+            .try_for_each(|some| read(scribe, save.as_ref(), some).map(|it| handles.extend(it)))
+            .map(|()| Vec::new()),
     };
     let body = postcard::to_stdvec(&(number, report)).expect("a report is plain data");
     scribe.send_tagged(
@@ -83,27 +93,34 @@ fn take_a_task(scribe: &Worker, employer: WorkerId) -> Result<()> {
     )
 }
 
+/// How many files each thread may have open. Half of the limit is left for all else.
+fn files_at_once() -> usize {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
+    (limit / 2 / THREADS).max(1)
+}
+
 fn write(scribe: &Worker, save: &Path, values: &[(usize, u64)], handles: &[Handle]) -> Report {
     // No other scribe writes there, so one that was given up on can spoil nothing.
     let folder = scribe.worker_id().node.to_string();
-    if let Err(why) = fs::create_dir(save.join(&folder))
+    if let Err(why) = files::folder_maker().create(save.join(&folder))
         && why.kind() != io::ErrorKind::AlreadyExists
     {
         return Err(files::cannot_write(save, &why));
     }
     let fetched = scribe.fetch_many(&Vec::from_iter(handles), UNTIL_CLOSED)?;
-    let mut written = Vec::new();
+    let (mut unsynced, mut stored, most_open) = (Vec::new(), Vec::new(), files_at_once());
     for ((&(place, nbytes), handle), fetched) in values.iter().zip(handles).zip(fetched) {
         let (header, ending) = npy::header_and_ending(handle.meta())?;
         let (file, offset) = (format!("{folder}/{place}.{ending}"), header.len() as u16);
         let (open, crc32) =
             files::write(&save.join(&file), &[&header, &fetched.buffer.truncate(nbytes)?])?;
-        written.push((open, Stored { file, offset, nbytes, crc32 }));
+        unsynced.push((open, save.join(&file)));
+        stored.push(Stored { file, offset, nbytes, crc32 });
+        // Only now, so that the disk has them all to work on at once.
+        if unsynced.len() == most_open || stored.len() == values.len() {
+            unsynced.drain(..).try_for_each(|(open, path)| files::sync(&open, &path))?;
+        }
     }
-    // Only now, so that the disk has them all to work on at once.
-    let synced =
-        written.into_iter().map(|(open, it)| files::sync(&open, &save.join(&it.file)).map(|()| it));
-    let stored = synced.collect::<Report>()?;
     files::sync_folder(&save.join(folder)).map(|()| stored)
 }
 

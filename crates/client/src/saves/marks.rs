@@ -1,0 +1,72 @@
+//! What a cluster remembers of saves. It is in the log, since any worker on any host may save next.
+
+use std::{os::unix::ffi::OsStrExt, path::Path, thread, time::Duration};
+
+use aws_lc_rs::digest::{SHA256, digest};
+use moorings_ipc::{Call, Outcome, PublishedCall};
+use rustc_hash::FxHashSet;
+
+use super::UNTIL_CLOSED;
+use crate::{Result, Worker, error::nonsense};
+
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Mark(u64);
+
+impl Mark {
+    /// It has loaded from this directory, found no save there, or saved to it.
+    pub fn visited(directory: &Path) -> Self {
+        // The directory may be made only later.
+        let resolve = |known: &Path| {
+            let rest = directory.strip_prefix(known).ok()?;
+            Some(rest.iter().fold(known.canonicalize().ok()?, |path, part| path.join(part)))
+        };
+        let real = directory.ancestors().find_map(resolve).unwrap_or_else(|| directory.into());
+        Self::of("visited", real.as_os_str().as_bytes())
+    }
+
+    /// The save with this id was there at the time.
+    pub fn seen(id: &str) -> Self {
+        Self::of("seen", id.as_bytes())
+    }
+
+    pub fn loaded(id: &str) -> Self {
+        Self::of("loaded", id.as_bytes())
+    }
+
+    /// It has loaded some save of this run.
+    pub fn continues(run: &str) -> Self {
+        Self::of("continues", run.as_bytes())
+    }
+
+    fn of(kind: &str, what: &[u8]) -> Self {
+        Self(fingerprint(&[kind.as_bytes(), what].concat()))
+    }
+}
+
+pub(super) fn fingerprint(bytes: &[u8]) -> u64 {
+    u64::from_be_bytes(*digest(&SHA256, bytes).as_ref().first_chunk().expect("it has 32 bytes"))
+}
+
+/// Those of them that the cluster has.
+pub(super) fn recall(employer: &Worker, among: &[Mark]) -> Result<FxHashSet<Mark>> {
+    Ok(ask(employer, among, false)?.into_iter().map(Mark).collect())
+}
+
+pub(super) fn remember(employer: &Worker, marks: &[Mark]) -> Result<()> {
+    while ask(employer, marks, true)?.len() < marks.len() {
+        thread::sleep(LOOK_AGAIN_AFTER);
+    }
+    Ok(())
+}
+
+fn ask(employer: &Worker, marks: &[Mark], sets: bool) -> Result<Vec<u64>> {
+    let among = marks.iter().map(|it| it.0).collect();
+    let call = Call::Published(PublishedCall::Marks { among, sets });
+    employer.check()?;
+    match employer.session().call(call, "the log", UNTIL_CLOSED)? {
+        Outcome::Marks(marks) => Ok(marks),
+        _ => Err(nonsense("the node's answer about saves")),
+    }
+}

@@ -136,6 +136,39 @@ def test_a_job_that_is_warned_saves_and_the_next_goes_on_with_other_hosts(slurm,
     assert "run 2" in slurm.batch("-N2", f"{run} 0")
 
 
+def submitted(folder, options, script):
+    """Gives a job that has published, and its output."""
+    (said := folder / "output").touch()
+    job = output("sbatch", "--parsable", *options.split(), f"--output={said}", f"--wrap={script}")
+    eventually(lambda: "run 1" in said.read_text(), 90, said.read_text)
+    return job, said
+
+
+@pytest.mark.parametrize("ending", ["wait", "catch"])
+def test_a_warning_to_the_steps_is_heard_for_nodes_that_are_none(slurm, tmp_path, ending):
+    run = f"{RUN} --hosts=2 --checkpoint={tmp_path}/saves -- srun {sys.executable} {COUNT_RUNS}"
+    job, said = submitted(tmp_path, "-N1", f"exec {run} {ending}")
+    output("scancel", "--signal=USR1", job)
+    eventually(lambda: "saved 1 name" in said.read_text(), 90, said.read_text)
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        f"{sys.executable} {PROGRAMS}/kill_own_node.py",
+        "mount --bind -o ro $0 $0",
+        "srun -N2 -n2 -w c2,c3 mount --bind -o ro $0 $0",
+    ],
+    ids=["the first node dies", "the first host can't write", "the others can't write"],
+)
+def test_any_host_that_can_makes_the_last_save(slurm, tmp_path, fault):
+    folder, count = tmp_path / "saves", f"srun -N1 -n1 -w c2 {sys.executable} {COUNT_RUNS} 0"
+    tiles = f"srun -N1 -n1 -w c3 {sys.executable} {PROGRAMS}/one_more_day.py 12 30000"
+    run = f"{RUN} --checkpoint={folder} --"
+    slurm.batch("-N3", f"{run} sh -ec '{count}; {tiles}; {fault}' {folder}")
+    assert "run 2" in slurm.batch("-N3", f"srun umount -q {folder} || true; {run} {count}")
+
+
 def test_a_checkpoint_that_the_hosts_do_not_share_is_refused_at_the_start(slurm):
     said = slurm.batch("-N2", f"{RUN} --checkpoint=/run/local/saves echo has begun", code=125)
     assert "a directory that all hosts share" in said and "has begun" not in said

@@ -1,5 +1,9 @@
-"""Counts its runs under a published name. Then it exits with the given code, or waits."""
+"""Counts its runs under a published name. Then it exits with the given code, or waits.
 
+With `catch`, a SIGUSR1 makes it exit with 99. With `linger`, it only says that one has come.
+"""
+
+import signal
 import sys
 import time
 
@@ -8,7 +12,11 @@ import moorings
 worker = moorings.connect()
 count = 1 + (worker.lookup("runs").fetch() if worker.published() else 0)
 worker.publish("runs", worker.put(count))
+if sys.argv[1] == "catch":
+    signal.signal(signal.SIGUSR1, lambda *_: sys.exit(99))
+if sys.argv[1] == "linger":
+    signal.signal(signal.SIGUSR1, lambda *_: print("warned", flush=True))
 print("run", count, flush=True)
-if sys.argv[1] == "wait":
+if sys.argv[1] in ("wait", "catch", "linger"):
     time.sleep(240)
 sys.exit(int(sys.argv[1]))

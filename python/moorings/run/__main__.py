@@ -5,8 +5,8 @@ import contextlib
 import os
 import signal
 import sys
-from collections.abc import Iterator
-from typing import Any, NoReturn
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, NamedTuple, NoReturn
 
 from .. import Error, LocalCluster
 from .._cluster import announcing_deaths
@@ -14,6 +14,7 @@ from .._node_command import add_options
 from . import checkpoints, launchers
 from .channel import say
 from .job import Job
+from .lookout import listening_for_warning
 
 PASSED_ON = {
     getattr(signal, f"SIG{name}") for name in ("HUP", "INT", "QUIT", "TERM", "USR1", "USR2")
@@ -77,21 +78,39 @@ def node_settings(options: argparse.Namespace, hosts: int) -> dict[str, Any]:
     return {name: getattr(options, name) for name in names} | {"copies": copies}
 
 
+class Nodes(NamedTuple):
+    variables: dict[str, str]
+    """For the command's environment."""
+    page: str | None
+    arbiter: str
+    savers: Callable[[], Iterable[checkpoints.Saver]]
+    are_a_step: bool
+    """Of Slurm's, so that they hear its warning."""
+
+
 @contextlib.contextmanager
-def cluster(options: argparse.Namespace) -> Iterator[tuple[dict[str, str], str | None]]:
-    """Gives the command's environment variables, and the page's URL."""
+def cluster(options: argparse.Namespace) -> Iterator[Nodes]:
     if launcher := launchers.choose(options):
         settings = node_settings(options, launcher.hosts)
         with Job(launcher, options.directory, options.interface, settings) as job:
             variables = launchers.variables_for_ranks(job.node, options.command)
-            yield variables | launcher.for_command, job.page
+            by_srun = options.host_list is None and options.hostfile is None
+            variables |= launcher.for_command
+            yield Nodes(variables, job.page, job.arbiter, job.savers, by_srun)
     else:
         hosts = 1 if options.hosts is None else options.hosts
         settings = node_settings(options, hosts)
         with LocalCluster(hosts, **settings) as local, announcing_deaths(local, say):
             sockets = [node.address for node in local.nodes]
             variables = {"MOORINGS_NODE": sockets[0], "MOORINGS_NODES": os.pathsep.join(sockets)}
-            yield variables, local.nodes[0].page
+            assert local.arbiter
+            yield Nodes(
+                variables,
+                local.nodes[0].page,
+                local.arbiter.address,
+                lambda: (checkpoints.saver_here(it.address) for it in local.nodes if it.running),
+                are_a_step=False,
+            )
 
 
 def run_command(command: list[str], variables: dict[str, str]) -> tuple[int, bool]:
@@ -126,6 +145,26 @@ def give_up(number: int, _: object) -> NoReturn:
     sys.exit(128 + number)
 
 
+def run(options: argparse.Namespace) -> int:
+    checkpoint = None if options.checkpoint is None else checkpoints.Checkpoint(options.checkpoint)
+    # The nodes inherit the mask, and so outlast a SIGTERM to the whole job until they are saved.
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM] if checkpoint else [])
+    with cluster(options) as nodes:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+        if nodes.page:
+            say(f"watch it at {nodes.page}")
+        if not checkpoint:
+            return run_command(options.command, nodes.variables)[0]
+        checkpoint.load(node := nodes.variables["MOORINGS_NODE"])
+        with contextlib.nullcontext() if nodes.are_a_step else listening_for_warning(node):
+            code, was_warned = run_command(options.command, nodes.variables)
+        if code in (0, 128 + signal.SIGUSR1) or was_warned or checkpoints.was_node_warned(node):
+            checkpoint.save(nodes.savers, nodes.arbiter)
+        else:
+            say(f"the command ended with {code} and no SIGUSR1 had come, so nothing is saved")
+        return code
+
+
 def main() -> int:
     options = parse_arguments()
     # While it is ignored, the kernel reaps every child and reports nothing.
@@ -135,17 +174,7 @@ def main() -> int:
         if signal.getsignal(number) != signal.SIG_IGN:
             signal.signal(number, give_up)
     try:
-        with cluster(options) as (variables, page):
-            if page:
-                say(f"watch it at {page}")
-            folder, node = options.checkpoint, variables["MOORINGS_NODE"]
-            if folder is not None:
-                checkpoints.load(folder, node)
-            code, was_warned = run_command(options.command, variables)
-            was_warned = was_warned or checkpoints.was_node_warned(node)
-            if folder is not None and (code == 0 or was_warned):
-                checkpoints.save(folder, node)
-            return code
+        return run(options)
     except (Error, OSError) as error:
         say(str(error))
         return NO_CLUSTER

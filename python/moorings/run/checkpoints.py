@@ -1,16 +1,34 @@
-"""`--checkpoint`. The native command does the work, and prints what it did or why it failed."""
+"""`--checkpoint`. The native command does the work, and prints what it did or why it failed.
+
+The values end with the nodes, so those are not stopped while a try at saving could succeed.
+"""
 
 import contextlib
+import json
 import os
 import signal
 import subprocess
 import sys
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
-from .._node_command import executable
-from ..errors import NotSaved, Refused
+from .. import _native
+from .._node_command import announce_death, executable, in_background
+from ..errors import Error, NotSaved, Refused
+from .channel import say
 
 WARNED = "warned"
+# The command's exit code for a save that is whole, but beside a rival's.
+SET_ASIDE = 3
+PATIENCE_VARIABLE = "MOORINGS_SAVE_PATIENCE"
+PATIENCE_SECONDS = 300
+LONGEST_PAUSE_SECONDS = 30
+LOOK_FOR_ABSENT_SECONDS = 2
+
+# A live node's socket, and what tries a save to a folder through it and gives the exit code.
+Saver = tuple[str, Callable[[str], int]]
 
 
 def note_warning(beside_node: Path) -> None:
@@ -23,20 +41,93 @@ def was_node_warned(node: str) -> bool:
     return Path(node).with_name(WARNED).exists()
 
 
-def load(folder: str, node: str) -> None:
-    if not os.path.exists(node):
-        raise Refused("--checkpoint needs a node on this host; run it on one of the job's hosts")
-    if not succeeds("load", folder, node):
-        raise Refused(f"could not use the checkpoint {folder}, so the command was not run")
+class Checkpoint:
+    def __init__(self, typed: str) -> None:
+        if not typed:
+            raise Refused("--checkpoint is empty; name a directory")
+        parts = _native.path_as_typed(typed).absolute().parts
+        # What `..` leads out of may be gone by the end. Other links can differ between hosts.
+        ups = max((at + 1 for at, part in enumerate(parts) if part == ".."), default=1)
+        self._folder = str(Path(*parts[:ups]).resolve().joinpath(*parts[ups:]))
+        patience = os.environ.get(PATIENCE_VARIABLE) or PATIENCE_SECONDS
+        try:
+            self._patience_seconds = float(patience)
+        except ValueError:
+            raise Refused(f"{PATIENCE_VARIABLE} is {patience!r}; give it in seconds") from None
+
+    def load(self, node: str) -> None:
+        if not os.path.exists(node):
+            raise Refused(
+                "--checkpoint needs a node on this host; run it on one of the job's hosts"
+            )
+        if run_native("load", node, self._folder):
+            raise Refused(
+                f"could not use the checkpoint {self._folder}, so the command was not run"
+            )
+
+    def save(self, savers: Callable[[], Iterable[Saver]], arbiter: str) -> None:
+        # Only Ctrl-C stops it. After a SIGTERM, a batch system leaves time in which it may finish.
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGINT})
+        with doing_without_absent_hosts(arbiter):
+            codes = (save(self._folder) for save in self._tries(savers))
+            code = next((code for code in codes if code in (0, SET_ASIDE)), None)
+        if code == SET_ASIDE:
+            raise Refused("the command's names were set aside, and the next job will not have them")
+        if code is None:
+            raise NotSaved(f"the command has ended, but its names were not saved to {self._folder}")
+
+    def _tries(self, savers: Callable[[], Iterable[Saver]]) -> Iterator[Callable[[str], int]]:
+        """Each live node in turn, and then so again until the patience has run out."""
+        deadline, pause_seconds = None, 1
+        while True:
+            node = None
+            for node, save in savers():  # noqa: B007
+                yield save
+            if node is None or (deadline and time.monotonic() >= deadline):
+                return
+            if deadline is None:
+                deadline = time.monotonic() + self._patience_seconds
+                say(
+                    f"NOT SAVED yet. The nodes stay up for {self._patience_seconds:g} s, "
+                    "while this tries again. Mend the cause, or run "
+                    f"`moorings save --node={node} OTHER_DIR` "
+                    "on one of the job's hosts. Ctrl-C gives up"
+                )
+            time.sleep(max(0, min(pause_seconds, deadline - time.monotonic())))
+            pause_seconds = min(2 * pause_seconds, LONGEST_PAUSE_SECONDS)
 
 
-def save(folder: str, node: str) -> None:
-    # Only Ctrl-C stops it. After a SIGTERM, a batch system leaves time in which it may finish.
-    signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGINT})
-    if not succeeds("save", folder, node):
-        raise NotSaved(f"the command has ended, but its names were not saved to {folder}")
+@contextlib.contextmanager
+def doing_without_absent_hosts(arbiter: str) -> Iterator[None]:
+    """Reading a name waits for an expelled keeper that no host can replace, unless that is dead.
+
+    It is about to be stopped anyway, so it is declared so, if every name can do without it.
+    """
+    is_over = threading.Event()
+
+    def watch() -> None:
+        while not is_over.wait(LOOK_FOR_ABSENT_SECONDS):
+            with contextlib.suppress(Error):
+                status = json.loads(_native.status(arbiter, 30))
+                doubts = "unavailable_names", "names_unread", "undescribed"
+                if status["absent"] and not any(status[it] for it in doubts):
+                    announce_death(next(iter(status["absent"].values()))["address"], arbiter)
+
+    in_background(watch)
+    try:
+        yield
+    finally:
+        is_over.set()
 
 
-def succeeds(verb: str, folder: str, node: str) -> bool:
-    words = [executable(), verb, "--as-checkpoint", f"--node={node}", "--", folder]
-    return subprocess.run(words, stdin=subprocess.DEVNULL, stdout=sys.stderr).returncode == 0
+def saver_here(node: str) -> Saver:
+    return node, lambda folder: run_native("save", node, folder)
+
+
+def run_native(verb: str, node: str, folder: str) -> int:
+    try:
+        words = [executable(), verb, "--as-checkpoint", f"--node={node}", "--", folder]
+        return subprocess.run(words, stdin=subprocess.DEVNULL, stdout=sys.stderr).returncode
+    except (Error, OSError) as error:
+        say(f"can't start `moorings {verb}`: {error}")
+        return 1

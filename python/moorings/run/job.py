@@ -9,6 +9,7 @@ each host, and those are told the cluster's secret. Every later call needs that 
 """
 
 import contextlib
+import functools
 import ipaddress
 import os
 import queue
@@ -19,7 +20,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, Self
 
@@ -34,10 +35,13 @@ from .._node_command import (
 )
 from ..errors import Refused, Unavailable
 from .channel import PING, STOP, STOP_SECONDS, Channel, address_of, say
+from .checkpoints import Saver, saver_here
 from .launchers import TOKEN_VARIABLE, Launcher
 
 # Callers that have yet to ask for the job by its name in TLS. Beyond this the oldest is cut off.
 MOST_STRANGERS = 128
+# A supervisor that is silent for so long is not waited for to save.
+SILENT_SECONDS = 10
 ONE_TOO_MANY = (
     "more callers have the job's token than the job has hosts; "
     "either --launcher starts too many processes, or someone has overheard it"
@@ -66,6 +70,7 @@ class Job:
         self._undertaker: subprocess.Popen[bytes] | None = None
         # Where the nodes that have ended listened.
         self._dead: set[str] = set()
+        self._pinged_at: dict[Channel, float] = {}
 
     def __enter__(self) -> Self:
         try:
@@ -90,6 +95,34 @@ class Job:
             self._undertaker.communicate()
         with self._listener, contextlib.suppress(OSError):
             self._listener.shutdown(socket.SHUT_RDWR)
+
+    @property
+    def arbiter(self) -> str:
+        assert self._arbiter
+        return self._arbiter.address
+
+    def savers(self) -> Iterator[Saver]:
+        """This host, and then each other whose node runs. There is none once all have ended."""
+        assert self._supervisors
+        are_all_dead = len(self._dead) == self._launcher.hosts
+        are_all_gone = self._supervisors.poll() is not None and not self._channels
+        if not (self._is_over.is_set() or are_all_dead or are_all_gone):
+            yield saver_here(self.node)
+            for channel in filter(self._is_heard, list(self._channels)):
+                yield self.node, functools.partial(self._save_through, channel)
+
+    def _is_heard(self, channel: Channel) -> bool:
+        return time.monotonic() < self._pinged_at.get(channel, -SILENT_SECONDS) + SILENT_SECONDS
+
+    def _save_through(self, channel: Channel, folder: str) -> int:
+        with contextlib.suppress(OSError):
+            channel.send({"save": folder, "from": socket.gethostname()})
+        while self._is_heard(channel):
+            with contextlib.suppress(queue.Empty):
+                sender, news = self._news.get(timeout=WATCH_SECONDS)
+                if sender is channel and "saved" in news:
+                    return int(news["saved"])
+        return 1
 
     def _start(self) -> None:
         deadline = time.monotonic() + START_SECONDS
@@ -233,6 +266,7 @@ class Job:
             while True:
                 match channel.receive():
                     case {"ping": True}:
+                        self._pinged_at[channel] = time.monotonic()
                         channel.send(PING)
                     case {"dead": listen}:
                         self._announce(listen)
@@ -243,6 +277,7 @@ class Job:
                     case dict(news):
                         self._news.put((channel, news))
         self._channels.discard(channel)
+        self._pinged_at.pop(channel, None)
 
 
 def start_thread(work: Callable[..., object], *arguments: object) -> None:

@@ -4,6 +4,7 @@ import argparse
 import os
 import re
 import shlex
+import shutil
 import subprocess
 from collections.abc import Iterable
 from pathlib import Path
@@ -65,11 +66,10 @@ def choose(options: argparse.Namespace) -> Launcher | None:
 
 def srun(program: str | None) -> Launcher:
     words = words_of(program or "srun")
-    found = re.match(r"slurm\S* (\d+)\.(\d+)", output(words[0], "--version"))
-    version = (int(found[1]), int(found[2])) if found else SLURM_WITH_ONE_SIDED_OVERLAP
-    if found and version < OLDEST_SLURM:
+    if (version := slurm_version(words[0])) < OLDEST_SLURM:
         raise Refused(
-            f"this is Slurm {found[1]}.{found[2]}, and the nodes need 20.11 or later to run beside "
+            f"this is Slurm {version[0]}.{version[1]:02}, "
+            "and the nodes need 20.11 or later to run beside "
             'your steps; start them with mpirun, by --host-list "$SLURM_JOB_NODELIST"'
         )
     for_command = {}
@@ -82,13 +82,26 @@ def srun(program: str | None) -> Launcher:
     parts = [step_options(hosts) for hosts in counts]
     for group in groups:
         parts[group].insert(0, f"--het-group={group}")
-    environment = {
+    environment = environment_for_step()
+    jobs = [job for it in suffixes if (job := os.environ.get(f"SLURM_JOB_ID{it}"))]
+    return Launcher(words, parts, sum(counts), environment, memory_of(jobs), for_command)
+
+
+def slurm_version(program: str) -> tuple[int, int]:
+    found = re.match(r"slurm\S* (\d+)\.(\d+)", output(program, "--version"))
+    return (int(found[1]), int(found[2])) if found else SLURM_WITH_ONE_SIDED_OVERLAP
+
+
+def can_overlap_unasked() -> bool:
+    return bool(shutil.which("srun")) and slurm_version("srun") >= SLURM_WITH_ONE_SIDED_OVERLAP
+
+
+def environment_for_step() -> dict[str, str]:
+    return {
         name: value
         for name, value in os.environ.items()
         if not OF_SLURM.match(name) or OF_THE_ALLOCATION.fullmatch(name)
     }
-    jobs = [job for it in suffixes if (job := os.environ.get(f"SLURM_JOB_ID{it}"))]
-    return Launcher(words, parts, sum(counts), environment, memory_of(jobs), for_command)
 
 
 def step_options(hosts: int) -> list[str]:

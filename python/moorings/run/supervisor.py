@@ -21,10 +21,10 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import IO, Any
 
-from .._node_command import executable, make_log_directory
+from .._node_command import executable, in_background, make_log_directory
 from ..errors import Error, Refused
 from .channel import PING, STOP, Channel, address_of, say
-from .checkpoints import note_warning
+from .checkpoints import note_warning, run_native
 from .launchers import TOKEN_VARIABLE
 
 # For the mourner. No launcher forwards it.
@@ -52,8 +52,8 @@ class Launcher:
 
     _secret: str
 
-    def __init__(self, host: str, port: int, token: str) -> None:
-        self._address = (host, port)
+    def __init__(self, host: str, port: int, token: str, node: str) -> None:
+        self._address, self._node = (host, port), node
         self._mourner: subprocess.Popen[bytes] | None = None
         self.channel = call(self._address, token, 0, CALL_SECONDS)
 
@@ -67,7 +67,15 @@ class Launcher:
     def receive(self) -> Any:
         if (message := self.channel.receive()) == STOP:
             raise Stopped
+        if "save" in message and not in_background(self._save, message):
+            self.channel.send({"saved": 1})
         return message
+
+    def _save(self, order: dict[str, str]) -> None:
+        """The launcher has tried its own host already."""
+        code = 1 if order["from"] == HOST else run_native("save", self._node, order["save"])
+        with contextlib.suppress(OSError):
+            self.channel.send({"saved": code})
 
     def call_again(self, why: OSError) -> None:
         """Whoever breaks the connection must not thereby stop the node, and lose its values."""
@@ -221,7 +229,7 @@ def main(host: str, port: str, directory: str, interface: str | None = None) -> 
         signal.signal(stop, lambda *_: sys.exit())
     token = os.environ.pop(TOKEN_VARIABLE)
     try:
-        launcher = Launcher(host, int(port), token)
+        launcher = Launcher(host, int(port), token, f"{directory}/node.sock")
     except OSError as error:
         say(f"{HOST} can't reach the launcher at {host}:{port} ({error}); try --interface")
         sys.exit(1)

@@ -1,0 +1,184 @@
+"""A job whose values have survived saves them, whatever has gone wrong around it."""
+
+import contextlib
+import fcntl
+import os
+import signal
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+import moorings
+from support import MOORINGS, command, eventually
+from support.network import isolated, shell
+from support.toolchain import PROGRAMS
+
+MODEL = PROGRAMS / "one_more_day.py"
+
+
+class Job(subprocess.Popen):
+    """Its command publishes the next day, and exits with 0 when its input ends."""
+
+    def __init__(self, folder, output, *options, tiles=(6, 1 << 15), before=(), cwd=None):
+        words = [*before, MOORINGS, "run", "--memory=64MiB", f"--checkpoint={folder}"]
+        words += [*(options or ["--hosts=2"]), sys.executable, MODEL, *map(str, tiles)]
+        self.output, pipe = output, subprocess.PIPE
+        with output.open("w") as errors:
+            super().__init__(words, stdin=pipe, stdout=pipe, stderr=errors, text=True, cwd=cwd)
+        self.day = int(self.stdout.readline() or 0)
+
+    def said(self):
+        return self.output.read_text()
+
+    def family(self):
+        return psutil.Process(self.pid).children(recursive=True)
+
+    def node(self, number):
+        return next(it for it in self.family() if f"node-{number}.sock" in " ".join(it.cmdline()))
+
+    def end(self, code=0):
+        self.stdin.close()
+        assert self.wait(200) == code, self.said()
+
+    def end_until_it_says(self, text):
+        self.stdin.close()
+        eventually(lambda: text in self.said() or self.poll() is not None, 60, self.said)
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return tmp_path / "disk" / "saves"
+
+
+@pytest.fixture
+def job(folder, tmp_path):
+    with contextlib.ExitStack() as stack:
+
+        def start(*options, folder=folder, **more):
+            output = tmp_path / f"said-{os.urandom(4).hex()}"
+            started = stack.enter_context(Job(folder, output, *options, **more))
+            stack.callback(started.kill)
+            return started
+
+        yield start
+
+
+def saved_day(folder):
+    with moorings.LocalCluster(2, memory="256MiB") as cluster:
+        with moorings.connect(cluster.nodes[0].address) as worker:
+            worker.load(folder)
+            day, tiles = worker.lookup("ocean")
+            assert all((tile.fetch() == day).all() for tile in tiles)
+            return day
+
+
+def test_a_job_that_ends_after_its_successors_does_not_take_the_run_back(job, folder):
+    stale = job()
+    for _ in range(2):
+        job().end()
+    stale.end(125)
+    assert "aside-000001" in stale.said()
+    assert (saved_day(folder), saved_day(folder / "aside-000001")) == (2, 1)
+
+
+@isolated
+def test_room_for_two_saves_is_enough_and_less_fails_at_the_start(job, folder, tmp_path):
+    (disk := folder.parent).mkdir()
+    shell(f"mount -t tmpfs -o size=4M none {disk}")
+    for _ in range(3):
+        job().end()
+    (folder / "save-000002").rename(disk / "kept")
+    (cramped := job()).end(125)
+    assert cramped.day == 0 and "make room for two saves" in cramped.said()
+    with pytest.raises(OSError, match="No space"):
+        (disk / "filler").write_bytes(bytes(4 << 20))
+    (first := job(folder=disk / "fresh")).end(125)
+    assert first.day == 0 and saved_day(folder) == 3
+
+
+@pytest.mark.parametrize("lets_go", [True, pytest.param(False, marks=pytest.mark.slow)])
+def test_the_last_save_waits_for_the_lock_unless_its_holder_stands_still(job, folder, lets_go):
+    running = job()
+    with open(folder / "moorings.lock", "a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        running.end_until_it_says("under way")
+        if lets_go:
+            lock.close()
+        running.end()
+    assert saved_day(folder) == 1
+
+
+def test_whoever_can_only_read_the_directory_cannot_open_its_lock(job, folder):
+    folder.mkdir(0o755, parents=True)
+    (lock := folder / "moorings.lock").touch()
+    lock.chmod(0o644)
+    job().end()
+    assert lock.stat().st_mode & 0o777 == 0o600
+
+
+def test_only_its_owner_can_change_a_save_whatever_the_umask(job, folder):
+    job(before=["sh", "-c", 'umask 0; exec "$@"', "-"]).end()
+    assert [path for path in [folder, *folder.rglob("*")] if path.stat().st_mode & 0o022] == []
+
+
+def test_the_last_save_goes_through_another_node_if_the_first_has_died(job, folder):
+    (running := job("--hosts=3")).node(0).kill()
+    running.end()
+    assert saved_day(folder) == 1
+
+
+@pytest.mark.parametrize("silent", [pytest.param(0, marks=pytest.mark.slow), 1])
+def test_the_last_save_does_without_a_silent_host_that_none_can_replace(job, folder, silent):
+    (running := job("--hosts=2", "--expel-after=5")).node(silent).suspend()
+    running.end()
+    assert saved_day(folder) == 1
+
+
+def test_stray_files_do_not_fail_the_last_save_nor_hidden_ones_the_next_job(job, folder):
+    for stray in ".DS_Store", "output.nc":
+        running = job()
+        (folder / stray).touch()
+        running.end()
+    assert saved_day(folder) == 2 and (folder / "output.nc").exists()
+
+
+def test_the_nodes_outlive_a_sigterm_to_every_process_until_they_are_saved(job, folder):
+    running = job()
+    for process in [running, *running.family()]:
+        process.terminate()
+    assert running.stdout.readline() == "SIGTERM\n"
+    running.end()
+    assert saved_day(folder) == 1
+
+
+def test_the_last_save_needs_no_working_directory(job, folder, tmp_path):
+    (scratch := tmp_path / "scratch").mkdir()
+    running = job(folder="../disk/saves", cwd=scratch)
+    scratch.rmdir()
+    running.end()
+    assert saved_day(folder) == 1
+
+
+def test_many_small_values_are_saved_and_loaded_with_few_open_files(job, folder):
+    for _ in range(2):
+        job(tiles=(3000, 600), before=["prlimit", "--nofile=200"]).end()
+    assert saved_day(folder) == 2
+
+
+@pytest.mark.parametrize("remedy", ["mend", "save elsewhere"])
+def test_the_nodes_stay_up_after_every_try_has_failed(job, folder, tmp_path, remedy):
+    running = job(before=["env", "--default-signal=INT"])
+    folder.rename(tmp_path / "moved")
+    folder.touch()
+    running.end_until_it_says("OTHER_DIR")
+    if remedy == "mend":
+        folder.unlink()
+        running.end()
+    else:
+        node = running.said().partition("`moorings save ")[2].split()[0]
+        command("save", node, folder := tmp_path / "elsewhere")
+        running.send_signal(signal.SIGINT)
+        running.end(128 + signal.SIGINT)
+    assert saved_day(folder) == 1

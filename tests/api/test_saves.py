@@ -248,8 +248,8 @@ DAMAGE = {
     "a linked folder": (lambda _, long, short: link_out(long.parent), "not a plain file"),
     "a path outside": (lambda save, *_: lead_out(save), "outside the save"),
     "a newer format": (
-        lambda save, *_: replace(save / "manifest.json", b'"version": 1', b'"version": 2'),
-        "version 2 of the format, which is newer",
+        lambda save, *_: replace(save / "manifest.json", b'"version": 2', b'"version": 3'),
+        "version 3 of the format, which is newer",
     ),
 }
 

@@ -47,11 +47,14 @@ def test_a_command_that_a_signal_ends_is_saved_only_after_sigusr1(folder, number
     assert run(folder, *COUNT, "0").stdout == f"run {1 + (number == signal.SIGUSR1)}\n"
 
 
-def test_a_run_never_saves_nothing_over_its_checkpoint(folder):
+def test_removed_names_stay_removed_and_the_last_save_that_had_any_is_kept(folder, a):
     run(folder, *COUNT, "0")
-    done = run(folder, MOORINGS, "unpublish", "runs")
+    assert run(folder, MOORINGS, "unpublish", "runs").returncode == 0
+    assert a.load(folder) == []
+    done = run(folder, "true")
     assert done.returncode == 0 and "nothing is published" in done.stderr
-    assert saves(folder) == ["save-000001"]
+    assert saves(folder) == ["save-000001", "save-000002"]
+    assert a.load(folder / "save-000001") == ["runs"]
 
 
 @pytest.mark.parametrize(
@@ -64,8 +67,9 @@ def test_a_checkpoint_that_cannot_be_used_keeps_the_command_from_running(folder,
     assert (done.returncode, done.stdout) == (125, "") and cause in done.stderr
 
 
-def test_a_run_whose_save_fails_does_not_succeed(folder):
-    done = run(folder, "sh", "-c", '"$1" "$2" 0 && touch "$0/output.nc"', folder, *COUNT)
+def test_a_run_whose_save_fails_does_not_succeed(folder, monkeypatch):
+    monkeypatch.setenv("MOORINGS_SAVE_PATIENCE", "1")
+    done = run(folder, "sh", "-c", '"$1" "$2" 0 && rm -r "$0" && touch "$0"', folder, *COUNT)
     assert (done.returncode, done.stdout) == (125, "run 1\n") and "not saved" in done.stderr
 
 

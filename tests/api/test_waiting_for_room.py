@@ -31,32 +31,25 @@ def meanwhile(*loops):
         loop.result()
 
 
-def test_a_body_that_its_receivers_store_cannot_take_is_an_error_in_its_place(start, connect):
+def test_a_body_that_its_receivers_store_cannot_take_is_refused_by_send(start, connect):
     cluster = start(2, memory=64 * MB)
     sender, receiver = connect(cluster.nodes[0]), connect(cluster.add_node(memory=4 * MB))
     with sender.put(bytes(100_000)) as handle:
-        sender.send(receiver, "before")
-        sender.send(receiver, (handle, bytes(5 * MB)), tag="long")
+        sender.send(receiver, "before", tag="long")
+        for held in handle, sender.put_async(bytes(100_000)):
+            with takes(), pytest.raises(moorings.StoreFull, match="was not sent"):
+                sender.send(receiver, (held, bytes(5 * MB)), tag="long")
+        held.result().drop()
+        sender.send(receiver, (handle, bytes(3 * MB)), tag="long")
         sender.send(receiver, "after", tag="short")
+    sender.flush()
+    sender.close()
     assert receiver.recv(tag="short", timeout=10).body == "after"
     assert receiver.recv(timeout=10).body == "before"
-    with pytest.raises(moorings.StoreFull, match="larger than this host's whole store"):
-        receiver.recv(timeout=10)
-    sender.send(receiver, "later")
-    assert receiver.recv(timeout=10).body == "later"
+    assert receiver.recv(timeout=10).body[0].fetch() == bytes(100_000)
+    with pytest.raises(moorings.Timeout):
+        receiver.recv(timeout=0)
     await_empty(receiver)
-
-
-def test_the_error_for_such_a_body_is_not_handed_to_another_stream(start, connect):
-    cluster = start(1, memory=64 * MB, copies=1)
-    sender, receiver = connect(cluster.nodes[0]), connect(cluster.add_node(memory=4 * MB))
-    for body, tag in [("before", "long"), (bytes(5 * MB), "long"), ("other", "short")]:
-        sender.send(receiver, body, tag=tag)
-    sender.flush()
-    assert [m.body for m in receiver.recv_many(5, tag="long", timeout=10)] == ["before"]
-    assert receiver.recv(tag="short", timeout=10).body == "other"
-    with pytest.raises(moorings.StoreFull):
-        receiver.recv(tag="long", timeout=10)
 
 
 def small_values(worker, count):

@@ -209,10 +209,15 @@ impl Worker {
     }
 
     /// Makes a long body, which the caller must drop. It has no backup.
-    pub(crate) fn wrap(&self, parts: &[&[u8]], wait: Wait) -> Result<protocol::Handle> {
+    pub(crate) fn wrap(
+        &self,
+        to: protocol::NodeId,
+        parts: &[&[u8]],
+        wait: Wait,
+    ) -> Result<protocol::Handle> {
         let (session, len) = (self.session(), total_len(parts));
         let mut room =
-            self.await_room(session.start(|| Ok(Call::AllocateBody { len }))?, len, wait)?;
+            self.await_room(session.start(|| Ok(Call::AllocateBody { len, to }))?, len, wait)?;
         copy_in(&mut room, parts, wait, None)?;
         match session.call(Call::Wrap { pin: room.pin().id() }, WHAT, wait)? {
             Outcome::Handle(body) => Ok(body),

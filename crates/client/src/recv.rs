@@ -3,11 +3,11 @@
 use std::{iter::from_fn, mem::take, ops::Deref, sync::Arc};
 
 use moorings_ipc::{Call, Delivery, Direct, Outcome, Request};
-use moorings_types::{COPY, STRIPPED, WorkerId};
+use moorings_types::{COPY, WorkerId};
 use smallvec::SmallVec;
 
 use crate::{
-    Buffer, Error, ErrorKind, Handle, Result, Select, Tag, Wait, Worker,
+    Buffer, ErrorKind, Handle, Result, Select, Tag, Wait, Worker,
     envelope::Envelope,
     error::nonsense,
     packing::{Packing, pack, unpack},
@@ -66,17 +66,6 @@ pub(crate) enum Look {
     Nothing,
 }
 
-/// Whether the call has a message to return already.
-#[derive(PartialEq, Eq)]
-enum Looking {
-    First,
-    Further,
-    /// It takes none, and copies no longer body out of the store.
-    ToSort {
-        longest: u64,
-    },
-}
-
 impl Worker {
     pub fn recv(&self, wait: Wait) -> Result<Message> {
         self.recv_selected(Select::default(), wait)
@@ -97,7 +86,7 @@ impl Worker {
         if inbox.aside.oldest(wanted).is_some_and(|place| inbox.aside.is_wrapped(place)) {
             return None;
         }
-        match Self::look_as(self.session(), inbox, Some((self, wanted)), Looking::Further) {
+        match Self::look_as(self.session(), inbox, Some((self, wanted)), u64::MAX) {
             Ok(Look::Found(message)) => return Some(message),
             Ok(_) => {}
             Err(error) => inbox.failure = Some(error),
@@ -122,19 +111,19 @@ impl Worker {
     /// Reads the ring once at most, so that a flood can't keep it from returning. With nothing
     /// `wanted`, it sets every message aside.
     pub(crate) fn look(&self, inbox: &mut Inbox, wanted: Option<&Filter>) -> Result<Look> {
-        Self::look_as(self.session(), inbox, wanted.map(|it| (self, it)), Looking::First)
+        Self::look_as(self.session(), inbox, wanted.map(|it| (self, it)), u64::MAX)
     }
 
     fn look_as(
         session: &Arc<Session>,
         inbox: &mut Inbox,
         wanted: Option<(&Self, &Filter)>,
-        looking: Looking,
+        longest: u64,
     ) -> Result<Look> {
         if let Some(error) = inbox.failure.take() {
             return Err(error);
         }
-        let longest = if let Looking::ToSort { longest } = looking { longest } else { u64::MAX };
+
         if !inbox.aside.is_empty() {
             session.copy_out(inbox, longest);
             if let Some((taker, wanted)) = wanted
@@ -189,9 +178,8 @@ impl Worker {
                     return Ok(Look::Nothing);
                 }
             };
-            let is_stripped = body.first().is_some_and(|flags| flags & STRIPPED != 0);
             let is_whole = |(envelope, rest): &(Envelope<_>, &[u8])| {
-                !envelope.is_wrapped || rest.is_empty() && (is_stripped || !handles.is_empty())
+                !envelope.is_wrapped || rest.is_empty() && !handles.is_empty()
             };
             let Some((Envelope { is_wrapped, layout, number, tag, name }, bytes)) =
                 Envelope::read(body).filter(is_whole)
@@ -212,7 +200,7 @@ impl Worker {
                 session.notices().peers.note_holder(name, sender, Rank::Claimed(claim));
             }
             let taker = wanted.filter(|(_, wanted)| wanted.matches(sender, &tag)).map(|it| it.0);
-            if let Some(taker) = taker.filter(|_| !is_wrapped && !is_stripped) {
+            if let Some(taker) = taker.filter(|_| !is_wrapped) {
                 let (handles, body) = unpack(taker, &handles, bytes, layout)?;
                 let body = Body(Bytes::Copied(SmallVec::from_slice(body)));
                 let place = inbox.aside.next_place();
@@ -220,16 +208,11 @@ impl Worker {
             }
             let content = match is_wrapped.then(|| handles.pop()).flatten() {
                 Some(wrapper) => Content::Wrapped { wrapper, fetch: None },
-                None if is_stripped => Content::TooLong,
                 None => Content::Inline(bytes.to_vec()),
             };
             let letter = Letter { sender, tag, handles, layout, content };
             if let Some(taker) = taker {
-                let is_an_error = matches!(letter.content, Content::TooLong);
                 let place = inbox.aside.push(letter);
-                if is_an_error && looking == Looking::Further {
-                    return Ok(Look::Nothing);
-                }
                 return taker.take_from_aside(inbox, place);
             }
             inbox.pass_over(letter, wanted.map(|it| it.1), session);
@@ -238,11 +221,10 @@ impl Worker {
 
     fn take_from_aside(&self, inbox: &mut Inbox, place: Place) -> Result<Look> {
         let mut letter = inbox.aside.take(place).expect("the caller has just found it");
-        let can_come = !matches!(letter.content, Content::TooLong);
         let may_pass = |kind| matches!(kind, ErrorKind::Unavailable | ErrorKind::StoreFull);
         let body = match self.session().body_of(&mut letter) {
             Ok(Some(body)) => Ok(body),
-            Err(error) if !(can_come && may_pass(error.kind)) => {
+            Err(error) if !may_pass(error.kind) => {
                 self.session().drop_all(&letter.handles);
                 if let Content::Wrapped { wrapper, .. } = letter.content {
                     self.session().drop_all(&[wrapper]);
@@ -270,7 +252,7 @@ impl Worker {
 impl Session {
     /// Sets aside all that has come. Any failure is left for the next receive.
     pub(crate) fn sort_mail(self: &Arc<Self>, inbox: &mut Inbox, longest: u64) {
-        inbox.failure = Worker::look_as(self, inbox, None, Looking::ToSort { longest }).err();
+        inbox.failure = Worker::look_as(self, inbox, None, longest).err();
     }
 
     /// Takes the letter's content, if that is at hand. If not, asks the node for it.
@@ -279,16 +261,6 @@ impl Session {
         let (wrapper, fetch) = match &mut letter.content {
             Content::Inline(bytes) => return Ok(Some(Body(Bytes::Copied(take(bytes).into())))),
             Content::Wrapped { wrapper, fetch } => (*wrapper, fetch),
-            Content::TooLong => {
-                return Err(Error::new(
-                    ErrorKind::StoreFull,
-                    format!(
-                        "a message from {} was larger than this host's whole store, and is discarded; \
-                         have it sent in parts, or give the node more --memory",
-                        session.qualify(letter.sender)
-                    ),
-                ));
-            }
         };
         let Some(call) = *fetch else {
             let call = *fetch.insert(session.new_call_id());

@@ -9,7 +9,7 @@
 use std::mem;
 
 use moorings_ipc::{Call, MAX_INLINE_BODY, Request};
-use moorings_types::{self as protocol, CallId, Handles, WorkerId};
+use moorings_types::{self as protocol, CallId, Handles, NodeId, WorkerId};
 
 use crate::{
     Error, ErrorKind, Handle, Result, Tag, To, Wait, Worker,
@@ -43,6 +43,8 @@ impl Parcel<'_> {
 struct Wrapper<'a> {
     session: &'a Session,
     body: protocol::Handle,
+    /// The host that it is known to fit. A name may pass to a worker on another.
+    to: NodeId,
     /// How many of the handles it has as carried. It is out of date once another thread has carried one more.
     carried: usize,
 }
@@ -164,7 +166,7 @@ impl Worker {
                 wait.check_interrupted("the receiver to catch up")?;
                 match self.offer(to, parcel, wrapper.as_ref(), &mut stage)? {
                     Offer::NoRoom => return Ok(Step::Await(session.shared.room_signal())),
-                    Offer::MustWrap => wrapper = Some(self.wrap_body(parcel, wait)?),
+                    Offer::MustWrap => wrapper = Some(self.wrap_body(to.node, parcel, wait)?),
                     Offer::Staged => {}
                     Offer::Sent => return Ok(Step::Ready(())),
                 }
@@ -239,7 +241,7 @@ impl Worker {
             };
             envelope.write(&mut bytes);
             let is_encoded = match wrapper {
-                Some(wrapper) => wrapper.carried == carried,
+                Some(wrapper) => wrapper.carried == carried && wrapper.to == to.node,
                 None => encode_inline(parcel, layout, &outbox.carried, &mut bytes)?,
             };
             let offer = if is_encoded {
@@ -268,13 +270,14 @@ impl Worker {
 
     fn wrap_body(
         &self,
+        to: NodeId,
         Parcel { body, handles, nests, .. }: Parcel,
         wait: Wait,
     ) -> Result<Wrapper<'_>> {
         let (session, mut packed) = (self.session(), Vec::new());
         let carried = session
             .request(|outbox| write_handles(handles, nests, &outbox.carried, &mut packed))?;
-        Ok(Wrapper { session, body: self.wrap(&[&packed, body], wait)?, carried })
+        Ok(Wrapper { session, body: self.wrap(to, &[&packed, body], wait)?, to, carried })
     }
 
     /// Returns once everything sent so far has reached its receiver's host.

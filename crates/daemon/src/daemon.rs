@@ -65,12 +65,9 @@ impl Daemon {
         let start_spills = |directory| Spills::start(directory, &config, tell);
         let spills = config.spill_directory.as_deref().map(start_spills).transpose()?;
         let capacity = if spills.is_some() { u64::MAX } else { config.memory_bytes };
-        // The store gives out whole pages.
-        let store_bytes =
-            config.memory_bytes - config.memory_bytes % rustix::param::page_size() as u64;
         let settings = Settings {
             capacity,
-            store_bytes,
+            store_bytes: config.store_bytes(),
             small_bytes: config.carry_limit,
             ..config.settings.clone()
         };

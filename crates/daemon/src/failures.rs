@@ -5,7 +5,7 @@ use std::fmt::Write;
 use bytesize::ByteSize;
 use moorings_ipc::{Call, Failure, FailureKind as Kind, Outcome};
 use moorings_protocol::{
-    Host, Reason, TicketKind, Unsaved, WorkerId, naming::NotClaimed, published,
+    Host, Profile, Reason, TicketKind, Unsaved, WorkerId, naming::NotClaimed, published,
 };
 
 use crate::{
@@ -159,6 +159,17 @@ pub fn in_doubt() -> Failure {
 pub fn dropped_meanwhile() -> Failure {
     let message = "a handle was dropped while a call was using it; keep it until the call returns";
     Failure::new(Kind::HandleDropped, message)
+}
+
+pub fn too_long_for(receiver: &Profile, len: u64) -> Failure {
+    let message = format!(
+        "a message of {} was not sent, since the whole store of its receiver's host, {}, is {}; \
+         send it in parts, or give that node more --memory",
+        ByteSize(len),
+        receiver.address,
+        ByteSize(receiver.store_bytes)
+    );
+    Failure::new(Kind::StoreFull, message)
 }
 
 pub fn behind_a_sent_put() -> Failure {

@@ -72,3 +72,10 @@ pub struct Config {
     pub rack: Option<String>,
     pub settings: Settings,
 }
+
+impl Config {
+    /// The store gives out whole pages.
+    fn store_bytes(&self) -> u64 {
+        self.memory_bytes - self.memory_bytes % rustix::param::page_size() as u64
+    }
+}

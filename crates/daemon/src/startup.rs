@@ -40,6 +40,7 @@ pub fn open_port(
         token: random()?,
         store,
         seat: seat(transport.local_addr()).or_else(|_| random())?,
+        store_bytes: config.store_bytes(),
     };
     Ok((Arc::new(transport), profile, unstarted))
 }

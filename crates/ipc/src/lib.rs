@@ -272,8 +272,9 @@ pub enum Call {
     /// An `Allocate`, and at once a `Put` of it as the call `put`, so that the backup gets ready while
     /// the worker wakes and writes. Both are answered. Nothing counts as [`Request::Written`] yet.
     AllocateAndPut { len: u64, put: CallId, site: String, to: Vec<NodeId> },
-    /// An `Allocate` for a long body. A full store still has a little room for those.
-    AllocateBody { len: u64 },
+    /// An `Allocate` for a long body. A full store still has a little room for those. One that the
+    /// store of the node `to` could never take is refused.
+    AllocateBody { len: u64, to: NodeId },
     /// Makes an allocation into a long body, which has no backup. Gives `Handle`.
     Wrap { pin: u64 },
     /// Saves a lost value again, from this host's spare. Gives a new `Handle`, under a new value id,

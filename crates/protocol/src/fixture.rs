@@ -24,7 +24,14 @@ pub fn handle(serial: u64) -> Handle {
 /// The context of one of four members.
 pub fn context(me: NodeId) -> Context {
     let join = |n: u64| {
-        Change::Join(Profile { address: n.to_string(), rack: None, token: n, store: n, seat: 0 })
+        Change::Join(Profile {
+            address: n.to_string(),
+            rack: None,
+            token: n,
+            store: n,
+            seat: 0,
+            store_bytes: u64::MAX,
+        })
     };
     let view = View::empty(ClusterId(1), &Settings::default()).after((1..=4).map(join));
     assert_eq!(view.groups[&GROUP].keepers[..], [A, B]);

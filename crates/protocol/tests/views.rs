@@ -18,6 +18,7 @@ fn profile(number: usize) -> Profile {
         token: number << 32,
         store: number,
         seat: 0,
+        store_bytes: u64::MAX,
     }
 }
 

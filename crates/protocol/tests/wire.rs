@@ -73,7 +73,14 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
     let term = |n: u64| if n.is_multiple_of(2) { Term::Open(ttl) } else { published.clone() };
     let entries = list.iter().map(|n| (value(*n), ticket, term(*n))).collect();
     let tickets = TicketPage { entries, has_more: n & 1 > 0 };
-    let profile = Profile { address: n.to_string(), rack: None, token, store: n, seat: n };
+    let profile = Profile {
+        address: n.to_string(),
+        rack: None,
+        token,
+        store: n,
+        seat: n,
+        store_bytes: u64::MAX,
+    };
     let messages = [
         parcel(Content::Body(list.iter().map(|n| *n as u8).collect::<Vec<_>>().into())),
         parcel(Content::Probe(call)),

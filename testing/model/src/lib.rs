@@ -47,5 +47,12 @@ pub fn settings(flaw: Option<Flaw>) -> Settings {
 /// A host that has no rack, and shares its address, token and store with no other number's.
 pub fn profile(number: usize) -> Profile {
     let (token, store) = ((number as u64) << 32, number as u64);
-    Profile { address: format!("host{number}"), rack: None, token, store, seat: 0 }
+    Profile {
+        address: format!("host{number}"),
+        rack: None,
+        token,
+        store,
+        seat: 0,
+        store_bytes: u64::MAX,
+    }
 }

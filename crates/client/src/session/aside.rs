@@ -49,8 +49,6 @@ pub(crate) enum Content {
         wrapper: Handle,
         fetch: Option<CallId>,
     },
-    /// For this host's store, so the node has left out the body and the handles.
-    TooLong,
 }
 
 impl Letter {

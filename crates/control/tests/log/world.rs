@@ -126,6 +126,7 @@ impl World {
             token: self.random(u64::MAX),
             store: self.random(u64::MAX),
             seat: machine as u64,
+            store_bytes: u64::MAX,
         };
         let (join, settings) = (self.join.clone(), self.settings.clone());
         let is_arbiter = self.arbiters.contains(&machine);

@@ -68,7 +68,15 @@ impl CallHandler<'_> {
                 return Ok(());
             }
             Call::Published(call) => return self.on_published_call(key, call),
-            Call::Allocate { len } | Call::AllocateBody { len } => {
+            Call::Allocate { len } => room(len, for_put, UseOfRoom::Lend),
+            Call::AllocateBody { len, to } => {
+                if let Some(receiver) = node.view().members.get(&to).map(|it| &it.profile)
+                    && len > receiver.store_bytes
+                {
+                    let failure = failures::too_long_for(receiver, len);
+                    self.answer(key, Err(failure));
+                    return Ok(());
+                }
                 room(len, for_put, UseOfRoom::Lend)
             }
             Call::Create { len } => room(len, PinUse::Array, UseOfRoom::Lend),

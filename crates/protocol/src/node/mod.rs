@@ -19,8 +19,8 @@ pub use inspect::{Census, Listing, Missing};
 pub use published::NODE_ITSELF;
 
 use crate::{
-    Change, Content, Event, Flaw, Handle, Health, Holder, LastCopies, Message, NodeId, Parcel,
-    Settings, Shortage, Store, Time, Unrepaired, ValueId, View, WorkerId,
+    Change, Event, Flaw, Handle, Health, Holder, LastCopies, Message, NodeId, Parcel, Settings,
+    Shortage, Store, Time, Unrepaired, ValueId, View, WorkerId,
     context::{Context, Signal},
     holder::{HoldKind, Holdings},
     keeper::Keeper,
@@ -449,26 +449,11 @@ impl Node {
         }
     }
 
-    /// A body that this host's store could never take would hold back all that follows it. So its
-    /// message loses that, and its other handles.
-    fn strip(&mut self, from: NodeId, parcel: &mut Parcel) {
-        for handle in std::mem::take(&mut parcel.handles) {
-            let handoff = self.holdings.receive_handoff(from);
-            self.holdings.cover(&self.cx, handoff, handle.size);
-        }
-        if let Content::Body(body) = &mut parcel.content {
-            body.mark_as_stripped();
-        }
-    }
-
     fn route_parcel(&mut self, from: NodeId, mut parcel: Parcel) {
         if self.settle_copy(from, &mut parcel) {
             return;
         }
         let has_receiver = self.mail.has_worker(parcel.receiver);
-        if parcel.long_body().is_some_and(|body| body.size > self.cx.settings().store_bytes) {
-            self.strip(from, &mut parcel);
-        }
         for &handle in &parcel.handles {
             let handoff = self.holdings.receive_handoff(from);
             if !has_receiver || !handle.has_value() {

@@ -115,6 +115,7 @@ mod tests {
             token: 5,
             store: 5,
             seat: 0,
+            store_bytes: u64::MAX,
         })]);
         aims.install(&cx);
         aims.deliver(&mut cx, handle(1), vec![consumer]);

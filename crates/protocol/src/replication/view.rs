@@ -65,6 +65,8 @@ pub struct Profile {
     /// Stands for the port that it listens on, in that network of that machine until it boots again.
     /// So no two processes that live have the same.
     pub seat: u64,
+    /// The size of its store, and so of the longest message that it can be sent.
+    pub store_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

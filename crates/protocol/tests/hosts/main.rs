@@ -334,7 +334,14 @@ fn index(node: NodeId) -> usize {
 fn profile(index: usize) -> Profile {
     let number = index as u64 + 1;
     let (token, store) = (number << 32, number);
-    Profile { address: format!("host{number}"), rack: None, token, store, seat: 0 }
+    Profile {
+        address: format!("host{number}"),
+        rack: None,
+        token,
+        store,
+        seat: 0,
+        store_bytes: u64::MAX,
+    }
 }
 
 /// Demands that the scene passes, and that it fails with this message once the rule is left out.

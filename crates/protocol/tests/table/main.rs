@@ -42,7 +42,14 @@ fn arbitrary_entries_and_requests_cause_no_panic() {
 fn a_difference_or_a_beat_that_does_not_follow_the_last_changes_nothing() {
     let mut table = Table::new(ClusterId(1), &Settings::default());
     let view = |table: &Table, store| {
-        let profile = Profile { address: String::new(), rack: None, token: 0, store, seat: 0 };
+        let profile = Profile {
+            address: String::new(),
+            rack: None,
+            token: 0,
+            store,
+            seat: 0,
+            store_bytes: u64::MAX,
+        };
         let next = table.view.after([Change::Join(profile)]);
         Entry::View {
             difference: Difference::between(&table.view, &next),

@@ -241,7 +241,14 @@ impl Cluster {
         let (address, token, store) = (place.to_string(), self.rng.u64(..), self.rng.u64(..));
         self.start_control(
             place,
-            Profile { address, rack: None, token, store, seat: place as u64 },
+            Profile {
+                address,
+                rack: None,
+                token,
+                store,
+                seat: place as u64,
+                store_bytes: u64::MAX,
+            },
         );
     }
 

@@ -439,6 +439,7 @@ impl Cluster {
             token: id << REJOIN_BITS,
             store,
             seat: self.machines[machine].reboots << 16 | machine as u64,
+            store_bytes: u64::MAX,
         };
         let host = Host::new(self.settings.clone(), profile.clone());
         self.start_control(machine, profile);

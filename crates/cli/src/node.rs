@@ -346,6 +346,10 @@ impl Options {
             },
             socket: self.socket,
             memory_bytes,
+            most_resident_bytes: match self.memory {
+                Some(_) => u64::MAX,
+                None => Limits::most_resident(memory_bytes),
+            },
             reserve_bytes: self.reserve.map_or(0, |size| size.0),
             spill_directory: self.spill_directory,
             carry_limit: self.carry_limit.0,

@@ -61,6 +61,8 @@ pub struct Config {
     pub memory_bytes: u64,
     /// How much of that is kept ready from the start, and never given back.
     pub reserve_bytes: u64,
+    /// Fetches and backups may take the store beyond its memory, but not beyond this.
+    pub most_resident_bytes: u64,
     /// Where copies go when that memory is full.
     pub spill_directory: Option<PathBuf>,
     /// After a whole fetch, a value up to this size travels with its handle.

@@ -339,7 +339,7 @@ impl Dispatcher {
         for (deadline, call) in self.calls.deadlines(self.now) {
             self.call_handler().restart_if_held_back(call);
             self.step(Step::Advance(call));
-            if deadline <= self.now {
+            if self.call_handler().is_out_of_room(call) || deadline <= self.now {
                 self.step(Step::Abandon(call));
                 self.call_handler().warn_if_unstoppable(call);
             }

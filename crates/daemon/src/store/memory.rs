@@ -87,6 +87,12 @@ impl Limits {
         (least / 2 / nodes / MIB).max(LEAST_MIB) * MIB
     }
 
+    /// The most that a store of the default size may take: three quarters of its limit. The rest is
+    /// for the node's books, and for the programs.
+    pub fn most_resident(default_bytes: u64) -> u64 {
+        default_bytes + default_bytes / 2
+    }
+
     pub fn is_memory_short(&self) -> bool {
         let available_kib = field(&read(&self.meminfo), "MemAvailable:");
         available_kib.is_some_and(|kib| kib << 10 < self.host_bytes / PARTS)

@@ -22,7 +22,9 @@ pub fn open_store(config: &Config) -> io::Result<Store> {
         lasts: BACK_WITHIN.saturating_sub(config.settings.window * WINDOWS_TO_FREE),
         is_memory_short: Box::new(move || limits.is_memory_short()),
     };
-    Store::with_warmth(config.memory_bytes, warmth)
+    let store = Store::with_warmth(config.memory_bytes, warmth)?;
+    store.limit_resident(config.most_resident_bytes);
+    Ok(store)
 }
 
 pub struct Space {

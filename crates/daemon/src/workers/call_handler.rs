@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use moorings_ipc::{Call, Failure, LEAST_COLD_DRAFT_BYTES, MAX_INLINE_BODY, Notice, Outcome, Pin};
 use moorings_protocol::{
     self as protocol, Handle, Host, Misuse, Reason, Slab, Time, ValueId, View, WorkerId,
-    admission::{PutKind, PutRequest},
+    admission::{PutKind, PutRequest, State},
 };
 use moorings_shm::Blob;
 
@@ -138,7 +138,7 @@ impl CallHandler<'_> {
             }
             Call::Fetch { handle, slab: None } => {
                 node.fetch(worker, id, handle)?;
-                Waiting::Fetching { size: handle.size, part: None }
+                Waiting::Fetching { handle, part: None }
             }
             Call::Fetch { handle, slab: Some(part) } => {
                 if part.span().end > handle.size {
@@ -246,6 +246,22 @@ impl CallHandler<'_> {
         }
     }
 
+    /// For the chores. Says whether this is a fetch that is to stop waiting for room on this host.
+    pub fn is_out_of_room(&mut self, key: CallKey) -> bool {
+        let len = match self.calls.waiting(key) {
+            Some(Waiting::Fetching { handle, .. }) => {
+                let state = self.copies.admission.state_of(handle.value);
+                matches!(state, Some(State::Waiting(_))).then_some(handle.size)
+            }
+            Some(Waiting::Part { part, pull, reading, .. }) => {
+                (pull.is_none() && reading.is_none()).then(|| part.packed_bytes())
+            }
+            _ => return false,
+        };
+        self.calls.note_no_room(key, len, self.now)
+            || len.is_some_and(|len| len > self.copies.usage().capacity)
+    }
+
     pub fn abandon(&mut self, key @ (worker, id): CallKey) {
         let failure = match self.calls.waiting(key) {
             None => return,
@@ -264,6 +280,7 @@ impl CallHandler<'_> {
             Some(&mut Waiting::Room { len, .. }) => self.store_full(len),
             Some(waiting) => failures::explain(Reason::Abandoned, waiting),
         };
+        let failure = self.calls.lacked_room(key).map_or(failure, |len| self.store_full(len));
         self.answer(key, Err(failure));
     }
 
@@ -326,7 +343,7 @@ impl CallHandler<'_> {
     fn fetch_whole_for_part(&mut self, key @ (worker, id): CallKey) {
         let Some(Waiting::Part { handle, part, .. }) = self.calls.waiting(key) else { return };
         let (handle, part) = (*handle, part.clone());
-        self.wait(key, Waiting::Fetching { size: handle.size, part: Some(part) });
+        self.wait(key, Waiting::Fetching { handle, part: Some(part) });
         if let Some(node) = self.host.node_mut() {
             // The call made this handle for itself, so the worker holds it.
             _ = node.fetch(worker, id, handle).and_then(|()| node.drop_handle(worker, handle));
@@ -399,6 +416,9 @@ impl CallHandler<'_> {
     }
 
     fn on_failed(&mut self, key: CallKey, reason: Reason) {
+        if let (Reason::Abandoned, Some(len)) = (reason, self.calls.lacked_room(key)) {
+            return self.answer(key, Err(self.store_full(len)));
+        }
         let view = self.view_revision();
         let Some(waiting) = self.calls.waiting(key) else { return };
         let retry = match (reason, &mut *waiting) {

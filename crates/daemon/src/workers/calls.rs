@@ -106,7 +106,7 @@ pub enum Waiting {
     },
     /// The protocol is bringing the whole value, of which the caller may want only a part.
     Fetching {
-        size: u64,
+        handle: Handle,
         part: Option<Slab>,
     },
     /// The node is bringing a part by itself, or all of a spilled copy. `pull` and `reading` are
@@ -192,6 +192,8 @@ pub struct NextPut {
 struct OpenCall {
     waiting: Waiting,
     deadline: Time,
+    /// Since when this host has had no room for what a fetch wants, and how many bytes that is.
+    no_room: Option<(Time, u64)>,
 }
 
 /// One worker's.
@@ -286,7 +288,7 @@ impl Calls {
             // A put queues behind those that its worker has not waited for.
             Waiting::Saving { .. } => moving(calls.unsaved_bytes),
             Waiting::Part { part, .. } => moving(part.packed_bytes()),
-            Waiting::Fetching { size, .. } => moving(size + incoming_bytes),
+            Waiting::Fetching { handle, .. } => moving(handle.size + incoming_bytes),
             Waiting::Backup { .. } => BACKUP_WAIT,
             Waiting::View { .. }
             | Waiting::Joiner { .. }
@@ -294,8 +296,22 @@ impl Calls {
             | Waiting::Change { .. } => moving(0),
         };
         self.asleep.extend(waiting.sleeps().then_some((now + patience, key)));
-        calls.by_id.insert(id, OpenCall { waiting, deadline: now + patience });
+        calls.by_id.insert(id, OpenCall { waiting, deadline: now + patience, no_room: None });
         self.count += 1;
+    }
+
+    /// Notes how many bytes a fetch has no room for, if any. Says whether it has waited long enough.
+    pub fn note_no_room(&mut self, (worker, id): CallKey, len: Option<u64>, now: Time) -> bool {
+        let call = self.by_worker.get_mut(&worker).and_then(|calls| calls.by_id.get_mut(&id));
+        call.is_some_and(|call| {
+            let since = call.no_room.map_or(now, |(since, _)| since);
+            call.no_room = len.map(|len| (since, len));
+            len.is_some() && since + ROOM_WAIT <= now
+        })
+    }
+
+    pub fn lacked_room(&self, (worker, id): CallKey) -> Option<u64> {
+        Some(self.by_worker.get(&worker)?.by_id.get(&id)?.no_room?.1)
     }
 
     pub fn close(&mut self, key @ (worker, id): CallKey) -> Option<Waiting> {

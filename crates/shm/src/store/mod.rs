@@ -138,6 +138,11 @@ impl Store {
         Ok(Self(Arc::new(StopOnDrop(shared))))
     }
 
+    /// From now on, nothing is given room that would leave the store with more memory than this.
+    pub fn limit_resident(&self, bytes: u64) {
+        self.shared().lock().space_map.most_resident = bytes;
+    }
+
     /// `None` means that there is no room now. The stretch starts on a page if it is over half a
     /// page long, and otherwise on a multiple of 64 bytes.
     pub fn allocate(&self, len: u64, room: Room) -> Option<BlobMut> {

@@ -21,6 +21,10 @@ const LEAST_CAPACITY_TO_WARM: u64 = 256 << 20;
 
 pub(super) struct SpaceMap {
     budget: Budget,
+    /// Used and warm pages together never pass this, but for what is [`Room::Reserved`].
+    pub most_resident: u64,
+    /// Since the last sweep, something has been refused that would fit without the warm pages.
+    is_pool_in_the_way: bool,
     /// The system's page: the unit in which memory comes and goes.
     page_bytes: u64,
     ceilings: Ceilings,
@@ -50,6 +54,8 @@ impl SpaceMap {
         free.insert(0..ceilings.span_bytes());
         Self {
             budget: Budget::new(capacity),
+            most_resident: u64::MAX,
+            is_pool_in_the_way: false,
             page_bytes,
             ceilings,
             free,
@@ -136,6 +142,10 @@ impl SpaceMap {
         if resident > self.budget.overdraft_limit() + self.budget.capacity() {
             return None;
         }
+        if resident > self.most_resident && room != Room::Reserved {
+            self.is_pool_in_the_way |= self.budget.used() + bytes <= self.most_resident;
+            return None;
+        }
         self.remove_from_free(&pages);
         self.budget.take(bytes, room);
         if warm_bytes == bytes {
@@ -218,7 +228,7 @@ impl SpaceMap {
     pub fn has_excess(&self) -> bool {
         let is_too_large = self.budget.used() + self.warm.bytes() > self.budget.capacity()
             && self.ages.bytes() > self.budget.capacity() / 10;
-        is_too_large || (self.is_memory_short && self.surplus() > 0)
+        is_too_large || ((self.is_memory_short || self.is_pool_in_the_way) && self.surplus() > 0)
     }
 
     /// Bytes that the pool must lose unless they are reused soon.
@@ -233,7 +243,7 @@ impl SpaceMap {
     /// Makes the warm pages older, and condemns the stuck ones again.
     pub fn sweep(&mut self) {
         self.ages.sweep();
-        self.is_memory_short = false;
+        (self.is_memory_short, self.is_pool_in_the_way) = (false, false);
         while let Some(pages) = self.stuck.pop() {
             self.add_to_pool(pages, self.ages.greatest());
         }

@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 import moorings
-from support import MB, await_empty, eventually, noise
+from support import MB, await_empty, eventually, noise, takes
 from support.faults import paused
 from support.network import Hosts, isolated, shell
 

@@ -112,7 +112,6 @@ def test_a_put_behind_one_that_was_sent_waits_20_s_for_room(start, connect):
     del all_the_room
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3126")
 def test_a_fetch_with_no_room_on_its_own_host_raises_store_full(start, connect):
     cluster = start(2, memory="128MiB")
     maker = connect(cluster.nodes[0])
@@ -120,3 +119,15 @@ def test_a_fetch_with_no_room_on_its_own_host_raises_store_full(start, connect):
     handle = connect(cluster.add_node(memory="16MiB")).lookup("field")
     with must_not_raise(moorings.Unavailable, moorings.Timeout), pytest.raises(moorings.StoreFull):
         handle.fetch(timeout=3)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("part", [False, True], ids=["whole", "part"])
+def test_a_fetch_waits_20_s_for_room(start, connect, part):
+    cluster = start(1, memory="128MiB", copies=1)
+    maker, reader = connect(cluster.nodes[0]), connect(cluster.add_node(memory="16MiB"))
+    *others, last = reader.loads(maker.dumps([maker.put(bytes(12 * MB)) for _ in range(3)]))
+    all_the_room = reader.fetch_many(others)
+    with takes(19, 35), pytest.raises(moorings.StoreFull):
+        last.fetch_rows(0, MB) if part else last.fetch()
+    del all_the_room

@@ -249,6 +249,12 @@ impl CallHandler<'_> {
     /// For the chores. Says whether this is a fetch that is to stop waiting for room on this host.
     pub fn is_out_of_room(&mut self, key: CallKey) -> bool {
         let len = match self.calls.waiting(key) {
+            // It only gives way for a moment, whether or not there is room.
+            Some(Waiting::Fetching { handle, .. } | Waiting::Part { handle, .. })
+                if self.copies.admission.is_paused(handle.value, self.now) =>
+            {
+                return false;
+            }
             Some(Waiting::Fetching { handle, .. }) => {
                 let state = self.copies.admission.state_of(handle.value);
                 matches!(state, Some(State::Waiting(_))).then_some(handle.size)

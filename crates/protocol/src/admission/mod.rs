@@ -168,7 +168,7 @@ impl<S: Space> Admission<S> {
     }
 
     /// Whether a large put has this value's fetch or backup wait a moment, for the disk to make room.
-    fn is_paused(&self, value: ValueId, now: Time) -> bool {
+    pub fn is_paused(&self, value: ValueId, now: Time) -> bool {
         self.disk != Disk::Absent && self.reservations.pauses_overdrafts(value, now)
     }
 

@@ -6,6 +6,9 @@
 
 **Cause.** `crates/daemon/src/workers/calls.rs` gives every fetch the time of a transfer, even while it is not admitted. Only `Waiting::Room` gives `StoreFull`.
 
-**Still open.** No fix has been tried. The suggested rule: each kind of wait has one budget in a call, which nothing restarts, and its error names what it waited for.
+**Fix.** The chores note since when a fetch has had no room. After 20 s, or at its caller's timeout, it raises `StoreFull`. One that could never fit does so at once.
+The first attempt also counted a fetch that only gives way to a large put on a host that spills. A reader with short timeouts then got `StoreFull` from a store that was nearly empty, and `test_readers_do_not_keep_a_large_put_out_of_a_host_that_spills` failed. That pause no longer counts.
 
-**Test.** `test_a_fetch_with_no_room_on_its_own_host_raises_store_full`, in `tests/faults/test_limits_of_waits.py`, is expected to fail. It gives a short timeout, and so judges only the error.
+**Cost.** A fetch whose room would have come after 20 s now fails, and must be repeated.
+
+**Test.** `test_a_fetch_with_no_room_on_its_own_host_raises_store_full` and `test_a_fetch_waits_20_s_for_room`, in `tests/faults/test_limits_of_waits.py`.

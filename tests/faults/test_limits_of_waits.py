@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 import moorings
-from support import MB, MOORINGS, WrongAnswer, demand, eventually, script
+from support import MB, MOORINGS, WrongAnswer, demand, eventually, script, takes
 from support.network import cut_off, isolated
 from support.open_bugs import begin, demand_soon, must_not_raise
 

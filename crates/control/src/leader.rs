@@ -34,7 +34,6 @@ pub struct Leader {
     sequencer: Sequencer,
     is_asked_to_accept: bool,
     new_reads: Vec<(Asker, ReadId)>,
-    last_round: u64,
     /// The reads that wait for each round of confirmations.
     rounds: BTreeMap<Vec<u8>, Vec<(Asker, ReadId)>>,
     /// Each with when it first asked.
@@ -50,7 +49,6 @@ impl Leader {
                 .succeeding(table, voter.silent_predecessor()),
             is_asked_to_accept: false,
             new_reads: Vec::new(),
-            last_round: 0,
             rounds: BTreeMap::new(),
             await_settling: BTreeMap::new(),
         }
@@ -80,10 +78,7 @@ impl Leader {
 
     pub fn poll(&mut self, cx: &mut Context, voter: &mut Voter) -> Vec<(Asker, Answer)> {
         if !self.new_reads.is_empty() {
-            self.last_round += 1;
-            let round = self.last_round.to_le_bytes().to_vec();
-            self.rounds.insert(round.clone(), std::mem::take(&mut self.new_reads));
-            voter.confirm_read(cx, round);
+            self.rounds.insert(voter.confirm_read(cx), std::mem::take(&mut self.new_reads));
         }
         while voter.may_append() && cx.halt.is_none() {
             let entries = self.next_entries(cx, voter);
@@ -126,5 +121,38 @@ impl Leader {
             return vec![Entry::Accepted];
         }
         self.sequencer.poll(cx.now, table)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use moorings_protocol::{Profile, Settings};
+
+    use super::*;
+    use crate::{Config, founding};
+
+    /// Bug 3281.
+    #[test]
+    fn a_confirmation_that_an_earlier_leader_left_behind_answers_no_read() {
+        let profile =
+            Profile { address: "m0:7400".into(), rack: None, token: 1, store: 1, seat: 1 };
+        let settings = Settings::default();
+        let config = Config { profile, is_arbiter: true, join: Vec::new(), settings, seed: 1 };
+        let cx = &mut Context::new(Time::ZERO, config);
+        founding::found(cx, 1);
+        let mut voter = Voter::new(cx, 1);
+        voter.run(cx);
+        voter.confirm_read(cx);
+        voter.run(cx);
+        voter.append(cx, &Entry::Accepted);
+        voter.run(cx);
+
+        let committed = cx.applied().unwrap();
+        let mut leader = Leader::new(cx, cx.table().unwrap(), &voter);
+        let question = Question::Read(ReadId(1));
+        let up = Up { path: vec![2], applied: None, is_leaving: false, question };
+        leader.on_question(cx, &voter, None, up);
+        let answers = leader.poll(cx, &mut voter);
+        assert!(matches!(answers[..], [(_, Answer::Read { index, .. })] if index >= committed));
     }
 }

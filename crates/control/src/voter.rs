@@ -54,6 +54,8 @@ pub struct Voter {
     knocked_by: BTreeSet<u64>,
     /// The reads that a majority has confirmed.
     pub confirmed: Vec<ReadState>,
+    /// It counts through all terms, since a confirmation can outlive the leader that asked for it.
+    last_round: u64,
 }
 
 struct Peer {
@@ -77,6 +79,7 @@ impl Voter {
             last_leader: 0,
             knocked_by: BTreeSet::new(),
             confirmed: Vec::new(),
+            last_round: 0,
         };
         if cx.roster().is_some_and(|roster| roster.voting().map(|(id, _)| id).eq([id])) {
             _ = voter.raw.campaign();
@@ -239,12 +242,17 @@ impl Voter {
         }
     }
 
-    pub fn confirm_read(&mut self, cx: &Context, request_ctx: Vec<u8>) {
+    /// Begins a round of confirmations, and gives its name.
+    pub fn confirm_read(&mut self, cx: &Context) -> Vec<u8> {
+        self.last_round += 1;
+        let round = self.last_round.to_le_bytes().to_vec();
         if cx.config.settings.has(Flaw::ReadWithoutQuorum) {
             let index = self.raw.raft.raft_log.committed;
-            return self.confirmed.push(ReadState { index, request_ctx });
+            self.confirmed.push(ReadState { index, request_ctx: round.clone() });
+        } else {
+            self.raw.read_index(round.clone());
         }
-        self.raw.read_index(request_ctx);
+        round
     }
 
     pub fn hand_over(&mut self, to: u64) {

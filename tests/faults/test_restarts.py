@@ -5,9 +5,11 @@ import json
 import signal
 import subprocess
 import types
+import warnings
 
 import pytest
 
+from moorings._cluster import status_of
 from support import MOORINGS, command, eventually
 from support.faults import Estate
 
@@ -77,3 +79,15 @@ def test_up_join_fails_if_its_values_are_given_up_for_want_of_room(start):
         eventually(lambda: "draining" in command("status", node=base.nodes[0]).stdout)
         up.send_signal(signal.SIGQUIT)
         assert up.wait(20) == 1 and "last copies" in up.stderr.read()
+
+
+def test_a_restart_warns_of_an_expelled_host_until_that_is_said_to_be_dead(start):
+    first, second, _, gone = start(4).nodes
+    gone.kill()
+    command("expel", gone.id, node=first)
+    eventually(lambda: gone.id not in status_of(first)["absent"])
+    with pytest.warns(RuntimeWarning, match=f"moorings expel {gone.id} --dead"):
+        second.restart()
+    command("expel", gone.id, "--dead", node=first)
+    with warnings.catch_warnings(action="error"):
+        second.restart()

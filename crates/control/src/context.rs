@@ -55,6 +55,8 @@ pub struct Context {
     /// None until this node has a cluster.
     pub replica: Option<Replica>,
     pub lead: Option<Lead>,
+    /// The last of its generations that it has heard a later one of.
+    pub superseded: Option<u64>,
     pub halt: Option<Halt>,
     pub outputs: Vec<Output>,
     random: u64,
@@ -63,7 +65,16 @@ pub struct Context {
 impl Context {
     pub fn new(now: Time, config: Config) -> Self {
         let random = config.seed;
-        Self { config, now, replica: None, lead: None, halt: None, outputs: Vec::new(), random }
+        Self {
+            config,
+            now,
+            replica: None,
+            lead: None,
+            superseded: None,
+            halt: None,
+            outputs: Vec::new(),
+            random,
+        }
     }
 
     pub fn me(&self) -> u64 {

@@ -113,6 +113,9 @@ pub fn found(cx: &mut Context, wanted: usize) {
         false => Entry::Nothing,
     };
     table.apply(1, &first);
-    table.apply(2, &Entry::Roster(Change::Begin { generation, wanted, voter: me }));
+    table.apply(
+        2,
+        &Entry::Roster(Change::Begin { generation, wanted, voter: me, left_out: Vec::new() }),
+    );
     cx.install(table, 1);
 }

@@ -11,6 +11,7 @@
 //!   most one begins.
 //! - Unapplied entries are adopted only if the sealed voters meet every majority. Otherwise those
 //!   may contradict what a follower has applied.
+//! - It is never whole once this node has heard of a later generation. One that nobody asked for leaves time for that.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -34,6 +35,9 @@ const ASK_EVERY: Duration = Duration::from_millis(250);
 /// Long enough for a named node to answer, and for a leader with no quorum to step down.
 const SURVEY_FOR: Duration = Duration::from_secs(3);
 const SURVEY_UNASKED_FOR: Duration = Duration::from_secs(1);
+/// A voter that has died may have gone on without this node first. Its generation calls every second, both
+/// here and on that voter's successor.
+const AWAIT_LATER_GENERATION_FOR: Duration = Duration::from_millis(1750);
 const FINISH_WITHIN: Duration = Duration::from_secs(10);
 
 pub struct Recovery {
@@ -45,6 +49,7 @@ pub struct Recovery {
     seal: Option<Seal>,
     ends: Time,
     ask_at: Time,
+    may_seal_at: Time,
     round: u64,
     has_news: bool,
     /// Some node that the table names has answered.
@@ -78,6 +83,7 @@ impl Recovery {
             seal: None,
             ends: cx.now + if command.is_some() { SURVEY_FOR } else { SURVEY_UNASKED_FOR },
             ask_at: cx.now,
+            may_seal_at: cx.now,
             round: cx.random() >> 1,
             has_news: false,
             has_survivor: false,
@@ -90,7 +96,7 @@ impl Recovery {
         self.seal.is_some()
     }
 
-    pub fn on_report(&mut self, kin: Kin, report: Report) {
+    pub fn on_report(&mut self, now: Time, kin: Kin, report: Report) {
         let sender = &report.profile;
         let is_timely = |asked: &Asked| (asked.first_round..=self.round).contains(&report.round);
         // The sender ran after that one had bound the port, and no two live processes share a seat.
@@ -99,7 +105,13 @@ impl Recovery {
                 && asked.party.store != sender.store
                 && is_timely(asked)
         });
-        predecessors.for_each(|asked| asked.is_dead = true);
+        for asked in predecessors.filter(|asked| !asked.is_dead) {
+            asked.is_dead = true;
+            if self.command.is_none() && self.seal.is_none() {
+                self.may_seal_at = now + AWAIT_LATER_GENERATION_FOR;
+                self.ends = self.may_seal_at;
+            }
+        }
         if kin == Kin::Same && self.asked.get(&sender.store).is_some_and(is_timely) {
             self.reports.insert(sender.store, report);
         }
@@ -116,7 +128,8 @@ impl Recovery {
         }
         let is_late = cx.now >= self.ends;
         let is_due = cx.now >= self.ask_at;
-        let may_be_early = self.has_sealed() || self.command.is_none();
+        let may_be_early =
+            self.has_sealed() || self.command.is_none() && cx.now >= self.may_seal_at;
         if !(is_late || is_due || (std::mem::take(&mut self.has_news) && may_be_early)) {
             return None;
         }
@@ -255,7 +268,8 @@ impl Recovery {
         }
         // A sealer that is gone may have begun a generation, and committed entries there alone.
         let mut sealers = self.reports.values().flat_map(|report| &report.sealers);
-        let is_whole = sealers.all(|sealer| self.reports.contains_key(&sealer.store))
+        let is_whole = cx.superseded != self.generation
+            && sealers.all(|sealer| self.reports.contains_key(&sealer.store))
             && voter_sets(table, &logs).iter().all(|set| count(set, false) * 2 >= set.len());
         if is_whole || self.may_lose { Ok(is_whole) } else { Err(Refusal::NotWhole) }
     }
@@ -279,7 +293,13 @@ impl Recovery {
         if let Some(replica) = &cx.replica {
             let (term, wanted) = (replica.term + 1, replica.table.roster.wanted);
             let generation = Generation { id, fork: replica.table.index };
-            let begin = Change::Begin { generation, wanted, voter: cx.config.profile.clone() };
+            let silent = replica.table.roster.voters.values().map(|it| &it.profile).filter(|it| {
+                !self.reports.contains_key(&it.store)
+                    && self.asked.get(&it.store).is_none_or(|asked| !asked.is_dead)
+            });
+            let left_out = silent.map(|it| it.address.clone()).collect();
+            let begin =
+                Change::Begin { generation, wanted, voter: cx.config.profile.clone(), left_out };
             cx.apply(Record::new(term, &Entry::Recovered { is_whole }));
             cx.apply(Record::new(term, &Entry::Roster(begin)));
         }

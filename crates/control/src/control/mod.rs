@@ -255,6 +255,7 @@ impl Control {
         match (kin, route) {
             (Kin::Newer { fork, .. }, _) => {
                 self.office.stop_voting();
+                self.cx.superseded = self.cx.roster().and_then(|roster| roster.generation());
                 let may_differ = self.cx.config.settings.has(Flaw::FollowAnyFork);
                 if self.cx.applied() > Some(fork) && !may_differ {
                     self.cx.halt = Some(Halt::LeftOut);
@@ -307,7 +308,7 @@ impl Control {
             }
             Body::Report(report) => match &mut self.task {
                 Some(Task::Init(init)) => init.on_report(&route, kin, &report),
-                Some(Task::Recovery(recovery)) => recovery.on_report(kin, *report),
+                Some(Task::Recovery(recovery)) => recovery.on_report(cx.now, kin, *report),
                 _ => {}
             },
             _ if kin != Kin::Same => {}
@@ -333,13 +334,18 @@ impl Control {
         }
     }
 
-    /// Answers those that asked. A voter also invites whoever waits at a join address.
+    /// Answers those that asked. A voter also invites whoever waits at a join address, and calls on those
+    /// that a recovery left out.
     fn greet(&mut self) {
         if self.hears_leader() && self.cx.now >= self.invite_at {
             self.invite_at = self.cx.now + INVITE_EVERY;
             let config = &self.cx.config;
             let others = config.join.iter().filter(|address| **address != config.profile.address);
             self.greeters.extend(others.cloned().map(Route::Address));
+            // A survey shows this generation, and invites no new node that has such an address.
+            for address in self.cx.roster().map(|it| it.left_out.clone()).unwrap_or_default() {
+                self.cx.send(Route::Address(address), Body::Survey { round: 0, seal: None });
+            }
         }
         for route in std::mem::take(&mut self.greeters) {
             self.cx.send_here(route, false);

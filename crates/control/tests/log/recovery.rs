@@ -279,3 +279,42 @@ fn an_absent_keeper_that_is_the_only_survivor_can_recover() {
     assert_eq!(world.command(2, recover(&[0, 1])), IN_DOUBT);
     world.until(seconds(45), |world| world.processes[&2].id().is_some());
 }
+
+/// Host 0 goes on without host 1, which is only cut off. It hands the log to host 2, and stops.
+fn two_hosts_after_a_false_death(seed: u64) -> World {
+    let mut world = World::with_voters(seed, 2);
+    world.cut(&[1], &[0, 2]);
+    world.run(seconds(3));
+    assert_eq!(world.command(0, Command::RecoverWhole { without: vec![address(1)] }), WHOLE);
+    world.join = vec![address(0)];
+    world.start(2);
+    world.run(seconds(40));
+    world.claim(2, "after");
+    let now = world.now;
+    world.at(0).control.begin_to_stop(now);
+    world.until(seconds(5), |world| world.status(0).may_stop);
+    world.kill(0);
+    world
+}
+
+/// Bug 3006.
+#[test]
+fn a_host_that_was_left_out_does_not_recover_by_itself_when_the_other_is_restarted() {
+    for seed in 0..20 {
+        let mut world = two_hosts_after_a_false_death(seed);
+        world.run(millis(seed * 130));
+        world.cuts.clear();
+        world.start(0);
+        world.run(seconds(15));
+        assert_eq!(world.judge.violation, None);
+        assert_eq!(world.table(0).roster.generations, world.table(2).roster.generations);
+        assert!(world.leader(1).is_none() || world.table(1).names.holder("after").is_some());
+    }
+}
+
+#[test]
+fn a_host_that_was_left_out_hears_of_it_from_voters_that_it_never_knew() {
+    let mut world = two_hosts_after_a_false_death(1);
+    world.cuts.clear();
+    world.until(seconds(3), |world| world.table(1).names.holder("after").is_some());
+}

@@ -4,8 +4,8 @@
 //! keepers. A *companion* is a member that the log last heard when it last heard this host's former process. Nobody
 //! else can say what it keeps, so the ready line does not leave it out for being silent.
 //!
-//! Any other silent host may have woken while the log could not hear it, which looks just like being dead throughout.
-//! That is too rare to wait for, so the line comes at once, with a warning.
+//! Any other node that is not known to have ended may have woken while the log could not hear it, which looks just like
+//! being dead throughout. That is too rare to wait for, so the line comes at once, with a warning.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,10 +24,6 @@ pub(crate) struct Companions {
     unheard: BTreeMap<NodeId, (String, bool)>,
     /// The cluster time at which they were found.
     since: Duration,
-    /// The former process was still a member.
-    has_former: bool,
-    /// The strays that it shared no such group with, since the log heard one after it had expelled the other.
-    strangers: BTreeSet<NodeId>,
 }
 
 impl Companions {
@@ -40,16 +36,6 @@ impl Companions {
         }
         let former = members().filter(|(_, it)| it.address == own.address && it.store != own.store);
         let former = former.map(|(node, _)| node).max();
-        // From how long ago to how long ago each was a member that the log did not hear.
-        let strays = liveness.strays.iter().map(|(node, it)| {
-            (*node, &it.address, it.expelled_for..it.expelled_for.saturating_add(it.missed_for))
-        });
-        let as_stray = strays.clone().find(|it| *it.1 == own.address).map(|it| it.2);
-        let ours = former.map(|it| Duration::ZERO..missed_for(it)).or(as_stray).unwrap_or_default();
-        let apart = strays.filter(|(.., theirs)| {
-            ours.start.max(theirs.start).saturating_sub(ours.end.min(theirs.end)) > blur(view)
-        });
-        (self.has_former, self.strangers) = (former.is_some(), apart.map(|it| it.0).collect());
         let Some(former) = former else { return };
         let companions = members().filter(|(node, it)| {
             it.address != own.address && missed_for(*node).abs_diff(missed_for(former)) < blur(view)
@@ -85,7 +71,7 @@ impl Companions {
         let unasked =
             self.unheard.keys().filter(|it| view.has_expelled(**it) || silent.contains(it));
         let unasked = unasked.count();
-        if view.copies == 1 || !self.has_former && view.departures() == 0 {
+        if view.copies == 1 {
             return Some(Ok(()));
         }
         if unasked + 1 >= view.copies {
@@ -96,17 +82,13 @@ impl Companions {
             view.members.contains_key(node)
                 && liveness.standing(*node).is_some_and(|it| !it.missed_for.is_zero())
         };
-        let is_restarted = |node: &NodeId| {
-            let address = &view.members[node].profile.address;
-            view.members.iter().any(|(id, it)| id > node && it.profile.address == *address)
-        };
+        let is_restarted = |node: &NodeId| view.has_successor(*node, &view.members[node].profile);
         let missed = silent.iter().copied().filter(|it| is_missed(it) && !is_restarted(it));
         if !missed.clone().all(|node| liveness.has_lapsed(node, view)) {
             return None;
         }
-        let strays = liveness.strays.keys().copied().filter(|it| !self.strangers.contains(it));
-        let last_backup = missed.chain(strays).nth(view.copies - 2);
-        Some(last_backup.map_or(Ok(()), |node| Err(Unrepaired::Silent(node))))
+        let unknown = missed.chain(liveness.strays().keys().copied()).next();
+        Some(unknown.map_or(Ok(()), |node| Err(Unrepaired::Silent(node))))
     }
 }
 

@@ -56,7 +56,8 @@ pub enum Unrepaired {
     #[error("hosts that do not answer may have the only copies of some values")]
     OutOfReach,
     #[error(
-        "{0} does not answer, and may have the only copy of a value that was put without the log"
+        "{0} does not answer, and may have the only copies of some values; if its node has ended, \
+         say so with `moorings expel {0} --dead`"
     )]
     Silent(NodeId),
     #[error("values may be short of a backup, and no repair has advanced for {PATIENCE:?}")]
@@ -169,9 +170,16 @@ impl Readiness {
         let total = |part: fn(&Shortage) -> u64| {
             self.answers.values().map(part).fold(0, u64::saturating_add)
         };
-        let is_heard = |node: &NodeId| cx.is_member(*node) && !silent.contains(node);
+        let may_run = |node: &&NodeId| {
+            view.profile_of(**node).is_none_or(|it| !view.has_successor(**node, it))
+        };
+        // After a reboot, the former process is still a keeper in the view.
+        let is_short = |group: &Group| {
+            group.keepers.len() < view.copies
+                || (1..view.copies).contains(&group.keepers.iter().filter(may_run).count())
+        };
         let is_unseen = |group: &&Group| {
-            group.keepers.len() < view.copies && !group.keepers.iter().any(is_heard)
+            view.answering_keepers(group, silent).next().is_none() && is_short(group)
         };
         let unseen = || view.groups.values().filter(is_unseen);
         // A keeper that is still a member may only be paused, and repairs its group when it wakes.

@@ -256,6 +256,11 @@ impl View {
         self.knows_node(node) && !self.members.contains_key(&node)
     }
 
+    /// Whether a later member has that node's address, so that its host has been restarted already.
+    pub(crate) fn has_successor(&self, node: NodeId, profile: &Profile) -> bool {
+        self.members.iter().any(|(id, it)| *id > node && it.profile.address == profile.address)
+    }
+
     /// Rises whenever a node leaves or is expelled.
     pub fn departures(&self) -> usize {
         self.next_node as usize - 1 - self.members.len()

@@ -78,7 +78,7 @@ impl Wishes {
         let (view, number) = (&table.view, table.changes_settled(me) + 1);
         self.orders.retain(|order| match *order {
             Change::Expel(node) => view.members.contains_key(&node),
-            Change::Dead(node) => view.profile_of(node).is_some(),
+            Change::Dead(node) => table.may_run(node),
             Change::Drain(node) => view.is_staying(node),
             // A drain that has been withdrawn may still land, until its number is settled.
             Change::Undrain(node) => view.can_undrain(node) || number <= self.drain_sent_as,

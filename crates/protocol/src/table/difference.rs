@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Group, GroupId, GroupSet, IdMap, Member, NodeId, Profile, View, collections::id_map::Id,
+    Change, Group, GroupId, GroupSet, IdMap, Member, NodeId, Profile, View, collections::id_map::Id,
 };
 
 /// What to put under each key, or `None` to remove it.
@@ -23,6 +23,8 @@ pub struct Difference {
     /// Each is absent if it is the same.
     lost: Option<GroupSet>,
     recorded: Option<GroupSet>,
+    /// The nodes that it declares dead. A view does not tell those from the expelled that keep nothing.
+    pub(super) dead: Vec<NodeId>,
 }
 
 impl Difference {
@@ -39,7 +41,16 @@ impl Difference {
             groups: edits(&old.groups, &new.groups),
             lost: (new.lost != old.lost).then(|| new.lost.clone()),
             recorded: (new.recorded != old.recorded).then(|| new.recorded.clone()),
+            dead: Vec::new(),
         }
+    }
+
+    pub(super) fn made_by(changes: Vec<Change>, old: &View) -> Self {
+        let dead = changes.iter().filter_map(|change| match change {
+            Change::Dead(node) => Some(*node),
+            _ => None,
+        });
+        Self { dead: dead.collect(), ..Self::between(old, &old.after(changes)) }
     }
 
     /// Absent if this follows another view, or would make a malformed one.

@@ -63,17 +63,8 @@ pub struct Liveness {
     pub opinions: Opinions,
     /// Of each member and absent keeper.
     standings: BTreeMap<NodeId, Standing>,
-    pub(crate) strays: BTreeMap<NodeId, Stray>,
-}
-
-/// A node that was expelled for its silence, at whose address none has joined since. It may still run.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Stray {
-    pub address: String,
-    /// For how long beats had missed it by then.
-    pub missed_for: Duration,
-    /// The sum of the steps since.
-    pub expelled_for: Duration,
+    /// The nodes that were expelled and may still run: nobody has said that one is dead, or joined at its address.
+    strays: BTreeMap<NodeId, String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -119,9 +110,6 @@ impl Liveness {
         }
         (self.beat, self.time) = (beat.number, self.time.max(beat.time));
         self.opinions = beat.opinions.clone();
-        for stray in self.strays.values_mut() {
-            stray.expelled_for = stray.expelled_for.saturating_add(beat.step);
-        }
         let lapse = Timing::of(view.expel_after).lapse();
         for (node, standing) in &mut self.standings {
             let heard = beat.heard.get(node).copied();
@@ -157,23 +145,22 @@ impl Liveness {
         view.members.keys().for_each(|node| _ = self.standings.entry(*node).or_default());
     }
 
-    /// Call it before [`Self::install`].
-    pub(super) fn note_strays(&mut self, old: &View, view: &View) {
+    /// With the address of each.
+    pub fn strays(&self) -> &BTreeMap<NodeId, String> {
+        &self.strays
+    }
+
+    pub(super) fn note_strays(&mut self, old: &View, view: &View, dead: &[NodeId]) {
         for (node, before, after) in old.members.changes_to(&view.members) {
-            match (before, after, self.standings.get(&node)) {
-                (Some(member), None, Some(&Standing { is_marked: true, missed_for, .. })) => {
-                    let address = member.profile.address.clone();
-                    if view.members.values().all(|it| it.profile.address != address) {
-                        let stray = Stray { address, missed_for, expelled_for: Duration::ZERO };
-                        self.strays.insert(node, stray);
-                    }
+            match (before, after) {
+                (Some(member), None) if !view.has_successor(node, &member.profile) => {
+                    self.strays.insert(node, member.profile.address.clone());
                 }
-                (None, Some(new), _) => {
-                    self.strays.retain(|_, it| it.address != new.profile.address)
-                }
+                (None, Some(new)) => self.strays.retain(|_, it| *it != new.profile.address),
                 _ => {}
             }
         }
+        dead.iter().for_each(|node| _ = self.strays.remove(node));
         while self.strays.len() > STRAYS_KEPT {
             self.strays.pop_first();
         }

@@ -124,6 +124,7 @@ impl Table {
             Entry::View { difference, settled } => {
                 if let Some(view) = difference.applied_to(&self.view) {
                     settled.iter().for_each(|node| *self.settled.entry(*node).or_default() += 1);
+                    self.liveness.note_strays(&self.view, &view, &difference.dead);
                     self.install(Arc::new(view), &mut effects);
                 }
             }
@@ -163,6 +164,11 @@ impl Table {
         Request::Order(Order { node, is_dead, beat: self.liveness.beat, time: self.liveness.time })
     }
 
+    /// Whether it is a member, an absent keeper or a stray.
+    pub fn may_run(&self, node: NodeId) -> bool {
+        self.view.profile_of(node).is_some() || self.liveness.strays().contains_key(&node)
+    }
+
     /// As of the last beat.
     pub fn objection_to_death(&self, node: NodeId) -> Option<Objection> {
         if self.liveness.opinions.reached.contains(&node) {
@@ -195,8 +201,9 @@ impl Table {
     /// Every new view comes through here.
     fn install(&mut self, view: Arc<View>, effects: &mut Vec<Effect>) {
         let old = std::mem::replace(&mut self.view, view);
-        self.liveness.note_strays(&old, &self.view);
         self.liveness.install(&self.view);
+        let joiners = self.view.members.iter().filter(|(node, _)| !old.knows_node(**node));
+        joiners.for_each(|(_, member)| self.roster.note_join(&member.profile));
         self.settled.retain(|node, _| self.view.members.contains_key(node));
         for &node in old.members.keys().filter(|node| !self.view.members.contains_key(node)) {
             self.receipts.remove(&node);

@@ -13,6 +13,7 @@ use crate::Profile;
 
 /// A node that has missed more recoveries than this can't tell whether it may follow the log.
 const GENERATIONS_KEPT: usize = 8;
+const LEFT_OUT_KEPT: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Roster {
@@ -23,6 +24,9 @@ pub struct Roster {
     pub arbiters: BTreeMap<ArbiterId, Profile>,
     /// By the ids that Raft knows them by. It includes a learner.
     pub voters: BTreeMap<u64, Voter>,
+    /// The addresses of the latest voters that a recovery went on without, and at which no node has joined since.
+    /// They may still run, and must hear of it.
+    pub left_out: Vec<String>,
     last_arbiter: u32,
     last_voter: u64,
 }
@@ -70,6 +74,7 @@ pub enum Change {
         generation: Generation,
         wanted: usize,
         voter: Profile,
+        left_out: Vec<String>,
     },
     Enlist(Profile),
     Dismiss(ArbiterId),
@@ -127,12 +132,15 @@ impl Roster {
 
     pub fn apply(&mut self, change: &Change) {
         match change {
-            Change::Begin { generation, wanted, voter } => {
+            Change::Begin { generation, wanted, voter, left_out } => {
                 if self.generations.len() == GENERATIONS_KEPT {
                     self.generations.remove(0);
                 }
                 self.generations.push(*generation);
                 self.wanted = *wanted;
+                self.left_out.retain(|address| !left_out.contains(address));
+                self.left_out.splice(..0, left_out.iter().cloned());
+                self.left_out.truncate(LEFT_OUT_KEPT);
                 self.voters.clear();
                 self.add(voter, Role::Staying);
             }
@@ -165,7 +173,12 @@ impl Roster {
         }
     }
 
+    pub(super) fn note_join(&mut self, profile: &Profile) {
+        self.left_out.retain(|address| *address != profile.address);
+    }
+
     fn add(&mut self, profile: &Profile, role: Role) {
+        self.note_join(profile);
         self.last_voter += 1;
         self.voters.insert(self.last_voter, Voter { profile: profile.clone(), role });
     }

@@ -49,7 +49,14 @@ impl Cluster<'_> {
         let found = (members.chain(&self.view.absent))
             .filter(|(node, profile)| Some(**node) == id || profile.address == host)
             .map(|(node, _)| *node);
-        match Vec::from_iter(found)[..] {
+        let mut found = Vec::from_iter(found);
+        if found.is_empty() {
+            let strays = self.log.look(|table| table.liveness.strays().clone()).unwrap_or_default();
+            let named =
+                strays.iter().filter(|(node, address)| Some(**node) == id || *address == host);
+            found.extend(named.map(|(node, _)| *node));
+        }
+        match found[..] {
             [node] if node != self.me => Ok(node),
             [one, other, ..] => {
                 Err(refused(format!("both {one} and {other} have the address {host}; give an id")))
@@ -80,14 +87,16 @@ impl Cluster<'_> {
                 let is_heard =
                     table.liveness.standing(node).is_some_and(|s| s.missed_for.is_zero());
                 let heard_at = is_heard.then_some((table.liveness.beat, table.liveness.time));
-                (table.view.clone(), table.order(node, is_dead), objection, heard_at)
+                let is_done =
+                    if is_dead { !table.may_run(node) } else { table.view.has_expelled(node) };
+                (table.view.clone(), table.order(node, is_dead), objection, heard_at, is_done)
             };
-            let (view, order, objection, heard_at) =
+            let (view, order, objection, heard_at, is_done) =
                 self.log.look(look).ok_or_else(not_a_member)?;
             if is_dead && has_come_back(&view) {
                 return Err(answers(node));
             }
-            if if is_dead { view.profile_of(node).is_none() } else { view.has_expelled(node) } {
+            if is_done {
                 // Whoever has been told may ask this node next.
                 self.wait_until(|own| Ok(own.number >= view.number))?;
                 return Ok(view);

@@ -44,7 +44,7 @@ impl Orders {
         let is_fresh = unbroken_since.is_some_and(|beat| order.beat >= beat)
             && age <= self.settings.timing().freshness();
         let counts = is_fresh || self.settings.has(Flaw::StaleOrder);
-        if !counts || table.view.profile_of(order.node).is_none() {
+        if !counts || !table.may_run(order.node) {
             return;
         }
         if !order.is_dead {

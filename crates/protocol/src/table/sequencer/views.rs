@@ -89,7 +89,7 @@ impl Views {
         changes.append(&mut self.decided);
         changes.retain(|change| match change {
             Change::Expel(node) => view.members.contains_key(node),
-            Change::Dead(node) => view.profile_of(*node).is_some(),
+            Change::Dead(node) => table.may_run(*node),
             _ => false,
         });
         changes.extend(self.take_joins(view));
@@ -115,7 +115,7 @@ impl Views {
         if changes.iter().any(|change| self.can_wait(view, change)) {
             self.aimed_rest_until = now + rest(AIMED_REST);
         }
-        Some(Entry::View { difference: Difference::between(view, &view.after(changes)), settled })
+        Some(Entry::View { difference: Difference::made_by(changes, view), settled })
     }
 
     /// No put waits for an aimed group or a twin. Beyond a mesh, hundreds of owners want twins at about the same time.

@@ -1,5 +1,7 @@
 //! Clusters that are too large to be a mesh.
 
+use moorings_protocol::Unrepaired;
+
 use super::*;
 
 const MANY: usize = 40;
@@ -61,12 +63,15 @@ fn a_workers_going_is_told_to_a_host_that_has_asked_and_not_to_all() {
     assert!(peers_of(&hosts, 20) < MANY / 3);
 }
 
-fn await_ready(hosts: &mut Hosts, new: usize) {
-    let verdict = (0..seconds(15).as_millis() / STEP.as_millis()).find_map(|_| {
+fn verdict(hosts: &mut Hosts, new: usize) -> Option<Result<(), Unrepaired>> {
+    (0..seconds(15).as_millis() / STEP.as_millis()).find_map(|_| {
         hosts.run(STEP);
         hosts.all[new].host.await_backups()
-    });
-    assert_eq!(verdict, Some(Ok(())));
+    })
+}
+
+fn await_ready(hosts: &mut Hosts, new: usize) {
+    assert_eq!(verdict(hosts, new), Some(Ok(())));
 }
 
 #[test]
@@ -85,7 +90,7 @@ fn a_joiner_waits_for_the_repair_after_a_death_that_nobody_has_noticed() {
     hosts.leave_in_ticket(20, &[handle]);
     hosts.paused.insert(20);
     let new = hosts.start(profile(MANY));
-    await_ready(&mut hosts, new);
+    assert_eq!(verdict(&mut hosts, new), Some(Err(Unrepaired::Silent(node(20)))));
     assert_eq!((0..=MANY).filter(|it| *it != 20 && hosts.has_copy(*it, handle.value)).count(), 2);
 }
 

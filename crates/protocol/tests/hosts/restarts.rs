@@ -147,11 +147,14 @@ fn a_successor_does_not_wait_for_a_host_that_died_before_its_predecessor() {
 }
 
 #[test]
-fn a_successor_does_not_warn_of_a_host_that_was_expelled_while_its_predecessor_renewed() {
+fn a_successor_warns_of_an_expelled_host_until_that_is_said_to_be_dead() {
     let mut hosts = Hosts::new(7);
     hosts.paused.insert(3);
     hosts.run(seconds(40));
     let new = restart(&mut hosts, 0, 0);
+    assert_eq!(verdict(&mut hosts, new, seconds(8)), Some(Err(Unrepaired::Silent(node(3)))));
+    hosts.all[1].host.order(Change::Dead(node(3)));
+    hosts.run(seconds(4));
     assert_eq!(verdict(&mut hosts, new, seconds(8)), Some(Ok(())));
 }
 
@@ -189,4 +192,59 @@ fn a_successor_warns_of_a_silent_keeper_however_long_ago_the_log_lost_it() {
         let said = verdict(&mut hosts, new, seconds(10));
         assert_eq!((said, copies(&hosts, v)), (Some(Ok(())), 2), "{wait}");
     }
+}
+
+/// Bug 3003.
+#[test]
+fn a_successor_after_a_reboot_warns_of_an_absent_last_keeper() {
+    let mut hosts = Hosts::new(2);
+    let v = hosts.put(0);
+    hosts.leave_in_ticket(0, &[v]);
+    hosts.paused.insert(1);
+    hosts.run(seconds(40));
+    let new = restart(&mut hosts, 0, 1);
+    assert!(matches!(verdict(&mut hosts, new, seconds(50)), Some(Err(_))));
+}
+
+#[test]
+fn a_successor_after_a_reboot_does_not_count_its_predecessor_beside_a_keeper_that_it_cannot_ask() {
+    let mut hosts = Hosts::new(2);
+    let v = hosts.put(0);
+    hosts.leave_in_ticket(0, &[v]);
+    let new = restart(&mut hosts, 0, 1);
+    hosts.cut(new, 1);
+    assert!(matches!(verdict(&mut hosts, new, seconds(50)), Some(Err(_))));
+}
+
+/// Bug 3004.
+#[test]
+fn a_successor_warns_of_a_keeper_that_an_operator_has_expelled() {
+    let (mut hosts, _, backup) = hide_a_value_on_a_host_that_the_log_had_lost();
+    let witness = (1..7).find(|it| node(*it) != backup).unwrap();
+    hosts.all[witness].host.order(Change::Expel(backup));
+    hosts.run(seconds(4));
+    assert!(hosts.view().has_expelled(backup));
+    let new = restart(&mut hosts, 0, 0);
+    assert_eq!(verdict(&mut hosts, new, seconds(10)), Some(Err(Unrepaired::Silent(backup))));
+}
+
+#[test]
+fn a_successor_at_another_address_warns_of_a_silent_keeper() {
+    for wait in [0, 60] {
+        let (mut hosts, ..) = hide_a_value_on_a_host_that_the_log_had_lost();
+        hosts.run(seconds(wait));
+        let new = hosts.start(profile(7));
+        let said = verdict(&mut hosts, new, seconds(10));
+        assert!(matches!(said, Some(Err(Unrepaired::Silent(_)))), "{wait}: {said:?}");
+    }
+}
+
+#[test]
+fn a_second_restart_does_not_clear_the_warning() {
+    let (mut hosts, _, backup) = hide_a_value_on_a_host_that_the_log_had_lost();
+    let first = restart(&mut hosts, 0, 0);
+    hosts.run(seconds(60));
+    hosts.paused.insert(first);
+    let second = restart(&mut hosts, 0, 0);
+    assert_eq!(verdict(&mut hosts, second, seconds(10)), Some(Err(Unrepaired::Silent(backup))));
 }

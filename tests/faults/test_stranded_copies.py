@@ -65,6 +65,9 @@ def test_an_expel_dead_that_failed_spares_a_host_that_is_back(start, connect, tm
             others = [stack.enter_context(arbiter(tmp_path, *flags, how=how)) for _ in range(2)]
             settings = {"join": first.listen, "copies": 1, "expel_after": 120, "memory": "64MiB"}
             here, keeper = stack.enter_context(start(2, **settings)).nodes
+            # They have nobody to hand their values over to, and would try for a minute.
+            for node in (here, keeper):
+                stack.callback(node.kill)
             reader, writer = connect(here), connect(keeper)
             reader.publish("checkpoint", reader.loads(writer.dumps(writer.put(DATA), to=reader)))
             assert reader.stats()["leader"] == first.id

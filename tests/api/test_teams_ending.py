@@ -166,6 +166,19 @@ def test_a_put_global_that_fails_on_its_root_alone_ends_the_team(a, b):
     assert kinds(on_each(teams_of(a, b), rank)) == ["Refused"] * 2
 
 
+def test_a_tile_that_fails_by_chance_in_a_repeat_ends_the_team(a, b):
+    class Unreadable:
+        def __array__(self, dtype=None, copy=None):
+            raise OSError("the disk is away")
+
+    teams = teams_of(a, b)
+    leave_unfinished(teams[0], 1)
+    with pytest.raises(moorings.Refused):
+        teams[0].put_global(Unreadable(), 0, 2 * SIDE)
+    for error in on_each(teams, lambda it: put_day(it, 1, SECONDS)):
+        assert isinstance(error, moorings.Refused) and "the disk is away" in str(error)
+
+
 def test_news_of_an_end_that_misses_a_worker_fails_no_flush(a, b):
     teams = teams_of(a, b)
     all_to_all(teams)

@@ -207,3 +207,24 @@ def test_a_run_in_place_that_timed_out_is_repeated_with_the_tile_that_it_had(a, 
     late = beside(plans[0].run, field[:SIDE], timeout=SECONDS)
     found = plans[2].run(whole[SIDE:-SIDE], out=whole if out == "the same" else None)
     assert np.array_equal([found, early.result(), late.result()], [field] * 3)
+
+
+def test_a_short_try_that_finds_no_room_for_a_moment_leaves_the_run_to_be_repeated(start, connect):
+    teams = teams_of(*map(connect, start(2, memory="32MiB").nodes))
+    plans, tile = all_to_all(teams, 1 << 17), np.ones(1 << 17)
+    hoard = fill_store(teams[0].worker)
+    with pytest.raises(moorings.Timeout):
+        plans[0].run(tile, timeout=0)
+    hoard.clear()
+    assert on_each(plans, lambda it: it.run(tile, timeout=SECONDS).all()) == [True, True]
+
+
+def test_a_put_global_that_timed_out_with_a_wrong_tile_takes_no_other(a, b):
+    teams = teams_of(a, b)
+    with pytest.raises(moorings.Timeout):
+        put_day(teams[1], None, timeout=0.1)
+    with pytest.raises(moorings.Refused, match="unfinished"):
+        put_day(teams[1], 2, timeout=1)
+    for error in on_each(teams, lambda it: put_day(it, None if it.rank else 1)):
+        assert "not a plain array" in str(error)
+    assert set(on_each(teams, lambda it: put_day(it, 2))[0][...]) == {2}

@@ -38,8 +38,7 @@ enum State {
 
 struct Call {
     name: &'static str,
-    /// `None` if they were wrong.
-    arguments: Option<Vec<u8>>,
+    arguments: Result<Vec<u8>>,
     /// Of the tile, once the call has been left unfinished.
     digest: Option<u32>,
     round: Round,
@@ -138,20 +137,22 @@ impl Series {
             State::Busy { .. } => Err(at_once()),
             State::Idle { next } => {
                 self.ranks.note_entered();
-                let (arguments, step) = given.ok().map(|it| (it.arguments, it.step)).unzip();
-                let (round, progress) = (Round::new(next, step.flatten()), Box::<P>::default());
+                let step = given.as_ref().ok().and_then(|it| it.step);
+                let arguments = given.map(|it| it.arguments).map_err(Error::clone);
+                let (round, progress) = (Round::new(next, step), Box::<P>::default());
                 Ok(turn(Call { name, arguments, digest: None, round, progress }))
             }
             State::Unfinished(call) => {
                 let checked = call.check_repeat(name, &given);
                 let turn = turn(call);
-                // Its arguments may be the same and yet have failed, so the program can't know what is unfinished.
-                if let Err(error) = &checked
-                    && error.kind != ErrorKind::Refused
-                {
-                    self.ranks.fail(error);
+                // One try's arguments failed by chance, so nobody can tell whether the other's are the same.
+                match checked {
+                    Err(error) if error.kind != ErrorKind::Refused => {
+                        turn.fail(&error);
+                        Err(refused(format!("this team has ended, so make a new one: {error}")))
+                    }
+                    checked => checked.map(|()| turn),
                 }
-                checked.map(|()| turn)
             }
         }
     }
@@ -188,16 +189,15 @@ impl Call {
         let unfinished =
             || format!("the last {} is unfinished; repeat it with the same arguments", self.name);
         let is_same = match (&self.arguments, given) {
-            // It has failed already, whatever it is given now.
-            (None, _) => true,
-            (Some(arguments), Ok(given)) => {
+            (Err(_), Err(_)) => true,
+            (Ok(arguments), Ok(given)) => {
                 (arguments, self.round.step) == (&given.arguments, given.step)
                     && self.digest == Some(digest_of(given.tile.as_ref()))
             }
-            (Some(_), Err(error)) if error.kind == ErrorKind::Refused => {
+            (Ok(_), &Err(error)) | (Err(error), Ok(_)) if error.kind == ErrorKind::Refused => {
                 return Err(refused(format!("{} ({error})", unfinished())));
             }
-            (Some(_), Err(error)) => return Err(Error::clone(error)),
+            (Ok(_), &Err(error)) | (Err(error), Ok(_)) => return Err(error.clone()),
         };
         if is_same && name == self.name { Ok(()) } else { Err(refused(unfinished())) }
     }

@@ -5,6 +5,7 @@
 
 use std::{cell::RefCell, time::Duration};
 
+use moorings_shm::awake_time;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -20,6 +21,11 @@ use crate::{
 /// How long a copy that is being seen through waits for each answer of its node.
 const PATIENCE: Duration = Duration::from_millis(200);
 
+/// A call whose tries are short must have lacked room for so long before that fails it, and so ends its team.
+const LEAST_WAIT_FOR_ROOM: Duration = Duration::from_millis(1500);
+/// The same if its tries are interrupted before their time. It is how long a node lets one put wait.
+const MOST_WAIT_FOR_ROOM: Duration = Duration::from_secs(20);
+
 /// How far one call has come. Each rank is told and heard at most once.
 #[derive(Default)]
 pub(super) struct Round {
@@ -32,7 +38,9 @@ pub(super) struct Round {
     /// This try may have written to the tile, as a run in place does.
     pub has_changed_tile: bool,
     /// The last copy was stopped part of the way.
-    pub was_cut_short: bool,
+    was_cut_short: bool,
+    /// When the first try of that copy which found no room began.
+    lacks_room_since: Option<Duration>,
 }
 
 impl Round {
@@ -80,6 +88,7 @@ pub(super) struct Line<'a> {
     pub round: &'a mut Round,
     /// The caller's, which also stops if the team ends.
     pub wait: Wait<'a>,
+    began: Duration,
     series: &'a Series,
     /// The ranks that have yet to be heard, last first. It is empty until one of them is waited for.
     awaited: &'a RefCell<Vec<usize>>,
@@ -92,7 +101,7 @@ impl Line<'_> {
         wait: Wait,
         advance: impl FnOnce(&mut Line) -> Result<T>,
     ) -> Result<T> {
-        let (ranks, awaited) = (&*series.ranks, &RefCell::new(Vec::new()));
+        let (ranks, awaited, began) = (&*series.ranks, &RefCell::new(Vec::new()), awake_time());
         let find_end = || ranks.find_end(series.kind, &series.tag, &awaited.borrow());
         let must_stop = || wait.check_interrupted("").is_err() || find_end().is_some();
         let check = || {
@@ -101,7 +110,8 @@ impl Line<'_> {
             Err(end.0)
         };
         check()?;
-        match advance(&mut Line { ranks, round, wait: wait.unless(&must_stop), series, awaited }) {
+        let wait = wait.unless(&must_stop);
+        match advance(&mut Line { ranks, round, wait, began, series, awaited }) {
             // A rank that has failed and then left has said why.
             Err(error) if may_pass(&error) || error.kind == ErrorKind::PeerGone => {
                 check().and(Err(error))
@@ -165,15 +175,35 @@ impl Line<'_> {
         &mut self,
         copy: impl Fn(&Round, Wait, Option<Duration>) -> Result<T>,
     ) -> Result<T> {
-        let Self { round, wait, .. } = self;
-        let see_through = || task::without_pausing(|| copy(round, *wait, Some(PATIENCE)));
-        let copied = match round.was_cut_short.then(see_through) {
-            Some(Err(error)) if error.kind == ErrorKind::Interrupted => Err(error),
-            Some(copied) if copied.is_ok() || wait.has_run_out() => copied,
-            _ => copy(round, *wait, None),
-        };
-        round.was_cut_short = copied.is_err();
-        copied
+        let (round, wait, began) = (&mut *self.round, self.wait, self.began);
+        let mut patience = round.was_cut_short.then_some(PATIENCE);
+        round.was_cut_short = true;
+        loop {
+            let copied = match patience {
+                Some(_) => task::without_pausing(|| copy(round, wait, patience)),
+                None => copy(round, wait, None),
+            };
+            let Err(error) = copied else {
+                (round.was_cut_short, round.lacks_room_since) = (false, None);
+                return copied;
+            };
+            if error.kind == ErrorKind::StoreFull {
+                let waited =
+                    awake_time().saturating_sub(*round.lacks_room_since.get_or_insert(began));
+                if waited >= MOST_WAIT_FOR_ROOM {
+                    return Err(error);
+                } else if waited < LEAST_WAIT_FOR_ROOM && wait.has_run_out() {
+                    return Err(Error { kind: ErrorKind::Timeout, ..error });
+                }
+            }
+            // Otherwise the node is slow, and the caller still has time to wait for it as usual.
+            if patience.take().is_none()
+                || wait.has_run_out()
+                || error.kind == ErrorKind::Interrupted
+            {
+                return Err(error);
+            }
+        }
     }
 
     pub fn start_put(&mut self, value: Value) -> Result<(Handle, StartedPut)> {

@@ -172,9 +172,16 @@ class Judge:
             case "NotFound":
                 return call.op in ("lookup", "load")
             case "Refused" if call.op == "transpose":
-                # That rank's own error needs a cause too.
-                ranks = (c for c in self.of[call.op] if (c.turn, c.step) == (call.turn, call.step))
-                return any(each.error in PUT_ERRORS and each.start < call.end for each in ranks)
+                # It must name a rank whose put failed, and that error needs a cause too. One that
+                # had its own part of that step hears of the team's end in the next.
+                return any(
+                    each.error in PUT_ERRORS
+                    and each.turn == call.turn
+                    and call.step - each.step in (0, 1)
+                    and each.start < call.end
+                    and f"rank {call.team.index(each.worker)} reports: " in call.why
+                    for each in self.of[call.op]
+                )
             case "Refused":
                 is_named = call.op == "publish" and history.workers[call.worker].name
                 rivals = names.successors(history, call.worker) if is_named else []

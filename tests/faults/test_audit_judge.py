@@ -66,6 +66,19 @@ def test_a_handle_may_raise_the_error_of_its_put():
     assert objections(events) == {"errors have causes"}
 
 
+@pytest.mark.parametrize(
+    ("step", "named", "is_sound"),
+    [(2, 0, True), (3, 0, True), (1, 0, False), (4, 0, False), (2, 1, False)],
+)
+def test_a_run_may_be_refused_only_for_the_failed_put_that_it_names(step, named, is_sound):
+    events = sound_record()
+    events["transpose"].update(turn=0, step=2, error="StoreFull", digest=None)
+    refusal = {"worker": FAR, "step": step, "error": "Refused", "why": f"rank {named} reports: "}
+    events["refusal"] = Event(**events["transpose"] | refusal)
+    events["full"] = Event(op="fault", kind="disk-full", hosts=[0], start=0, end=10)
+    assert objections(events) == (set() if is_sound else {"errors have causes"})
+
+
 def version(number):
     return {"version": f"r {number}", "digests": [f"v{number}"]}
 

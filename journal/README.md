@@ -121,6 +121,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Other libraries' arrays](other-arrays.md): private mappings, four ways to make a JAX array, NumPy 1, and the wheel's C library.
 - [Arrays that span hosts](arrays-that-span-hosts.md): why a plan sends one aimed value to each host, and the transpose beside `Alltoallv`.
 - [Reading arrays and saves](reading-arrays-and-saves.md): their promises under kills and pauses, and seven faults.
+- [Keeping teams in step](teams-in-step.md): when a collective call is over, what ends a team, and what only a program can know.
 - [Late parts and small loads](late-parts-and-small-loads.md): why the inbox lets go of a dropped team's parts, and a tenth off loads of small values.
 - [Sixteen megabytes](sixteen-megabytes.md): where that exchange's time goes, beside its roofline.
 - [Saves](saves.md): who writes a save, how a load publishes all or none, and which signal reaches `moorings run`.

@@ -1,0 +1,11 @@
+# Bug 3057: a spare team on one rank mixed steps for good
+
+**Found by.** A model that showed the items of the known list.
+
+**How it showed.** One rank made a team that it never used. Every later team joined its step n with the others' step n + 1.
+
+**Cause.** Each worker counted its own teams, and nobody compared the counts.
+
+**Fix.** A rank that passes over a team tells the others at its next team's first call. One that is in the passed team, and has made fewer, ends both, and all begin again from one count. If a rank gives up its first call before another has begun, that looks just like a late rank, which must keep working. Only `step=` tells those apart. See [keeping teams in step](../teams-in-step.md).
+
+**Test.** `test_a_spare_team_fails_one_call_on_every_rank` in `tests/api/test_teams_ending.py`. It fails on cf8c3f30.

@@ -111,6 +111,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [TLS](tls.md): authenticating from one secret, arrays in the clear against encrypted, and what the main job paid.
 - [Huge pages](huge-pages.md): a safeguard that had switched them off.
 - [Published names](published-names.md): a record and a ticket that can't change in one step, a fence with no transaction, and restoring from the keepers.
+- [Mended containers](mended-containers.md): how `publish` saves a lost value again inside a container.
 - [Slabs](slabs.md): who gathers a halo, masked arrays, and a lazy dataset with nothing to open.
 - [Carrying](carrying.md): when a fetched value should travel with its handle.
 - [Slack](slack.md): letting handles that are in no hurry share packets and wake-ups. Removed.
@@ -119,6 +120,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 
 - [Real sites](real-sites.md): what a job's settings did to the nodes' step, and how a rank finds its node.
 - [Other libraries' arrays](other-arrays.md): private mappings, four ways to make a JAX array, NumPy 1, and the wheel's C library.
+- [One conversion](one-conversion.md): how any object's elements are taken, exact fill values, and why nothing is unpickled on trial.
 - [Arrays that span hosts](arrays-that-span-hosts.md): why a plan sends one aimed value to each host, and the transpose beside `Alltoallv`.
 - [Reading arrays and saves](reading-arrays-and-saves.md): their promises under kills and pauses, and seven faults.
 - [Keeping teams in step](teams-in-step.md): when a collective call is over, what ends a team, and what only a program can know.

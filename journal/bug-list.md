@@ -423,7 +423,7 @@ A page ends where its bug stood before [the log and the client's rules](README.m
 | [1161](bugs/1161-a-larger-side-is-shut-off.md) | The larger side of a wall was shut off for good | fixed |
 | [1162](bugs/1162-no-drain-onto-a-walled-side.md) | Old hosts could not be drained onto two that they can't dial | fixed |
 | [1163](bugs/1163-a-drain-ends-on-a-host-that-serves-nothing.md) | A drain ended on a host that could serve nothing | fixed |
-| [1180](bugs/1180-a-published-container-with-a-lost-value.md) | `publish` accepts a container in which a value is lost | no bug |
+| [1180](bugs/1180-a-published-container-with-a-lost-value.md) | `publish` accepts a container in which a value is lost | fixed, as [3005](bugs/3005-a-container-with-a-lost-value.md) |
 | [1200](bugs/1200-a-warning-keeps-a-graphs-arguments.md) | A Dask `submit` that raised a warning kept its arguments | fixed |
 | [1220](bugs/1220-a-swap-that-ended-now-hangs.md) | A swap between two full hosts that used to end now hangs | fixed |
 | [1240](bugs/1240-a-set-that-its-members-know.md) | `put` took minutes if a class had a set that its members refer to | fixed |

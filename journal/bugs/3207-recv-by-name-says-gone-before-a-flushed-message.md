@@ -1,0 +1,11 @@
+# Bug 3207: `recv` by name says `PeerGone` before a flushed message
+
+**How it showed.** A receiver had once sent to a name. That worker left, and a new one took the name, sent its result, flushed and left. With 300 KB of another's messages unread ahead of it, `recv` by name raised `PeerGone`. With none, it gave the result.
+
+**Found by.** A model that tested messages, tickets and names under faults.
+
+**Cause.** For a vacant name, `find_sender` reads the ring once and settles for the last holder that it knows, though more is waiting. `await_match` then reports that one as exhausted without looking whether the name has come into doubt. If it was known to be exhausted already, the rest of the ring is not even read.
+
+**Open.**
+
+**Test.** `test_a_restarted_workers_result_is_received_by_name_behind_a_backlog`, in `tests/api/test_names_behind_a_backlog.py`, is expected to fail.

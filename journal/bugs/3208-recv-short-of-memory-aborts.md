@@ -1,0 +1,11 @@
+# Bug 3208: a `recv` that is short of memory aborts its process
+
+**How it showed.** A receiver with a limit on its address space, and 30 MB to spare, was sent 100 MB of bytes. Its `recv` ended the process with SIGABRT, and raised nothing.
+
+**Found by.** A model that tested messages, tickets and names under faults.
+
+**Cause.** `PyBytes::new` panics when Python has no memory. As that unwinds, the message is put back, which copies its whole body out of shared memory. That allocation fails too, and Rust aborts.
+
+**Open.**
+
+**Test.** `test_a_recv_with_no_memory_for_its_body_does_not_abort`, in `tests/api/test_receivers_short_of_memory.py`, is expected to fail.

@@ -1,0 +1,11 @@
+# Bug 3213: running an unrelated cell again stops a thread's cluster
+
+**How it showed.** In a Jupyter kernel, one cell started two experiments on threads, each with a `LocalCluster` of its own. Another cell, which only counted the finished ones, was run twice. The second experiment's start stopped the first's cluster, whose fetch raised `Expelled`.
+
+**Found by.** A model that tested the clients and connectors.
+
+**Cause.** `_notebook.current_run` gives the cell that ran last, on any thread, even while no cell is running. So both clusters passed for that cell's.
+
+**Fix.** Open.
+
+**Test.** `test_a_threads_cluster_does_not_belong_to_the_cell_that_ran_last` in `tests/integrations/test_notebook_threads.py`, which is expected to fail.

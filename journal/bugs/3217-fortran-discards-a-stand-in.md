@@ -1,0 +1,11 @@
+# Bug 3217: C and Fortran discard a body of handles that Python has pickled
+
+**How it showed.** A handle was unpickled while its keepers were paused. They came back, and it fetched rightly. It was then sent to a Fortran worker, flushed and dropped. Fortran discarded the message, with the value's last handle, as one that only Python can read. With no fault, so it does `(fields, fields)`, for a list of handles.
+
+**Found by.** A model that tested the clients and connectors.
+
+**Cause.** The direct encoder knows only the exact class `Handle`, so a stand-in sends the whole body to pickle, even once it has loaded. So does a list that is met twice. C reads no pickle.
+
+**Fix.** Open.
+
+**Test.** `test_fortran_reads_a_handle_that_was_unpickled_during_a_pause` in `tests/integrations/test_stand_ins_for_fortran.py`, which is expected to fail.

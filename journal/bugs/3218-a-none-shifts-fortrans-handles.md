@@ -1,0 +1,11 @@
+# Bug 3218: a `None` among handles moves Fortran's later handles up
+
+**How it showed.** Python sent `[sst, None, ice]`. Fortran got two handles, with no error, and its `handles(2)` was the ice. The reference says that any body but handles and one string fails with `moorings_bad_message`.
+
+**Found by.** A model that tested the clients and connectors.
+
+**Cause.** `decode`, in `crates/c/src/body.rs`, passes over a `None` anywhere, and not only as the whole body.
+
+**Fix.** Open.
+
+**Test.** `test_a_none_does_not_move_later_handles_up` in `tests/integrations/test_absent_fields_for_fortran.py`, which is expected to fail.

@@ -1,0 +1,11 @@
+# 3224: one hung block stops all reads of a spill disk
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** The other keeper was dead, and reads of one block hung. After a worker had retried that value, none of nine on sound blocks could be fetched. After a single try, all could.
+
+**Cause.** A fetch that times out leaves its thread in the read, and the next try takes another of the four `READERS` for the same chunk. `DISK_TURNS` seems to have the same flaw for other hosts.
+
+**Open.**
+
+**Test.** `test_a_hung_block_holds_up_only_its_own_value` in `tests/operations/test_failed_spill_disks.py`.

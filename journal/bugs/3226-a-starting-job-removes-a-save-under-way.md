@@ -1,0 +1,11 @@
+# 3226: with no flock, a starting job removes a save under way
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** `flock` gave ENOSYS. A job started during the last save of the one before. That exited with 125, unsaved, and the new one started afresh. With locks the new one is refused.
+
+**Cause.** With no locks everybody gets one, and `Unfinished::begin` removes every partial save as abandoned, even for a rehearsal.
+
+**Open.**
+
+**Test.** `test_with_no_locks_a_job_that_starts_spares_a_save_under_way` in `tests/operations/test_surroundings_of_saves.py`.

@@ -1,0 +1,11 @@
+# 3228: a drain waits for a message without end
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** A worker had sent arrays to a host with no room for them yet. After 100 s the drain of its host had neither ended nor said anything, and the host was still draining.
+
+**Cause.** `await_deliveries` has no deadline, and comes after the only place where a drain is undone.
+
+**Open.**
+
+**Test.** `test_a_drain_ends_though_a_receivers_host_is_full` in `tests/operations/test_draining_held_up_mail.py`. It takes the limit to be `expel_after` and 15 s more.

@@ -1,0 +1,28 @@
+"""A drain whose host has sent messages that can't be delivered yet."""
+
+import subprocess
+
+import numpy as np
+import pytest
+
+from support import MB, MOORINGS
+
+EXPEL_AFTER = 3
+# As for other waits, the 45 s are taken to be `expel_after` and 15 s more.
+ENDS_WITHIN = EXPEL_AFTER + 15 + 1
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="bug 3228")
+def test_a_drain_ends_though_a_receivers_host_is_full(start, connect):
+    cluster = start(3, memory=64 * MB, expel_after=EXPEL_AFTER)
+    drained, receiver = cluster.nodes[0], connect(cluster.add_node(memory=8 * MB))
+    _in_use = receiver.create(7 * MB, "u1")
+    with connect(drained) as sender:
+        for number in range(3):
+            sender.send(receiver.id, np.full(4 * MB, number, "u1"))
+    done = subprocess.run([MOORINGS, "drain", "--node", drained.address], timeout=ENDS_WITHIN)
+    if done.returncode == 0:
+        drained.kill()
+    else:
+        connect(drained).put(b"it has been undone")
+    assert [receiver.recv(timeout=10).body[0] for _ in range(3)] == [0, 1, 2]

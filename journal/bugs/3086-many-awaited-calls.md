@@ -8,4 +8,4 @@
 
 **Still open.** It is untried to refuse calls while mappings are still left.
 
-**Test.** `test_40_000_awaited_calls_each_return_or_raise_unavailable`, in `tests/api/test_many_calls.py`, is expected to fail. That is so only with Linux's default limit on mappings.
+**Test.** `test_40_000_awaited_calls_each_return_or_raise_unavailable`, in `tests/api/test_many_calls.py`, is expected to fail. It needs Linux's default limit on mappings, and on two busy cores it passed once, so it is not strict.

@@ -8,4 +8,4 @@
 
 **Still open.** No fix has been tried. The suggested rule: each kind of wait has one budget in a call, which nothing restarts, and its error names what it waited for.
 
-**Test.** `test_a_new_view_does_not_restart_the_wait_of_a_load`, in `tests/faults/test_limits_of_waits.py`, is expected to fail.
+**Test.** `test_a_new_view_does_not_restart_the_wait_of_a_load`, in `tests/faults/test_limits_of_waits.py`, is expected to fail. If the load ends early, as when the log knew of the group, it says that the bug was not reached.

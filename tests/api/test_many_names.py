@@ -18,12 +18,13 @@ PUBLISH = [sys.executable, PROGRAMS / "publish_names.py"]
 
 
 @pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3034")
-def test_the_next_job_has_every_name_that_was_confirmed(tmp_path):
+def test_the_next_job_has_every_name_that_was_confirmed(tmp_path, monkeypatch):
     def job(count):
         run = [MOORINGS, "run", "--hosts=1", "--memory=256MiB", f"--checkpoint={tmp_path}/saves"]
         done = subprocess.run([*run, "--", *PUBLISH, str(count)], stdout=subprocess.PIPE)
         return map(int, done.stdout.split())
 
+    monkeypatch.setenv("MOORINGS_SAVE_PATIENCE", "0")
     _, confirmed = job(50_001)
     found, _ = job(0)
     demand(found == confirmed, f"{found} of {confirmed} names are left")

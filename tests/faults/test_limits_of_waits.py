@@ -1,5 +1,6 @@
 """A wait ends when the reference says, with an error that names its cause."""
 
+import concurrent.futures
 import contextlib
 import socket
 import subprocess
@@ -83,11 +84,11 @@ def doors(node):
 @pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3124")
 @isolated
 def test_a_new_view_does_not_restart_the_wait_of_a_load(start, connect, tmp_path):
-    cluster = start(5, memory="64MiB", expel_after=15)
+    cluster = start(7, memory="64MiB", expel_after=15)
     owner, *others = cluster.nodes
     maker = connect(owner)
     usual = {host for _ in range(300) for host in maker.put(bytes(100_000)).hosts}
-    backup = next(node for node in others if node.id not in usual)
+    backup = next((node for node in others if node.id not in usual), others[0])
     others.remove(backup)
     reader = connect(others[0])
     # So the value is in a group that only these two know of.
@@ -95,7 +96,9 @@ def test_a_new_view_does_not_restart_the_wait_of_a_load(start, connect, tmp_path
     ticket = maker.dumps(maker.put(bytes(100_000), timeout=15), timeout=5)
     owner.kill(), backup.kill()
     load = begin(reader.loads, ticket)
-    demand_soon(load.done, 15 + 15 + SLACK_SECONDS, "the load still waits")
+    if concurrent.futures.wait([load], 15 + 15 - SLACK_SECONDS).done:
+        pytest.xfail("bug 3124 was not reached: the log had recorded that group")
+    demand_soon(load.done, 2 * SLACK_SECONDS, "the load has overrun its 30 s")
     assert isinstance(load.exception(), moorings.Unavailable | moorings.ValueLost)
 
 

@@ -6,6 +6,6 @@
 
 **Cause.** `_unindexed_variables` passes over every name in `xindexes`, as if it were in memory. The coordinates of an index that is not pandas's can be Dask arrays.
 
-**Fix.** Open.
+**Fix.** Every variable is loaded. Those that have an index still travel with the dataset.
 
-**Test.** `test_store_takes_the_numbers_of_lazy_coordinates_that_have_an_index` in `tests/integrations/test_xarray_indexes.py`, which is expected to fail.
+**Test.** `test_store_takes_the_numbers_of_lazy_coordinates_that_have_an_index` in `tests/integrations/test_xarray_indexes.py`.

@@ -95,14 +95,14 @@ def fetch(
     shape, dtype, order = stored
     fastest_first = slice(None, None, 1 if order == "F" else -1)
     counts, strides, stride = [len(each) for each in ranges], [], dtype.itemsize
-    if not all(counts):
-        # Even so, a handle that has been dropped must say so.
-        nothing: Any = handle._fetch_slab(0, 0, [], timeout)
-        return numpy.ndarray(counts, dtype, nothing)
     for length, elements in zip(shape[fastest_first], ranges[fastest_first], strict=True):
         start += elements.start * stride
         strides.append(stride * (elements.step if len(elements) > 1 else 1))
         stride *= length
+    if not all(counts):
+        # Even so, a handle that has been dropped must say so, and the strides must tell the order.
+        nothing: Any = handle._fetch_slab(0, 0, [], timeout)
+        return numpy.ndarray(counts, dtype, nothing, strides=strides[fastest_first])
     axes = list(zip(counts[fastest_first], strides, strict=True))
     buffer: Any = handle._fetch_slab(start, dtype.itemsize, axes, timeout)
     if memoryview(buffer).nbytes == math.prod(counts) * dtype.itemsize:

@@ -34,11 +34,11 @@ def store(
         raise Refused(f"a {type(data).__name__} is not one of xarray's; use put")
     to = to if to is None or isinstance(to, str | Worker) else list(to)
     lazy = data.copy(deep=False)
-    for variable in _unindexed_variables(lazy):
+    for variable, is_indexed in _variables(lazy):
         if isinstance(variable, xarray.IndexVariable):
-            continue  # It has to be in memory, though it indexes nothing here.
+            continue  # It is in memory, and has to stay there.
         # One at a time, so that a dataset on disk need not fit in this process.
-        if variable.load().ndim and type(variable.data) is numpy.ndarray:
+        if variable.load().ndim and not is_indexed and type(variable.data) is numpy.ndarray:
             stored = StoredArray(worker.put(variable.data, to=to, timeout=timeout))
             selectable: Any = Selection(stored)
             variable.data = Assignable(selectable)
@@ -46,12 +46,13 @@ def store(
     return lazy.copy(deep=True)
 
 
-def _unindexed_variables(data: Any) -> Iterator[xarray.Variable]:
+def _variables(data: Any) -> Iterator[tuple[xarray.Variable, bool]]:
+    """Each, and whether it has an index. Even then it may be lazy."""
     if isinstance(data, xarray.DataArray):
-        yield data.variable
+        yield data.variable, False
         data = data.coords
     for node in data.subtree if isinstance(data, xarray.DataTree) else [data]:
-        yield from (each for name, each in node.variables.items() if name not in node.xindexes)
+        yield from ((each, name in node.xindexes) for name, each in node.variables.items())
 
 
 class Assignable(indexing.CopyOnWriteArray):

@@ -3,14 +3,11 @@
 import shutil
 
 import numpy as np
-import pytest
 import xarray as xr
 
 import moorings.xarray
-from support import WrongAnswer, demand
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3212")
 def test_store_takes_the_numbers_of_lazy_coordinates_that_have_an_index(a, b, tmp_path):
     grid, dims, path = np.arange(12.0).reshape(3, 4), ("y", "x"), tmp_path / "state.zarr"
     written = xr.Dataset({"sst": (dims, grid + 20)}, {"lon": (dims, grid), "lat": (dims, -grid)})
@@ -21,4 +18,4 @@ def test_store_takes_the_numbers_of_lazy_coordinates_that_have_an_index(a, b, tm
     shutil.rmtree(path)
     found = b.lookup("state")
     np.testing.assert_array_equal(found.sst.values, grid + 20)
-    demand(np.array_equal(found.lon.values, grid), found.lon.values)
+    assert np.array_equal(found.lon.values, grid)

@@ -137,7 +137,7 @@ def test_a_signal_at_any_moment_leaves_a_team_usable(a):
             try:
                 signal.setitimer(signal.ITIMER_REAL, rng.uniform(1e-6, 4e-5))
                 team.plan(0, 4, np.s_[:], timeout=SECONDS)
-                time.sleep(0.01)
+                time.sleep(1)
             except KeyboardInterrupt:
                 pass
             assert team.plan(0, 4, np.s_[:], timeout=SECONDS).shape == (4,)

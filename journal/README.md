@@ -17,6 +17,8 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Launchers on the log](launchers-on-the-log.md): one arbiter beside the launcher, and faults aimed at a leader.
 - [Rolling restarts](rolling-restarts.md): why the ready line waits for repairs, and asks every member.
 - [Stopping a node](stopping.md): why it first finds an heir for each group, and how a whole cluster still stops at once.
+- [Who may have the last copy](who-may-keep.md): why the ready line warns of every silent node.
+- [Hearing of a later generation](later-generations.md): what keeps a returning voter from recovering into a second cluster.
 - [Repairs in few round trips](repairs-in-few-round-trips.md): a wait that was blamed on elections, and bundles of short values.
 - [Reading the log](reading-the-log.md): eight faults in starting and stopping, and what held.
 - [Simulating the log](simulating-the-log.md): a real log for seeds and a perfect one for searches.

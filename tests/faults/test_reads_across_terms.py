@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import moorings
-from support import WrongAnswer, demand, eventually
+from support import demand, eventually
 from support.faults import control_thread, pause, paused
 from support.network import cut_off, heal, isolated
 
@@ -98,7 +98,6 @@ def names_by_a_second_term(nodes, pool):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3221")
 @isolated
 def test_a_confirmation_from_an_earlier_term_answers_no_read(tmp_path):
     def attempt(_):

@@ -131,7 +131,7 @@ mod tests {
     use super::*;
     use crate::{Config, founding};
 
-    /// Bug 3281.
+    /// Bug 3221.
     #[test]
     fn a_confirmation_that_an_earlier_leader_left_behind_answers_no_read() {
         let profile =

@@ -8,7 +8,6 @@ import pytest
 import moorings
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.PeerGone, reason="bug 3205")
 def test_watch_waits_for_a_name_for_as_long_as_its_timeout(start, connect):
     nodes = start(2, expel_after=5).nodes
     with ThreadPoolExecutor(1) as pool:

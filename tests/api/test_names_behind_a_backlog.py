@@ -5,7 +5,6 @@ import pytest
 import moorings
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.PeerGone, reason="bug 3207")
 def test_a_restarted_workers_result_is_received_by_name_behind_a_backlog(cluster, connect, a, b, c):
     a.send("b", "task")
     b.recv(timeout=10)

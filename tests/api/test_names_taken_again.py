@@ -7,7 +7,6 @@ import pytest
 from support import WrongAnswer, demand
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3202")
 def test_recv_by_name_passes_over_a_dead_holder_once_the_name_is_taken(cluster, connect, a, b):
     for step in range(2):
         b.send(a.id, step)

@@ -15,7 +15,6 @@ CALLS = {
 }
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3204")
 @pytest.mark.parametrize("call", CALLS)
 def test_a_worker_that_starts_while_the_askers_node_is_paused_is_not_gone(
     cluster, connect, a, call

@@ -82,7 +82,15 @@ impl Worker {
         // Even a call that may not wait gives the node a moment to confirm a name, as after a suspension.
         let is_to_confirm =
             self.may_be_stale(to) && self.session().notices().peers.find(to).is_some();
-        self.resolve_by(to, Call::Resolve, if is_to_confirm { wait.with_grace() } else { wait })
+        let patience = if is_to_confirm { wait.with_grace() } else { wait };
+        loop {
+            match self.resolve_by(to, Call::Resolve, patience) {
+                // The node's limit on a wait for a name is for callers who give none.
+                Err(it)
+                    if it.kind == ErrorKind::PeerGone && !to.is_id() && wait.has_time_left() => {}
+                result => return result,
+            }
+        }
     }
 
     /// The same, but does not wait for a name that nobody has. An id means itself, even if it has gone.

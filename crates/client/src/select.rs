@@ -2,6 +2,8 @@
 //!
 //! A name stands for its present holder. While nobody has it, it stands for the last holder that this
 //! worker knows of, whose messages may still be here, until a `recv` has been told that none are.
+//!
+//! Invariant: nothing says when a name is taken, so a call acts on a vacancy only if it has just seen it.
 
 use moorings_ipc::{Address, Call};
 use moorings_types::WorkerId;
@@ -42,8 +44,10 @@ impl Worker {
         }
         loop {
             let doubts = select.sender.map(|_| self.session().notices().peers.doubts());
-            let (sender, successor) =
-                select.sender.map(|to| self.find_sender(to, wait)).transpose()?.unzip();
+            let (sender, successor) = match select.sender.map(|to| self.find_sender(to, wait)) {
+                Some(Ok(None)) => continue,
+                found => found.transpose()?.flatten().unzip(),
+            };
             let is_in_doubt = || {
                 doubts.is_some_and(|n| n != self.session().notices().peers.doubts())
                     || successor.iter().flatten().any(Pending::is_answered)
@@ -109,7 +113,11 @@ impl Worker {
                     *is_imminent = inbox.inlet.has_more();
                     if let Some(sender) = filter.sender {
                         if inbox.await_sender(sender, session) {
-                            return Ok(Step::Ready(Waited::Exhausted(sender)));
+                            // That look may have read a later holder's claim.
+                            return Ok(Step::Ready(match is_in_doubt() {
+                                true => Waited::InDoubt,
+                                false => Waited::Exhausted(sender),
+                            }));
                         }
                         *is_imminent |= !session.notices().peers.live.contains(&sender);
                     } else if inbox.to_copy_out.is_empty() {
@@ -170,26 +178,22 @@ impl Worker {
     /// Whom `to` stands for, if that is known without asking.
     fn known_sender(&self, to: To) -> Result<Option<WorkerId>> {
         let may_be_stale = self.may_be_stale(to);
-        let peers = &mut self.session().notices().peers;
-        if let Some(id) = peers.find(to) {
+        if let Some(id) = self.session().notices().peers.find(to) {
             return Ok((!may_be_stale).then_some(id));
         }
         Ok(match self.address_of(to)? {
             Address::Id(id) => Some(id),
-            Address::Name(name) => {
-                let last = peers.last_holder(&name).filter(|l| l.is_vacant).map(|l| l.id);
-                // What a live one sends may be newer than a claim that nobody has told of.
-                last.filter(|id| !peers.live.contains(id))
-            }
+            Address::Name(_) => None,
         })
     }
 
     /// With the last holder of a vacant name comes a call that is answered when somebody takes it.
-    fn find_sender(&self, to: To, wait: Wait) -> Result<(WorkerId, Option<Pending<'_>>)> {
+    /// `None` if the node has stopped waiting for that, and the caller has not.
+    fn find_sender(&self, to: To, wait: Wait) -> Result<Option<(WorkerId, Option<Pending<'_>>)>> {
         let session = self.session();
-        let (name, vacancy) = match (self.present_holder(to, wait), self.address_of(to)?) {
-            (Err(error), Address::Name(name)) if error.kind == ErrorKind::PeerGone => (name, error),
-            (result, _) => return Ok((result?, None)),
+        let name = match (self.present_holder(to, wait), self.address_of(to)?) {
+            (Err(error), Address::Name(name)) if error.kind == ErrorKind::PeerGone => name,
+            (result, _) => return Ok(Some((result?, None))),
         };
         let last_holder = || session.notices().peers.last_holder(&name).map(|last| last.id);
         // A worker may take the name, send and go before this one's node has seen its claim.
@@ -208,12 +212,21 @@ impl Worker {
                 })
             },
         );
-        let heard = heard.map_err(|e| if e.kind == ErrorKind::Timeout { vacancy } else { e })?;
+        let look_again = || Ok(Some((self.present_holder(to, wait)?, None)));
+        let heard = match heard {
+            Err(error) if error.kind == ErrorKind::Timeout => return look_again(),
+            heard => heard?,
+        };
         let Some(heard) = heard else {
-            let holder = holder_in(resolving.finish(WHAT, wait)?)?;
+            let holder = match resolving.finish(WHAT, wait) {
+                Err(error) if error.kind == ErrorKind::PeerGone => {
+                    return if wait.has_time_left() { Ok(None) } else { look_again() };
+                }
+                answer => holder_in(answer?)?,
+            };
             let peers = &mut session.notices().peers;
             peers.note_holder(&name, holder.worker, Rank::AsOf(holder.as_of));
-            return Ok((holder.worker, None));
+            return Ok(Some((holder.worker, None)));
         };
         // It may have taken the name just now.
         match self.present_holder(to, wait) {
@@ -223,9 +236,9 @@ impl Worker {
                     last.is_vacant = true;
                     last.id
                 });
-                Ok((last.unwrap_or(heard), Some(resolving)))
+                Ok(Some((last.unwrap_or(heard), Some(resolving))))
             }
-            result => Ok((result?, None)),
+            result => Ok(Some((result?, None))),
         }
     }
 

@@ -55,6 +55,11 @@ impl<'a> Wait<'a> {
         self.deadline.is_some_and(|deadline| awake_time() >= deadline)
     }
 
+    /// Whether the caller has named a time, and that is still to come.
+    pub(crate) fn has_time_left(&self) -> bool {
+        self.deadline.is_some() && !self.has_run_out()
+    }
+
     pub(crate) fn with_grace(self) -> Self {
         self.extended_by(GRACE)
     }

@@ -60,11 +60,13 @@ impl Worker {
     /// Whom to watch: an id, alive or not, or whoever has a name. If nobody has, it waits for one as
     /// long as `patience` allows, and then fails with [`ErrorKind::PeerGone`].
     pub fn identify(&self, to: To, patience: Wait) -> Result<WorkerId> {
-        match self.present_holder(to, patience.without_deadline()) {
-            Err(vacancy) if vacancy.kind == ErrorKind::PeerGone => {
-                self.resolve(to, patience).map_err(|error| match error.kind {
-                    ErrorKind::Unavailable | ErrorKind::Timeout => vacancy,
-                    _ => error,
+        let look = || self.present_holder(to, patience.without_deadline());
+        match look() {
+            Err(vacancy) if vacancy.kind == ErrorKind::PeerGone && !patience.has_run_out() => {
+                self.resolve(to, patience).or_else(|error| match error.kind {
+                    // The name may have been taken while the node could not say so.
+                    ErrorKind::Unavailable | ErrorKind::Timeout | ErrorKind::PeerGone => look(),
+                    _ => Err(error),
                 })
             }
             result => result,

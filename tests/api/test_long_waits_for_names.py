@@ -3,10 +3,6 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
-import moorings
-
 
 def test_watch_waits_for_a_name_for_as_long_as_its_timeout(start, connect):
     nodes = start(2, expel_after=5).nodes

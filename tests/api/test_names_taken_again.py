@@ -2,9 +2,7 @@
 
 import time
 
-import pytest
-
-from support import WrongAnswer, demand
+from support import demand
 
 
 def test_recv_by_name_passes_over_a_dead_holder_once_the_name_is_taken(cluster, connect, a, b):

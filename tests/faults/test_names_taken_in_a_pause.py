@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 from support.faults import paused
 
 CALLS = {

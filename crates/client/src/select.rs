@@ -55,6 +55,7 @@ impl Worker {
             sender.map(|sender| self.keep_track_of(sender, wait)).transpose()?;
             match self.await_match(
                 &Filter { sender, tag: select.tag.cloned() },
+                select.sender.is_some_and(|to| !to.is_id()),
                 &is_in_doubt,
                 wait,
             )? {
@@ -96,6 +97,7 @@ impl Worker {
     fn await_match(
         &self,
         filter: &Filter,
+        is_by_name: bool,
         is_in_doubt: &impl Fn() -> bool,
         wait: Wait,
     ) -> Result<Waited> {
@@ -112,7 +114,8 @@ impl Worker {
                 Look::Nothing => {
                     *is_imminent = inbox.inlet.has_more();
                     if let Some(sender) = filter.sender {
-                        if inbox.await_sender(sender, session) {
+                        // What is still unread may be from a later holder of the name.
+                        if inbox.await_sender(sender, session) && !(is_by_name && *is_imminent) {
                             // That look may have read a later holder's claim.
                             return Ok(Step::Ready(match is_in_doubt() {
                                 true => Waited::InDoubt,

@@ -6,6 +6,6 @@
 
 **Cause.** `_notebook.current_run` gives the cell that ran last, on any thread, even while no cell is running. So both clusters passed for that cell's.
 
-**Fix.** Open.
+**Fix.** Only a cluster that the main thread starts belongs to a cell. One that another thread starts lasts until it is closed or collected.
 
-**Test.** `test_a_threads_cluster_does_not_belong_to_the_cell_that_ran_last` in `tests/integrations/test_notebook_threads.py`, which is expected to fail.
+**Test.** `test_a_threads_cluster_does_not_belong_to_the_cell_that_ran_last` in `tests/integrations/test_notebook_threads.py`.

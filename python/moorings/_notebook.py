@@ -1,6 +1,7 @@
 """What differs when a program is typed in, and not run from a file."""
 
 import sys
+import threading
 from importlib.machinery import SourceFileLoader, SourcelessFileLoader
 from typing import Any, NamedTuple
 
@@ -23,9 +24,9 @@ class CellRun(NamedTuple):
 
 
 def current_run() -> CellRun | None:
-    """None outside IPython and Jupyter."""
+    """None outside IPython and Jupyter, and on other threads, which may outlast their cell."""
     shell: Any = getattr(sys.modules.get("IPython"), "get_ipython", lambda: None)()
-    if shell is None:
+    if shell is None or threading.current_thread() is not threading.main_thread():
         return None
     metadata = getattr(shell, "parent_header", {}).get("metadata", {})
     texts = shell.history_manager.input_hist_raw

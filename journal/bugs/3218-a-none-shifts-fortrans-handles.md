@@ -6,6 +6,6 @@
 
 **Cause.** `decode`, in `crates/c/src/body.rs`, passes over a `None` anywhere, and not only as the whole body.
 
-**Fix.** Open.
+**Fix.** `None` is read only as a whole body. Anywhere else it gives `moorings_bad_message`, as the reference says.
 
-**Test.** `test_a_none_does_not_move_later_handles_up` in `tests/integrations/test_absent_fields_for_fortran.py`, which is expected to fail.
+**Test.** `test_a_none_does_not_move_later_handles_up` in `tests/integrations/test_absent_fields_for_fortran.py`.

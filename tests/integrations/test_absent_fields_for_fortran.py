@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from support import WrongAnswer, demand
+from support import demand
 
 SOURCE = """
 program main
@@ -39,7 +39,6 @@ def second_field(tools, tmp_path):
     return ask
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3218")
 def test_a_none_does_not_move_later_handles_up(second_field, cluster, a):
     sst, ice = a.put(np.full(1000, 1.0)), a.put(np.full(1000, 3.0))
     said = second_field(a, cluster.nodes[1], [sst, None, ice])

@@ -29,8 +29,11 @@ pub fn encode(bytes: Option<&[u8]>, handle_count: usize) -> Vec<u8> {
 pub fn decode(encoded: &[u8]) -> Option<&[u8]> {
     let (mut rest, mut found) = (encoded.strip_prefix(&[MARK])?, None);
     while !rest.is_empty() {
+        let is_first = rest.len() + 1 == encoded.len();
         match Token::read(&mut rest)? {
-            Token::None | Token::Handle | Token::Tuple(_) | Token::List(_) => {}
+            // Anywhere but as the whole body, it would move the later handles up.
+            Token::None if is_first => {}
+            Token::Handle | Token::Tuple(_) | Token::List(_) => {}
             Token::Str(bytes) | Token::Bytes(bytes) | Token::Global(bytes) if found.is_none() => {
                 found = Some(bytes)
             }

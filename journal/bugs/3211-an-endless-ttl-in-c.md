@@ -6,6 +6,6 @@
 
 **Cause.** `dumps`, in `crates/c/src/messages.rs`, turns a `ttl` that overflows a `Duration` into `None`, which means the node's default. Python clamps it first.
 
-**Fix.** Open.
+**Fix.** One function of the Rust client, `Terms::ttl_of`, now checks and clamps a `ttl` for every language.
 
-**Test.** `test_an_infinite_ttl_overrides_the_nodes_default` in `tests/integrations/test_endless_ttl_in_c.py`, which is expected to fail.
+**Test.** `test_an_infinite_ttl_overrides_the_nodes_default` in `tests/integrations/test_endless_ttl_in_c.py`.

@@ -3,9 +3,7 @@
 import pickle
 import time
 
-import pytest
-
-from support import SETTLE_SECONDS, WrongAnswer, demand, eventually
+from support import SETTLE_SECONDS, demand, eventually
 
 SOURCE = r"""
 #include <math.h>
@@ -35,7 +33,6 @@ int main(void) {
 """
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3211")
 def test_an_infinite_ttl_overrides_the_nodes_default(tools, start, connect, tmp_path):
     (source := tmp_path / "main.c").write_text(SOURCE)
     program, cluster = tools.compile_c(source, tmp_path), start(2, ticket_ttl=1)

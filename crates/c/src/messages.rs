@@ -4,7 +4,6 @@ use std::{
     ffi::{c_char, c_void},
     ops::Deref,
     sync::Arc,
-    time::Duration,
 };
 
 use moorings_client::{Handle, Select, Tag, Terms, To};
@@ -186,10 +185,7 @@ unsafe fn dumps(
         let terms = terms.unwrap_or(&open);
         // SAFETY: the caller's promise.
         let ((bytes, handles), to) = unsafe { (pack(body)?, addressees(terms)?) };
-        if terms.ttl.is_nan() || terms.ttl < 0.0 {
-            return Err(refused(format!("a ticket can't last {} seconds", terms.ttl)));
-        }
-        let ttl = Duration::try_from_secs_f64(terms.ttl).ok().filter(|_| terms.ttl > 0.0);
+        let ttl = (terms.ttl != 0.0).then(|| Terms::ttl_of(terms.ttl)).transpose()?;
         let terms = Terms { to: to.as_deref(), reusable: terms.reusable, ttl, is_short };
         let data = worker.get()?.dumps(&bytes, &borrow(&handles), terms, wait(timeout))?;
         let (start, nbytes) = (data.as_ptr().cast(), data.len());

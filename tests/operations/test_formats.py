@@ -1,0 +1,54 @@
+"""A format does not change unless its version does."""
+
+import hashlib
+import re
+
+import pytest
+
+from support import ROOT
+
+# Where each version is, the crates whose types it covers, and the digest of those under it.
+# A digest that has been released never changes: raise the version, and replace the pair.
+FORMATS = {
+    "between hosts": ("transport/src/handshake.rs", "*", (38, "77b2783a202ce153")),
+    "on a host": ("ipc/src/lib.rs", "client ipc types", (25, "8c576f7b22a32541")),
+}
+# Saves have a version and samples of their own.
+STORED = "client/src/saves/manifest.rs"
+
+
+def declarations(source):
+    """Those of the types that serde encodes, without comments, derives, visibility or layout."""
+    source = re.sub(r"//.*|\bpub\b(\(\w+\))?", "", source.partition("#[cfg(test)]\nmod tests")[0])
+    for start in re.finditer(r"#\[derive\([^)]*(Serialize|Deserialize)[^)]*\)]", source):
+        depth = 0
+        for mark in re.compile(r"[][(){};]").finditer(source, start.end()):
+            depth += (mark[0] in "[({") - (mark[0] in "])}")
+            if depth == 0 and mark[0] in "};":
+                yield re.sub(r",?\s*(?=[])}])|\s", "", source[start.end() : mark.end()])
+                break
+
+
+def present(place, crates):
+    version = re.search(r"pub const VERSION: u\d+ = (\d+)", (ROOT / "crates" / place).read_text())
+    files = [file for it in crates.split() for file in ROOT.glob(f"crates/{it}/src/**/*.rs")]
+    found = [
+        it for file in files if not file.match(STORED) for it in declarations(file.read_text())
+    ]
+    assert len(found) > 20
+    return int(version[1]), hashlib.sha256("\n".join(sorted(found)).encode()).hexdigest()[:16]
+
+
+@pytest.mark.parametrize("place, crates, recorded", FORMATS.values(), ids=FORMATS)
+def test_the_formats_are_those_of_their_version(place, crates, recorded):
+    assert present(place, crates) == recorded, f"raise VERSION in crates/{place}, and record it"
+
+
+def test_a_new_field_counts_as_a_change_and_a_comment_does_not():
+    def declared(fields):
+        return list(
+            declarations(f"#[derive(Serialize)]\nenum E {{ A {{ {fields} }} }} fn f() {{}}")
+        )
+
+    assert declared("a: [u8; 4]") == declared("// Why.\n a: [u8; 4],") == ["enumE{A{a:[u8;4]}}"]
+    assert declared("a: [u8; 4], b: u8") != declared("a: [u8; 4]")

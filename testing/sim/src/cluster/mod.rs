@@ -380,6 +380,18 @@ impl Cluster {
         self.settle(machine);
     }
 
+    /// Takes the next step of an orderly stop of a machine that runs. Says whether its process could now end.
+    pub fn stop(&mut self, machine: usize, hands_over: bool) -> bool {
+        self.tick(machine);
+        let is_done = !hands_over || self.process(machine).host.hand_over().is_ok();
+        let may_leave = is_done && self.resign(machine);
+        if may_leave {
+            self.process(machine).host.leave();
+        }
+        self.settle(machine);
+        may_leave && self.process(machine).host.has_left()
+    }
+
     /// The operator's command ends.
     pub fn withdraw(&mut self, machine: usize, change: &Change) {
         self.machines[machine].process.iter_mut().for_each(|it| it.host.withdraw(change));

@@ -24,6 +24,11 @@ It needs no agreement. Each node refuses to be an heir before it asks for one, s
 - **The limit is 60 s with no progress, and not in all.** A fixed limit would lose values that were being copied. Full hosts take turns as a newcomer for ever, so only a host's first turn counts as progress.
 - **SIGQUIT stops at once.** A second SIGTERM could not mean that: a launcher and a service manager may each send one.
 
+## Checks
+
+`testing/sim/tests/stops.rs` stops every host of a simulated cluster, in a random order and at a random pace, with pauses. 3,000 seeds lost nothing, and with no handover one of the first ten does.
+Its hosts are idle: stops are not yet among the faults of the simulator's main trial.
+
 ## What it costs
 
 - SIGTERM to every node of a cluster that has names or open tickets now takes 60 s, and exits with 1. SIGQUIT is as quick as SIGTERM was. The launchers kill their own clusters, as before.
@@ -32,6 +37,7 @@ It needs no agreement. Each node refuses to be an heir before it asks for one, s
 
 ## What is left
 
+- A stop waits for its workers' messages too, but not for those to a host that does not answer. They end with it, as any message may that was not flushed.
 - One heir is enough, so a value has one copy until it is repaired, as after any stop.
 - A keeper that lacks one value of a group is no heir, even if the stopping node lacks it too. That stop may wait and fail without need.
 - `moorings drain` still judges by the view alone: it ends when no group names its host.

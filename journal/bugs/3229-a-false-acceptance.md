@@ -6,6 +6,6 @@
 
 **Cause.** `Task::Accept` ends as soon as this node's own table is not in doubt, with no read of the log.
 
-**Open.**
+**Fix.** The command first reads the log, and fails if it finds no leader in 10 s.
 
 **Test.** `test_an_acceptance_that_succeeds_ends_the_doubt` in `tests/faults/test_nodes_behind_the_operator.py`.

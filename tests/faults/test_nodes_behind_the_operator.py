@@ -12,7 +12,6 @@ from support import MOORINGS, WrongAnswer, command, demand, eventually, free_por
 from support.faults import paused
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3229")
 def test_an_acceptance_that_succeeds_ends_the_doubt(start, connect):
     first, late, dead = start(3, voters=3).nodes
     with contextlib.ExitStack() as stack:

@@ -279,7 +279,7 @@ def test_the_last_host_waits_for_another_to_join(launch):
     first.process.terminate()
     assert first.process.wait(10) == 0
     last.process.terminate()
-    eventually(lambda: "stopping once another host has" in last.log.read_text())
+    eventually(lambda: "It stops once other hosts have them" in last.log.read_text())
     first = launch(first.listen, [first.listen, last.listen])
     assert last.process.wait(70) == 0
     estate.check(first)

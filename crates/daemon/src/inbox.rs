@@ -50,6 +50,7 @@ pub enum Input {
     SoundOut(Vec<NodeId>, mpsc::Sender<Vec<Option<u64>>>),
     /// For a drain.
     UnreachableTargets(mpsc::Sender<Vec<String>>),
+    /// Gets no reply while some waits for a put.
     SentMail(mpsc::Sender<SentMail>),
     HasDelivered(SentMail, mpsc::Sender<bool>),
     Order(Change),

@@ -74,7 +74,9 @@ impl Dispatcher {
             }
             Input::SentMail(reply) => {
                 self.serve_workers();
-                _ = reply.send(self.host.sent_mail());
+                if !self.host.node().is_some_and(Node::holds_mail_back) {
+                    _ = reply.send(self.host.sent_mail());
+                }
             }
             Input::HasDelivered(mail, reply) => _ = reply.send(self.host.has_delivered(&mail)),
             Input::Order(change) => self.host.order(change),

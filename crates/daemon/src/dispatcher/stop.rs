@@ -1,9 +1,9 @@
-//! From the order to stop to the last turn. A node ends its workers, hands over its last copies, gives up its
+//! From the order to stop to the last turn. A node ends its workers, hands over its last copies and mail, gives up its
 //! vote and says goodbye, in that order: until the copies are safe it must keep the log going, and let hosts join.
 
 use std::{io, time::Duration};
 
-use moorings_protocol::Time;
+use moorings_protocol::{LastCopies, Time};
 use tracing::warn;
 
 use super::Dispatcher;
@@ -49,24 +49,31 @@ impl Dispatcher {
 
     pub(super) fn hand_over(&mut self) {
         let Some(handover) = &mut self.handover else { return };
-        let Err(left) = self.host.hand_over() else { return self.resign() };
-        if left.has_advanced {
-            handover.advanced_at = self.now;
-        }
+        let left = match self.host.hand_over() {
+            Ok(()) if self.host.has_mail_to_deliver() => {
+                "messages that its workers had sent".into()
+            }
+            Ok(()) => return self.resign(),
+            Err(LastCopies { values, has_advanced, .. }) => {
+                if has_advanced {
+                    handover.advanced_at = self.now;
+                }
+                format!("what may be the last copies of up to {values} values")
+            }
+        };
         let standing = self.log.standing();
         if handover.advanced_at + handover.patience <= self.now || standing.has_halted() {
             let why = standing.trouble();
             self.failure = Some(io::Error::other(format!(
-                "this node has stopped with what may be the last copies of up to {} values: {}",
-                left.values,
+                "this node has stopped with {left}: {}",
                 why.as_deref().unwrap_or("no host that stays, answers and has room took them")
             )));
             self.resign();
         } else if handover.explain_at.take_if(|at| *at <= self.now).is_some() {
             warn!(
-                "stopping once another host has the {} values that only this one may keep, or after \
+                "this node still has {left}. It stops once other hosts have them, or after \
                  {:?} with no progress; to stop a whole cluster at once, send SIGQUIT (Ctrl-\\)",
-                left.values, handover.patience
+                handover.patience
             );
         }
     }

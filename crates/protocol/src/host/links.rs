@@ -120,6 +120,13 @@ impl Host {
         has_delivered
     }
 
+    /// Whether any mail has yet to reach a peer that answers. Ask until none has.
+    pub fn has_mail_to_deliver(&mut self) -> bool {
+        let mut sent = self.sent_mail();
+        sent.0.retain(|(peer, ..)| !self.reach.doubts().contains(peer));
+        self.node.as_ref().is_some_and(|node| node.holds_mail_back()) || !self.has_delivered(&sent)
+    }
+
     /// The next peer that has new [`Self::unwritten`] bytes.
     pub fn poll_transmit(&mut self) -> Option<NodeId> {
         self.written_to.pop_first()

@@ -137,6 +137,11 @@ impl Node {
         self.copies.holders_of_body(value).next().is_some()
     }
 
+    /// Whether any message waits here for a put that was sent, and so is on no link yet.
+    pub fn holds_mail_back(&self) -> bool {
+        !self.pledges.routes_to(|_| true).is_empty()
+    }
+
     /// How many handles this node has handed to a peer.
     pub(crate) fn handoffs_to(&self, peer: NodeId) -> u64 {
         self.holdings.handoffs_to(peer)

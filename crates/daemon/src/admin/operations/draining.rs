@@ -8,12 +8,7 @@ use moorings_shm::awake_time;
 use moorings_transport::Transport;
 
 use super::{Cluster, POLL_INTERVAL, Result};
-use crate::{
-    control::RESIGN_WITHIN,
-    failures::{not_a_member, refused},
-    inbox::Input,
-    report::NOBODY,
-};
+use crate::{control::RESIGN_WITHIN, failures::refused, inbox::Input, report::NOBODY};
 
 /// Longer than a silent host stays a member by default, so that only a lasting wall ends a drain.
 const WITHOUT_TARGETS_FOR: Duration = Duration::from_secs(45);
@@ -110,7 +105,14 @@ impl Cluster<'_> {
 
     /// Waits for the mail that has been sent so far. This host may have the only bytes of it.
     fn await_deliveries(&self) -> Result<()> {
-        let sent = self.inbox.ask(Input::SentMail).ok_or_else(not_a_member)?;
+        // A drained host begins no put, so those that messages wait for come to an end.
+        let sent = loop {
+            self.view_now()?;
+            match self.inbox.ask(Input::SentMail) {
+                Some(sent) => break sent,
+                None => thread::sleep(POLL_INTERVAL),
+            }
+        };
         loop {
             let has_delivered = self.inbox.ask(|reply| Input::HasDelivered(sent.clone(), reply));
             // An expulsion also leaves nothing to deliver.

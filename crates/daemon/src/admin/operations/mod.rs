@@ -71,7 +71,7 @@ pub fn perform(
         Operation::Recover { without } => {
             voting::recover(log, Command::Recover { without }).map(text)
         }
-        Operation::Accept => voting::recover(log, Command::Accept).map(text),
+        Operation::Accept => voting::accept(inbox, log).map(text),
         Operation::Status => reach()?.status().map(text),
         Operation::Members => {
             Ok(text(Vec::from_iter(reach()?.view.members.keys().map(NodeId::to_string))))

@@ -1,14 +1,19 @@
 //! `moorings init` and `moorings recover`, which need no membership.
 
+use std::{sync::mpsc, time::Duration};
+
 use moorings_control::{Command, Refusal};
 use moorings_ipc::{Failure, FailureKind};
 
-use super::Result;
+use super::{READ_WITHIN, Result};
 use crate::{
     control::Log,
     failures::{not_a_member, refused},
+    inbox::{Inbox, Input},
     report::{Founded, Recovered},
 };
+
+const AWAIT_LEADER_FOR: Duration = Duration::from_secs(10);
 
 pub fn init(log: &Log, voters: usize) -> Result<Founded> {
     carry_out(log, Command::Init { voters })?;
@@ -20,6 +25,21 @@ pub fn init(log: &Log, voters: usize) -> Result<Founded> {
 pub fn recover(log: &Log, command: Command) -> Result<Recovered> {
     carry_out(log, command)?;
     Ok(Recovered { in_doubt: log.standing().is_in_doubt })
+}
+
+/// It reads the log first, since this node may not have heard of the doubt.
+pub fn accept(inbox: &Inbox, log: &Log) -> Result<Recovered> {
+    let (reply, answer) = mpsc::channel();
+    let has_read = |_| {
+        inbox.send(Input::Read(reply.clone()));
+        answer.recv_timeout(READ_WITHIN).is_ok()
+    };
+    let standing = log.standing();
+    let follows_a_log = standing.status.has_cluster && !standing.has_halted();
+    if follows_a_log && !(0..AWAIT_LEADER_FOR.as_secs() / READ_WITHIN.as_secs()).any(has_read) {
+        return Err(Failure::new(FailureKind::Unavailable, Refusal::NoLeader.to_string()));
+    }
+    recover(log, Command::Accept)
 }
 
 fn carry_out(log: &Log, command: Command) -> Result<()> {

@@ -6,6 +6,8 @@
 
 **Cause.** The direct encoder knows only the exact class `Handle`, so a stand-in sends the whole body to pickle, even once it has loaded. So does a list that is met twice. C reads no pickle.
 
-**Fix.** Open.
+**Fix.** The encoder loads a stand-in, and writes its handle.
 
-**Test.** `test_fortran_reads_a_handle_that_was_unpickled_during_a_pause` in `tests/integrations/test_stand_ins_for_fortran.py`, which is expected to fail.
+**Still open** for a list or tuple that is met twice. Python's reader must get one object for both, and the plain format can't say so. No fix has been tried.
+
+**Test.** `test_fortran_reads_a_handle_that_was_unpickled_during_a_pause` in `tests/integrations/test_stand_ins_for_fortran.py`. Beside it, `test_fortran_reads_a_list_of_handles_that_appears_twice` is expected to fail.

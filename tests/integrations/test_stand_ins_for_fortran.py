@@ -44,7 +44,6 @@ def second_field(tools, tmp_path):
     return ask
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3217")
 def test_fortran_reads_a_handle_that_was_unpickled_during_a_pause(second_field, start, connect):
     cluster = start(4, expel_after=3, carry_limit=1)
     with connect(cluster.nodes[0]) as maker:
@@ -60,7 +59,7 @@ def test_fortran_reads_a_handle_that_was_unpickled_during_a_pause(second_field, 
 
     eventually(can_be_read, 30)
     said = second_field(driver, other, [driver.put(np.zeros(1000)), handle])
-    demand(said == "12", said)
+    assert said == "12"
 
 
 @pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3217")

@@ -1,0 +1,11 @@
+# 3332: two hosts on default memory wait for each other
+
+**Found by** a model that tested the fixes of saves and queues.
+
+**How it showed.** With no fault, two empty hosts on default memory that each put and at once drop a value of 78% of the store wait for each other for 20 s, and raise StoreFull; in cf8c3f30 a step took 0.2 s. A fix caused it (5fb9fe3c).
+
+**Cause.** Each host's own put holds its room while it waits for its backup. The overdraft used to let one backup in, but `most_resident` in `crates/shm/src/store/space_map.rs` now refuses both, and neither put gives way.
+
+**Open.**
+
+**Test.** `test_two_hosts_on_default_memory_do_not_wait_for_each_other` in `tests/operations/test_puts_on_default_memory.py`.

@@ -13,6 +13,8 @@
 **The rule.** The handle and the worker end at once. While a queue or an executor has items, `drop` first makes a copy of the handle, which only the queue's thread can pickle. The copy goes with the handle's object, or when a search finds that no waiting item refers to that.
 `close` searches at once, and passes those handles to the worker that holds a pool's results. The search follows the garbage collector's references and NumPy's arrays of objects, so it runs no `__reduce__` twice.
 
+A tester broke the first version in three ways: bugs 3329, 3330 and 3331.
+
 **Costs.** Once `multiprocessing.queues` is imported, each `drop` looks through the process's threads. A `close` that finds waiting handles makes and loads one ticket, and leaves one more worker until the process ends.
 It reads private parts of `multiprocessing` and `concurrent.futures`. The test of a queue runs under Python 3.11 and 3.14.
 

@@ -6,6 +6,6 @@
 
 **Cause.** `before_close` in `python/moorings/_queues.py` connects an heir and passes the handles to it, all with no timeout, before the close's own 5 s begin.
 
-**Open.**
+**Fix.** The handles are passed on by a thread, for which `close` waits 5 s. After a longer fault the worker leaves once that is done, so the values stay. A plain timeout would have freed them.
 
 **Test.** `test_close_gives_up_on_a_paused_node_though_a_handle_is_queued` in `tests/integrations/test_closing_beside_a_queue.py`.

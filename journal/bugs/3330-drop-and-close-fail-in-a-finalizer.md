@@ -6,6 +6,6 @@
 
 **Cause.** `mind_queues` in `crates/python/src/exit.rs` imports `sys`, and perhaps `moorings._queues`, at its first call. An interpreter that is ending imports nothing.
 
-**Open.**
+**Fix.** The package imports `_queues`, and the extension finds `sys.modules`, as they are loaded. A drop imports nothing.
 
 **Test.** `test_a_finalizer_can_drop_and_close_at_exit` in `tests/api/test_finalizers.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `_waiting_handles` in `python/moorings/_queues.py` looks inside an array only if its type is exactly `ndarray`.
 
-**Open.**
+**Fix.** The search opens every subclass of `ndarray`, and single records.
 
 **Test.** `test_a_queue_holds_the_handles_in_a_record_array` in `tests/integrations/test_queued_record_arrays.py`.

@@ -10,6 +10,7 @@
 A value is freed once every worker has let go of it, and no sooner.
 """
 
+from . import _queues  # noqa: F401  A finalizer may drop a handle, and can import nothing.
 from ._global_array import GlobalArray
 from ._native import VERSION as __version__
 from ._native import Handle, Message

@@ -12,7 +12,7 @@ import sys
 _IMPORTED_BY_CALLS = [
     *("concurrent.futures", "inspect", "json", "pickletools", "numpy", "numpy.ma"),
     *("moorings._classes", "moorings._definitions", "moorings._pools", "moorings._slabs"),
-    *("moorings._elements", "moorings._put_future", "moorings._queues"),
+    *("moorings._elements", "moorings._put_future"),
 ]
 
 

@@ -175,6 +175,7 @@ class Worker:
         """Writes the published names and their values to a directory that all hosts share."""
     def load(self, directory: str | os.PathLike[str], *, timeout: float | None = None) -> list[str]:
         """Checks every byte of a save, and publishes its names again, all or none."""
+    def _leave(self) -> None: ...
     def close(self) -> None:
         """Drops every handle and leaves the cluster. Fetched arrays stay correct."""
     def _put(self, packed: _Packed, timeout: float | None) -> Handle: ...

@@ -23,12 +23,15 @@ from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
 
 from ._native import Handle
-from ._worker import Worker, _pools_worker_beside
+from ._worker import Worker, _forget, _pools_worker_beside
 from .errors import Error, HandleDropped, ValueLost
 
 LEAST_REST_SECONDS, MOST_REST_SECONDS = 0.05, 5
 # How many times as long as a search the rest after it is.
 REST_FACTOR = 10
+# As long as any close waits for its node.
+CLOSE_SECONDS = 5
+_NAME = "moorings-queues"
 # These are pickled by name or not at all, and lead to the whole program.
 _OPAQUE = (type, ModuleType, FunctionType, FrameType)
 
@@ -50,14 +53,30 @@ def before_drop(handle: Handle) -> None:
             _keep(handle, handle.__copy__())
 
 
-def before_close(worker: Worker) -> None:
+def before_close(worker: Worker) -> bool:
+    """Says whether it sees to the worker's leaving, which a fault may put off beyond the call."""
     if not may_have_items() or not worker.alive:
-        return
+        return False
     pairs = [(it, _spares.get(id(it), (None, it))[1]) for it in _waiting_handles()]
-    if pairs := [(it, held) for it, held in pairs if held.holder == worker.id and not held.dropped]:
-        # If the node is away, the queue could not have pickled them either.
-        with contextlib.suppress(Error):
-            _pass_on(pairs, worker, _pools_worker_beside(worker, worker.id.partition("-")[0]))
+    pairs = [(it, held) for it, held in pairs if held.holder == worker.id and not held.dropped]
+    if not pairs:
+        return False
+    _forget(worker)
+    leaving = threading.Thread(target=_leave, args=(worker, pairs), name=_NAME, daemon=True)
+    try:
+        leaving.start()
+    except RuntimeError:  # The interpreter is ending.
+        leaving.run()
+    else:
+        leaving.join(CLOSE_SECONDS)
+    return True
+
+
+def _leave(worker: Worker, pairs: list[tuple[Handle, Handle]]) -> None:
+    # After such an error, the queue could not have pickled them either.
+    with contextlib.suppress(Error):
+        _pass_on(pairs, worker, _pools_worker_beside(worker, worker.id.partition("-")[0]))
+    worker._leave()
 
 
 def _pass_on(pairs: list[tuple[Handle, Handle]], worker: Worker, heir: Worker) -> None:
@@ -76,7 +95,7 @@ def _keep(handle: Handle, spare: Handle) -> None:
     if not _sweeping.locked():
         # An interpreter that is ending starts no thread, and lets go of everything.
         with contextlib.suppress(RuntimeError):
-            threading.Thread(target=_sweep, name="moorings-queues", daemon=True).start()
+            threading.Thread(target=_sweep, name=_NAME, daemon=True).start()
 
 
 def _sweep() -> None:
@@ -140,8 +159,9 @@ def _waiting_handles() -> list[Handle]:
         if id(found := objects.pop()) not in seen and not issubclass(type(found), _OPAQUE):
             seen[id(found)] = found
             objects += gc.get_referents(found)
-            if numpy and type(found) is numpy.ndarray and found.dtype.hasobject:
-                objects.append(found.tolist())
+            for kind in (numpy.ndarray, numpy.void) if numpy else ():
+                if issubclass(type(found), kind) and found.dtype.hasobject:
+                    objects.append(kind.tolist(found))
     return [it for it in seen.values() if type(it) is Handle]
 
 

@@ -3,9 +3,7 @@
 import subprocess
 import sys
 
-import pytest
-
-from support import WrongAnswer, demand
+from support import demand
 
 PROGRAM = """
 import moorings, sys
@@ -24,7 +22,6 @@ model = Model()
 """
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3330")
 def test_a_finalizer_can_drop_and_close_at_exit(a):
     words = [sys.executable, "-c", PROGRAM, a.address]
     done = subprocess.run(words, capture_output=True, text=True, check=True, timeout=60)

@@ -3,13 +3,10 @@
 import multiprocessing
 import threading
 
-import pytest
-
-from support import MB, WrongAnswer, demand
+from support import MB, demand
 from support.faults import paused
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3329")
 def test_close_gives_up_on_a_paused_node_though_a_handle_is_queued(start, connect):
     worker = connect(node := start(2).nodes[1])
     queue = multiprocessing.Queue()

@@ -3,13 +3,10 @@
 import multiprocessing
 
 import numpy as np
-import pytest
 
-import moorings
 from support import MB
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.HandleDropped, reason="bug 3331")
 def test_a_queue_holds_the_handles_in_a_record_array(start, connect):
     worker, queue = connect(node := start(2).nodes[0]), multiprocessing.Queue()
     tiles = np.recarray(1, [("sst", object)])

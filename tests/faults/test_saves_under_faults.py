@@ -28,9 +28,9 @@ def field(day, part):
 class Scene:
     """Three small hosts with day 1 saved, and day 2 published."""
 
-    def __init__(self, start, connect, tmp_path, folder):
+    def __init__(self, start, connect, tmp_path, folder, **settings):
         (spills := tmp_path / "spills").mkdir()
-        self.cluster = start(3, memory="64MiB", spill_directory=spills)
+        self.cluster = start(3, memory="64MiB", spill_directory=spills, **settings)
         self.start, self.connect, self.folder = start, connect, folder
         self.workers = {node: connect(node) for node in self.cluster.nodes}
         first = self.workers[self.cluster.nodes[0]]
@@ -264,6 +264,24 @@ def test_a_load_that_is_disturbed_publishes_all_or_none(scene, fault):
     await_stats(worker, values=2 * PARTS)
     for part in range(PARTS):
         assert np.array_equal(worker.lookup(f"part-{part}")[1].fetch(), field(day, part))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("verb", ["save", "load"])
+def test_another_host_takes_the_share_of_one_that_hangs(start, connect, tmp_path, verb):
+    """As on a mount that hangs, its scribe gets nowhere and is not expelled."""
+    scene = Scene(start, connect, tmp_path, tmp_path / "saves", expel_after=600)
+    first, _, scene.last = sorted(scene.cluster.nodes, key=lambda node: int(node.id[1:]))
+    if verb == "save":
+        with scene.half_saved() as saver, paused(scribes(scene.writer)[0].pid):
+            scene.go_on()
+            succeeds(saver)
+        assert scene.saved_day() == 2
+    else:
+        with half_loaded(scene) as (loader, go_on), paused(scribes(first)[0].pid):
+            go_on()
+            succeeds(loader)
+        assert np.array_equal(scene.worker.lookup("part-0")[1].fetch(), field(1, 0))
 
 
 @pytest.mark.slow

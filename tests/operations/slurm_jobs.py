@@ -11,6 +11,7 @@ from support.slurm import Slurm, output
 from support.toolchain import PROGRAMS
 
 RUN = f"{MOORINGS} run --directory=/run/local"
+BY_MPIRUN = f"env OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1 {RUN} --host-list=c1,c2"
 RANK = f"{sys.executable} {PROGRAMS}/rank_and_node.py"
 COUNT_RUNS = PROGRAMS / "count_runs.py"
 
@@ -138,6 +139,7 @@ def test_a_job_that_is_warned_saves_and_the_next_goes_on_with_other_hosts(slurm,
 
 def submitted(folder, options, script):
     """Gives a job that has published, and its output."""
+    eventually(lambda: not output("squeue", "--noheader"), 60)
     (said := folder / "output").touch()
     job = output("sbatch", "--parsable", *options.split(), f"--output={said}", f"--wrap={script}")
     eventually(lambda: "run 1" in said.read_text(), 90, said.read_text)
@@ -150,6 +152,26 @@ def test_a_warning_to_the_steps_is_heard_for_nodes_that_are_none(slurm, tmp_path
     job, said = submitted(tmp_path, "-N1", f"exec {run} {ending}")
     output("scancel", "--signal=USR1", job)
     eventually(lambda: "saved 1 name" in said.read_text(), 90, said.read_text)
+
+
+def test_a_job_that_is_warned_and_then_ended_by_slurm_is_saved(slurm, tmp_path):
+    """scancel sends what the time limit would, for which Slurm looks only every 30 s."""
+    run = f"{RUN} --checkpoint={tmp_path}/saves -- srun -N1 -n1 {sys.executable} {COUNT_RUNS}"
+    job, said = submitted(tmp_path, "-N3", f"exec {run} linger")
+    output("scancel", "--batch", "--signal=USR1", job)
+    eventually(lambda: "warned" in said.read_text(), 90, said.read_text)
+    output("scancel", job)
+    eventually(lambda: "saved 1 name" in said.read_text(), 40, said.read_text)
+    assert "run 2" in slurm.batch("-N2", f"{run} 0")
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3289")
+def test_nodes_that_mpirun_started_outlast_the_jobs_sigterm_until_they_are_saved(slurm, tmp_path):
+    run = f"{BY_MPIRUN} --checkpoint={tmp_path}/saves -- {sys.executable} {COUNT_RUNS}"
+    job, said = submitted(tmp_path, "-N2", f"exec env MOORINGS_SAVE_PATIENCE=0 {run} catch")
+    output("scancel", job)
+    eventually(lambda: not output("squeue", "--noheader"), 90, said.read_text)
+    demand(any(tmp_path.glob("saves/save-*")), said.read_text())
 
 
 @pytest.mark.parametrize(

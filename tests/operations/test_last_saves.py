@@ -3,48 +3,16 @@
 import contextlib
 import fcntl
 import os
+import shutil
 import signal
-import subprocess
 import sys
 
-import psutil
 import pytest
 
 import moorings
-from support import MOORINGS, command, eventually
+from support import MOORINGS, command
+from support.checkpointed_jobs import Job, saved_day
 from support.network import isolated, shell
-from support.toolchain import PROGRAMS
-
-MODEL = PROGRAMS / "one_more_day.py"
-
-
-class Job(subprocess.Popen):
-    """Its command publishes the next day, and exits with 0 when its input ends."""
-
-    def __init__(self, folder, output, *options, tiles=(6, 1 << 15), before=(), cwd=None):
-        words = [*before, MOORINGS, "run", "--memory=64MiB", f"--checkpoint={folder}"]
-        words += [*(options or ["--hosts=2"]), sys.executable, MODEL, *map(str, tiles)]
-        self.output, pipe = output, subprocess.PIPE
-        with output.open("w") as errors:
-            super().__init__(words, stdin=pipe, stdout=pipe, stderr=errors, text=True, cwd=cwd)
-        self.day = int(self.stdout.readline() or 0)
-
-    def said(self):
-        return self.output.read_text()
-
-    def family(self):
-        return psutil.Process(self.pid).children(recursive=True)
-
-    def node(self, number):
-        return next(it for it in self.family() if f"node-{number}.sock" in " ".join(it.cmdline()))
-
-    def end(self, code=0):
-        self.stdin.close()
-        assert self.wait(200) == code, self.said()
-
-    def end_until_it_says(self, text):
-        self.stdin.close()
-        eventually(lambda: text in self.said() or self.poll() is not None, 60, self.said)
 
 
 @pytest.fixture
@@ -63,15 +31,6 @@ def job(folder, tmp_path):
             return started
 
         yield start
-
-
-def saved_day(folder):
-    with moorings.LocalCluster(2, memory="256MiB") as cluster:
-        with moorings.connect(cluster.nodes[0].address) as worker:
-            worker.load(folder)
-            day, tiles = worker.lookup("ocean")
-            assert all((tile.fetch() == day).all() for tile in tiles)
-            return day
 
 
 def test_a_job_that_ends_after_its_successors_does_not_take_the_run_back(job, folder):
@@ -131,7 +90,10 @@ def test_the_last_save_goes_through_another_node_if_the_first_has_died(job, fold
 
 @pytest.mark.parametrize("silent", [pytest.param(0, marks=pytest.mark.slow), 1])
 def test_the_last_save_does_without_a_silent_host_that_none_can_replace(job, folder, silent):
-    (running := job("--hosts=2", "--expel-after=5")).node(silent).suspend()
+    node = (running := job("--hosts=2", "--expel-after=5")).node(silent)
+    with moorings.connect(next(it for it in node.cmdline() if it.endswith(".sock"))) as worker:
+        worker.publish("ice", worker.put(bytes(1 << 20)))
+    node.suspend()
     running.end()
     assert saved_day(folder) == 1
 
@@ -157,6 +119,15 @@ def test_the_last_save_needs_no_working_directory(job, folder, tmp_path):
     (scratch := tmp_path / "scratch").mkdir()
     running = job(folder="../disk/saves", cwd=scratch)
     scratch.rmdir()
+    running.end()
+    assert saved_day(folder) == 1
+
+
+def test_the_last_save_needs_no_command_but_the_one_that_the_job_began_with(job, folder, tmp_path):
+    (tmp_path / "python3").symlink_to(sys.executable)
+    program = shutil.copy(MOORINGS, tmp_path)
+    running = job(before=["env", f"PYTHONPATH={os.pathsep.join(sys.path)}"], program=program)
+    os.replace(shutil.copy("/bin/false", tmp_path), program)
     running.end()
     assert saved_day(folder) == 1
 

@@ -92,9 +92,10 @@ class Nodes(NamedTuple):
 def cluster(options: argparse.Namespace) -> Iterator[Nodes]:
     if launcher := launchers.choose(options):
         settings = node_settings(options, launcher.hosts)
-        with Job(launcher, options.directory, options.interface, settings) as job:
+        by_srun = options.host_list is None and options.hostfile is None
+        outlasts_sigterm = by_srun and options.checkpoint is not None
+        with Job(launcher, options.directory, options.interface, settings, outlasts_sigterm) as job:
             variables = launchers.variables_for_ranks(job.node, options.command)
-            by_srun = options.host_list is None and options.hostfile is None
             variables |= launcher.for_command
             yield Nodes(variables, job.page, job.arbiter, job.savers, by_srun)
     else:

@@ -4,6 +4,7 @@ The values end with the nodes, so those are not stopped while a try at saving co
 """
 
 import contextlib
+import functools
 import json
 import os
 import signal
@@ -124,10 +125,22 @@ def saver_here(node: str) -> Saver:
     return node, lambda folder: run_native("save", node, folder)
 
 
+@functools.cache
+def own_release() -> int:
+    """The command as it was at the first call. The nodes would refuse one installed over it."""
+    return os.open(executable(), os.O_PATH)
+
+
 def run_native(verb: str, node: str, folder: str) -> int:
     try:
-        words = [executable(), verb, "--as-checkpoint", f"--node={node}", "--", folder]
-        return subprocess.run(words, stdin=subprocess.DEVNULL, stdout=sys.stderr).returncode
+        words = ["moorings", verb, "--as-checkpoint", f"--node={node}", "--", folder]
+        return subprocess.run(
+            words,
+            executable=f"/proc/self/fd/{own_release()}",
+            pass_fds=[own_release()],
+            stdin=subprocess.DEVNULL,
+            stdout=sys.stderr,
+        ).returncode
     except (Error, OSError) as error:
         say(f"can't start `moorings {verb}`: {error}")
         return 1

@@ -52,8 +52,14 @@ class Job:
     page: str | None
 
     def __init__(
-        self, launcher: Launcher, parent: str, interface: str | None, settings: dict[str, Any]
+        self,
+        launcher: Launcher,
+        parent: str,
+        interface: str | None,
+        settings: dict[str, Any],
+        outlasts_sigterm: bool = False,
     ) -> None:
+        self._outlasts_sigterm = outlasts_sigterm
         self._launcher, self._interface, self._settings = launcher, interface, settings
         # The same on every host, so that one MOORINGS_NODE is right everywhere.
         self._directory = path_as_typed(parent).absolute() / f"moorings-{secrets.token_hex(6)}"
@@ -121,6 +127,8 @@ class Job:
             with contextlib.suppress(queue.Empty):
                 sender, news = self._news.get(timeout=WATCH_SECONDS)
                 if sender is channel and "saved" in news:
+                    if news["saved"] == 0:
+                        say(f"another host has made the save to {folder}")
                     return int(news["saved"])
         return 1
 
@@ -147,7 +155,8 @@ class Job:
             listen = f"{own_address if is_loopback(address) else address}:0"
             memory = self._launcher.memory.get(hellos[channel]["slurm_name"])
             words = flags(settings | {"listen": listen, "job_memory": memory})
-            channel.send({"secret": self._secret, "flags": words, "logs": logs})
+            order = {"secret": self._secret, "flags": words, "logs": logs}
+            channel.send(order | {"outlasts_sigterm": self._outlasts_sigterm})
             settings["http"] = None
         self.page = self._hear_from_all("joined", deadline)[in_order[0]]["page"]
         self._callers_key = self._secret

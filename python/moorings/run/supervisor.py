@@ -24,7 +24,7 @@ from typing import IO, Any
 from .._node_command import executable, in_background, make_log_directory
 from ..errors import Error, Refused
 from .channel import PING, STOP, Channel, address_of, say
-from .checkpoints import note_warning, run_native
+from .checkpoints import note_warning, own_release, run_native
 from .launchers import TOKEN_VARIABLE
 
 # For the mourner. No launcher forwards it.
@@ -211,7 +211,11 @@ def keep_node(launcher: Launcher, directory: Path, interface: str | None) -> Non
         stack.callback(shutil.rmtree, directory, ignore_errors=True)
         slurm_name = os.environ.get("SLURMD_NODENAME")
         hello = {"host": HOST, "address": address, "slurm_name": slurm_name}
-        output = stack.enter_context(node(directory, **launcher.introduce(hello)))
+        settings = launcher.introduce(hello)
+        own_release()
+        if settings.pop("outlasts_sigterm"):
+            signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM})  # The node inherits this.
+        output = stack.enter_context(node(directory, **settings))
         # Only now, so that the node has begun by ignoring it.
         signal.signal(signal.SIGUSR1, lambda *_: note_warning(directory))
         try:

@@ -1,7 +1,7 @@
 //! The employer's side: finding a scribe on each host, and sharing the values out among them.
 //!
-//! Any scribe can do any other's work, so one that is lost or never comes costs only time. In a save, so
-//! does one whose disk fails or hangs.
+//! Any scribe can do any other's work, so one that is lost or never comes costs only time. So does one
+//! whose disk hangs, or fails in a save.
 
 use std::{
     cmp::Reverse,
@@ -31,9 +31,9 @@ const STUCK_AFTER: Duration = Duration::from_secs(30);
 /// What to do about a scribe that can't do its share.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum IfStuck {
-    /// Another does it, after an error too.
     MoveShare,
-    Wait,
+    /// Also if it could not write, or had no room to read.
+    MoveShareAfterErrorsToo,
     Fail,
 }
 
@@ -154,7 +154,7 @@ impl<'a> Crew<'a> {
                 to_feed.push(host);
                 match self.take_report(message) {
                     Err(error)
-                        if if_stuck == IfStuck::MoveShare
+                        if if_stuck == IfStuck::MoveShareAfterErrorsToo
                             && matches!(error.kind, ErrorKind::NotSaved | ErrorKind::StoreFull)
                             && self.scribes.len() > 1 =>
                     {
@@ -197,12 +197,12 @@ impl<'a> Crew<'a> {
         let is_stuck = |it: &Scribe| !it.tasks.is_empty() && it.active_at + STUCK_AFTER < now;
         let stuck = self.scribes.iter().find(|(_, it)| is_stuck(it));
         let Some((&stuck, _)) = stuck else { return Ok(None) };
-        let what = format!("{stuck} has written nothing for {STUCK_AFTER:?}");
+        let what = format!("{stuck} has got nowhere for {STUCK_AFTER:?}");
         match (if_stuck, self.scribes.iter().find(|(_, it)| it.tasks.is_empty())) {
             (IfStuck::Fail, _) => {
                 Err(Error::new(ErrorKind::NotSaved, format!("{what}; check its disk")))
             }
-            (IfStuck::MoveShare, Some((&idle, _))) => {
+            (_, Some((&idle, _))) => {
                 remark(&format!("{what}, so {idle} takes its share"));
                 let share = self.scribes.remove(&stuck).into_iter().flat_map(Scribe::into_share);
                 self.scribes.entry(idle).and_modify(|it| it.waiting.extend(share));

@@ -17,7 +17,7 @@ use rustix::fs::{Advice, fadvise};
 use super::{
     UNTIL_CLOSED, in_parallel,
     manifest::{FAILS_CHECKSUM, Stored, damaged},
-    progress::note_step,
+    progress::{awaiting_node, note_step},
 };
 use crate::{
     Error, ErrorKind, Result, Worker,
@@ -32,6 +32,9 @@ const STEP_BYTES: usize = 256 << 10;
 /// The disk is set to work after each of these, and not only by the sync at the end.
 const WRITE_BACK_BYTES: usize = 8 << 20;
 
+/// No sync has more than this to wait for, or a slow disk would pass for one that hangs.
+const SYNC_BYTES: u64 = 64 << 20;
+
 /// A load unpickles, so whatever the umask, only its owner may change a save.
 pub(super) fn folder_maker() -> fs::DirBuilder {
     let mut maker = fs::DirBuilder::new();
@@ -43,7 +46,7 @@ pub(super) fn folder_maker() -> fs::DirBuilder {
 pub(super) fn write(path: &Path, parts: &[&[u8]]) -> Result<(File, u32)> {
     let write = || {
         let mut file = File::options().write(true).create_new(true).mode(0o644).open(path)?;
-        let (mut sum, mut written) = (Hasher::new(), 0);
+        let (mut sum, mut written, mut synced) = (Hasher::new(), 0, 0);
         for run in parts.iter().flat_map(|part| part.chunks(WRITE_BACK_BYTES)) {
             for step in run.chunks(STEP_BYTES) {
                 sum.update(step);
@@ -54,6 +57,10 @@ pub(super) fn write(path: &Path, parts: &[&[u8]]) -> Result<(File, u32)> {
                 _ = fadvise(&file, written, NonZeroU64::new(run.len() as u64), Advice::DontNeed);
             }
             written += run.len() as u64;
+            if written - synced > SYNC_BYTES {
+                file.sync_data()?;
+                synced = written;
+            }
         }
         _ = fadvise(&file, 0, None, Advice::DontNeed);
         Ok((file, sum.finalize()))
@@ -158,7 +165,7 @@ impl<'a> Opened<'a> {
             let call = Call::PutBytes { bytes: bytes.into(), site: site.into(), to: Vec::new() };
             return Ok((None, session.start(|| Ok(call))?));
         }
-        let mut room = worker.allocate(*nbytes, UNTIL_CLOSED)?;
+        let mut room = awaiting_node(|| worker.allocate(*nbytes, UNTIL_CLOSED))?;
         let pin = room.pin().id();
         let tell = |bytes| session.tell(&Request::Written { pin, bytes, sum: None }, true);
         tell(0..0);

@@ -110,7 +110,7 @@ fn put_values(
     let wanted = Vec::from_iter(values.iter().enumerate().filter(|(at, _)| is_held[*at]));
     let items =
         Vec::from_iter(wanted.iter().map(|(_, it)| Item { nbytes: it.stored.nbytes, group: None }));
-    let done = crew.run(IfStuck::Wait, &items, |places| {
+    let done = crew.run(IfStuck::MoveShare, &items, |places| {
         let values = places.iter().map(|&at| (wanted[at].1.stored.clone(), wanted[at].1.meta()));
         Ok((Task::Read { save: save.path.clone().into(), values: values.collect() }, Vec::new()))
     })?;

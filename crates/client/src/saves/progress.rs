@@ -8,12 +8,24 @@ use std::{
 use crate::awake_time;
 
 static STEPS: AtomicU64 = AtomicU64::new(0);
+static WAITS: AtomicU64 = AtomicU64::new(0);
 
 pub(super) fn note_step() {
     STEPS.fetch_add(1, Relaxed);
 }
 
+/// A wait for the node counts as progress, since the node ends one that has none.
+pub(super) fn awaiting_node<T>(wait: impl FnOnce() -> T) -> T {
+    WAITS.fetch_add(1, Relaxed);
+    let outcome = wait();
+    WAITS.fetch_sub(1, Relaxed);
+    outcome
+}
+
 pub(super) fn steps() -> u64 {
+    if WAITS.load(Relaxed) > 0 {
+        note_step();
+    }
     STEPS.load(Relaxed)
 }
 

@@ -217,7 +217,7 @@ impl Values {
             group: Some(it.stored_as().group()),
         };
         let done = Crew::hire(employer)?.run(
-            IfStuck::MoveShare,
+            IfStuck::MoveShareAfterErrorsToo,
             &Vec::from_iter(self.all.iter().map(item)),
             |places| {
                 let values = places.iter().map(|&at| (at, self.all[at].0.nbytes())).collect();

@@ -107,7 +107,8 @@ fn write(scribe: &Worker, save: &Path, values: &[(usize, u64)], handles: &[Handl
     {
         return Err(files::cannot_write(save, &why));
     }
-    let fetched = scribe.fetch_many(&Vec::from_iter(handles), UNTIL_CLOSED)?;
+    let fetched =
+        progress::awaiting_node(|| scribe.fetch_many(&Vec::from_iter(handles), UNTIL_CLOSED))?;
     let (mut unsynced, mut stored, most_open) = (Vec::new(), Vec::new(), files_at_once());
     for ((&(place, nbytes), handle), fetched) in values.iter().zip(handles).zip(fetched) {
         let (header, ending) = npy::header_and_ending(handle.meta())?;
@@ -134,7 +135,7 @@ fn read(scribe: &Worker, save: &Path, values: &[(Stored, Vec<u8>)]) -> Result<Ve
     puts.map(|((_room, put), meta)| {
         Handle::from_outcome(
             scribe,
-            put.finish(WHAT, UNTIL_CLOSED)?,
+            progress::awaiting_node(|| put.finish(WHAT, UNTIL_CLOSED))?,
             &Label { meta, ..Label::default() },
         )
     })

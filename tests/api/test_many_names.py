@@ -17,7 +17,6 @@ pytestmark = pytest.mark.slow
 PUBLISH = [sys.executable, PROGRAMS / "publish_names.py"]
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3034")
 def test_the_next_job_has_every_name_that_was_confirmed(tmp_path, monkeypatch):
     def job(count):
         run = [MOORINGS, "run", "--hosts=1", "--memory=256MiB", f"--checkpoint={tmp_path}/saves"]

@@ -6,11 +6,12 @@ import os
 import shutil
 import signal
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import moorings
-from support import MOORINGS, command
+from support import MOORINGS, command, eventually
 from support.checkpointed_jobs import Job, saved_day
 from support.network import isolated, shell
 
@@ -67,6 +68,17 @@ def test_the_last_save_waits_for_the_lock_unless_its_holder_stands_still(job, fo
             lock.close()
         running.end()
     assert saved_day(folder) == 1
+
+
+def test_a_job_that_starts_during_a_save_goes_on_from_it(job, folder, tmp_path):
+    job().end()
+    unfinished = (folder / "save-000001").rename(folder / f"partial-{0:016}")
+    with ThreadPoolExecutor() as pool, open(folder / "moorings.lock", "a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        second = pool.submit(job)
+        eventually(lambda: any("under way" in it.read_text() for it in tmp_path.glob("said-*")), 60)
+        unfinished.rename(folder / "save-000001")
+    assert second.result().day == 2
 
 
 def test_whoever_can_only_read_the_directory_cannot_open_its_lock(job, folder):

@@ -53,7 +53,6 @@ def test_names_whose_objects_outgrow_one_host_are_loaded(start, connect, folder)
         assert connect(start(8, memory="16MiB").nodes[0]).load(folder) == names
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3041")
 def test_a_load_gives_no_value_to_a_host_that_is_too_small_for_it(start, connect, folder):
     def worker_of_a_new_cluster():
         cluster = start(3, memory="512MiB")
@@ -76,7 +75,6 @@ def reading_scribe(node, folder):
                 return child
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3042")
 def test_a_load_survives_the_drain_of_another_host(start, connect, folder):
     writer = connect(start(1, copies=1, memory="128MiB").nodes[0])
     writer.publish("state", [writer.put(bytes(4000)) for _ in range(3000)])

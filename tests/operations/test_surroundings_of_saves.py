@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 import moorings
-from support import MOORINGS, WrongAnswer, demand, eventually
+from support import MOORINGS, demand, eventually
 from support.faults import paused
 from support.toolchain import need
 
@@ -22,14 +22,12 @@ def job(saves, program, python=sys.executable):
     return [*run, "--hosts=1", "--", sys.executable, "-c", program]
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.NotFound, reason="bug 3225")
 def test_a_link_that_leads_nowhere_does_not_pass_for_having_no_save(a, tmp_path):
     (saves := tmp_path / "saves").symlink_to(tmp_path / "unmounted" / "ocean")
     with pytest.raises((moorings.Refused, moorings.Unavailable)):
         a.load(saves)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3226")
 def test_with_no_locks_a_job_that_starts_spares_a_save_under_way(tmp_path):
     need("strace")
     saves, ended = tmp_path / "saves", tmp_path / "ended"
@@ -45,7 +43,6 @@ def test_with_no_locks_a_job_that_starts_spares_a_save_under_way(tmp_path):
     demand(any(saves.glob("save-*")), f"the first job exited with {first.returncode}, unsaved")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3227")
 def test_a_job_is_saved_though_its_command_was_uninstalled(tmp_path):
     saves, commands = tmp_path / "saves", tmp_path / "env" / "bin"
     venv.create(commands.parent, symlinks=True)

@@ -1,7 +1,7 @@
 //! The employer's side: finding a scribe on each host, and sharing the values out among them.
 //!
 //! Any scribe can do any other's work, so one that is lost or never comes costs only time. So does one
-//! whose disk hangs, or fails in a save.
+//! whose disk hangs or can't be written.
 
 use std::{
     cmp::Reverse,
@@ -31,9 +31,8 @@ const STUCK_AFTER: Duration = Duration::from_secs(30);
 /// What to do about a scribe that can't do its share.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum IfStuck {
-    MoveShare,
-    /// Also if it could not write, or had no room to read.
-    MoveShareAfterErrorsToo,
+    /// After one of these errors too.
+    MoveShare(&'static [ErrorKind]),
     Fail,
 }
 
@@ -154,8 +153,7 @@ impl<'a> Crew<'a> {
                 to_feed.push(host);
                 match self.take_report(message) {
                     Err(error)
-                        if if_stuck == IfStuck::MoveShareAfterErrorsToo
-                            && matches!(error.kind, ErrorKind::NotSaved | ErrorKind::StoreFull)
+                        if matches!(if_stuck, IfStuck::MoveShare(kinds) if kinds.contains(&error.kind))
                             && self.scribes.len() > 1 =>
                     {
                         undealt.extend(
@@ -184,9 +182,7 @@ impl<'a> Crew<'a> {
                 }
             }
         }
-        failures
-            .iter()
-            .for_each(|it| remark(&format!("other hosts wrote one's share, since {it}")));
+        failures.iter().for_each(|it| remark(&format!("other hosts took one's share, since {it}")));
         Ok(done)
     }
 
@@ -231,7 +227,10 @@ impl<'a> Crew<'a> {
             let keepers = group.and_then(|it| self.keepers.get(&it)).into_iter().flatten();
             let keeper =
                 keepers.filter_map(|host| Some(rank(*host, self.scribes.get(host)?))).min();
-            let chosen @ (_, host) = keeper.or(by_burden.first().copied()).ok_or_else(no_scribe)?;
+            let fits = |(_, host): &&(_, NodeId)| nbytes <= self.scribes[host].store_bytes;
+            let chosen @ (_, host) = keeper
+                .or_else(|| by_burden.iter().find(fits).or(by_burden.first()).copied())
+                .ok_or_else(no_scribe)?;
             let scribe = self.scribes.get_mut(&host).expect("it was just ranked");
             scribe.dealt = scribe.dealt.saturating_add(nbytes).saturating_add(FILE_COST_BYTES);
             scribe.waiting.push_back(place);

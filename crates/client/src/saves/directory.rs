@@ -37,6 +37,7 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 /// A checkpoint takes the lock from a holder that has written nothing for so long.
 const OVERTAKE_AFTER: Duration = Duration::from_secs(60);
+const START_ANYWAY_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Listing {
@@ -44,7 +45,7 @@ pub(super) struct Listing {
     pub saves: Vec<(u64, PathBuf)>,
     /// Whole too, but a rival was there first.
     pub aside: Vec<(u64, PathBuf)>,
-    partial: Vec<PathBuf>,
+    pub partial: Vec<PathBuf>,
     foreign: Vec<String>,
 }
 
@@ -139,12 +140,16 @@ pub(super) fn check_is_for_saves(directory: &Path) -> Result<()> {
 }
 
 /// Is let go of even if a forked child has the file open.
-pub(super) struct Lock(File);
+pub(super) struct Lock {
+    file: File,
+    is_real: bool,
+}
 
 impl Lock {
     /// `None` if another has it. On a disk that has no locks, everybody gets one.
     fn take(file: File, how: FlockOperation) -> Option<Self> {
-        (flock(&file, how) != Err(Errno::WOULDBLOCK)).then(|| Self(file))
+        let taken = flock(&file, how);
+        (taken != Err(Errno::WOULDBLOCK)).then(|| Self { file, is_real: taken.is_ok() })
     }
 
     /// Keeps later saves from removing this one.
@@ -156,7 +161,7 @@ impl Lock {
 
 impl Drop for Lock {
     fn drop(&mut self) {
-        _ = flock(&self.0, FlockOperation::Unlock);
+        _ = flock(&self.file, FlockOperation::Unlock);
     }
 }
 
@@ -268,29 +273,59 @@ fn make_durably(directory: &Path) -> Result<()> {
 }
 
 fn lock(directory: &Path, if_busy: IfBusy) -> Result<Lock> {
+    let path = directory.join(LOCK);
+    if if_busy == IfBusy::Wait {
+        match await_turn(directory, OVERTAKE_AFTER)? {
+            Some(lock) => return Ok(lock),
+            None => fs::remove_file(&path).map_err(|why| cannot_write(&path, &why))?,
+        }
+    }
+    let lock = lock_soon(&path).map_err(|why| cannot_write(&path, &why))?;
+    lock.ok_or_else(|| refused(format!("{}; wait for it", busy(directory))))
+}
+
+fn busy(directory: &Path) -> String {
+    format!("another save to {} is under way", directory.display())
+}
+
+/// `None` if another save is under way, and has written nothing for so long.
+fn await_turn(directory: &Path, longest_standstill: Duration) -> Result<Option<Lock>> {
     let (path, mut standstill) = (directory.join(LOCK), None);
     loop {
-        if let Some(lock) = lock_soon(&path).map_err(|why| cannot_write(&path, &why))? {
-            return Ok(lock);
-        }
-        let busy = format!("another save to {} is under way", directory.display());
-        if if_busy == IfBusy::Refuse {
-            return Err(refused(format!("{busy}; wait for it")));
+        let lock = lock_soon(&path).map_err(|why| cannot_write(&path, &why))?;
+        let partial = Listing::of(directory)?.partial;
+        match lock {
+            Some(lock) if lock.is_real || partial.is_empty() => return Ok(Some(lock)),
+            Some(_) => thread::sleep(LOCK_WITHIN),
+            None => {}
         }
         let standstill = standstill.get_or_insert_with(|| {
-            remark(&format!("waiting, since {busy}"));
+            remark(&format!("waiting, since {}", busy(directory)));
             Standstill::new()
         });
-        let written = Listing::of(directory)?.partial.iter().map(|it| bytes_in(it)).sum();
-        if standstill.length_at(written) > OVERTAKE_AFTER {
+        if standstill.length_at(partial.iter().map(|it| bytes_in(it)).sum()) > longest_standstill {
             remark(&format!(
-                "it has written nothing for {OVERTAKE_AFTER:?}, so this one goes first"
+                "it has written nothing for {longest_standstill:?}, so this goes ahead"
             ));
-            fs::remove_file(&path).map_err(|why| cannot_write(&path, &why))?;
-            *standstill = Standstill::new();
+            return Ok(None);
         }
         note_step();
     }
+}
+
+/// Makes the directory. A job that loaded it before a save had ended would start from the one before.
+pub(super) fn await_any_save(directory: &Path) -> Result<()> {
+    make_durably(directory)?;
+    await_turn(directory, START_ANYWAY_AFTER).map(drop)
+}
+
+/// Lends a new folder that saves pass over, so that neither disturbs the other.
+pub(super) fn with_scratch(directory: &Path, work: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+    let path = directory.join(format!(".check-{}", random_id()));
+    folder_maker().create(&path).map_err(|why| cannot_write(&path, &why))?;
+    let outcome = work(&path);
+    _ = fs::remove_dir_all(path);
+    outcome
 }
 
 fn lock_soon(path: &Path) -> io::Result<Option<Lock>> {

@@ -16,15 +16,25 @@ use super::{
     remark,
     scribe::Task,
 };
-use crate::{Handle, Result, Worker, error::refused};
+use crate::{ErrorKind, Handle, Result, Worker, error::refused};
 
-/// The names are published only while `by`, if given, has its own name.
-pub(super) fn load(employer: &Worker, directory: &Path, by: Option<WorkerId>) -> Result<Saved> {
+/// Who may be looking at the names.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Readers {
+    /// The names are published in one step, and only while `by`, if given, has its own name.
+    Any { by: Option<WorkerId> },
+    /// A job's command starts only after the load, so that may take several steps.
+    NoneYet,
+}
+
+pub(super) fn load(employer: &Worker, directory: &Path, readers: Readers) -> Result<Saved> {
     let (family, visit, _locks) = open(employer, directory)?;
     let Selection { parts, marks, remarks } = family.select()?;
-    if parts.iter().flat_map(|(_, taken)| taken).filter(|it| **it).count() > MOST_NAMES {
+    if parts.iter().flat_map(|(_, taken)| taken).filter(|it| **it).count() > MOST_NAMES
+        && readers != Readers::NoneYet
+    {
         return Err(refused(format!(
-            "the saves in {} have over {MOST_NAMES} names in all; load each by its own path",
+            "the saves in {} have over {MOST_NAMES} names in all; load each by its own path, or use `moorings run --checkpoint`",
             directory.display()
         )));
     }
@@ -47,8 +57,11 @@ pub(super) fn load(employer: &Worker, directory: &Path, by: Option<WorkerId>) ->
         loaded.nbytes += names.iter().map(|(it, _)| it.nbytes as u64).sum::<u64>();
         held_values.extend(values.into_iter().flatten());
     }
-    let (_bodies, names): (Vec<_>, _) = bodies.into_iter().unzip();
-    employer.publish_together(names, by, UNTIL_CLOSED)?;
+    let (_bodies, names): (Vec<_>, Vec<_>) = bodies.into_iter().unzip();
+    let by = if let Readers::Any { by } = readers { by } else { None };
+    for set in names.chunks(MOST_NAMES) {
+        employer.publish_together(set.into(), by, UNTIL_CLOSED)?;
+    }
     marks::remember(employer, &[visit, marks].concat())?;
     remarks.iter().for_each(|it| remark(it));
     loaded.names.sort();
@@ -110,7 +123,7 @@ fn put_values(
     let wanted = Vec::from_iter(values.iter().enumerate().filter(|(at, _)| is_held[*at]));
     let items =
         Vec::from_iter(wanted.iter().map(|(_, it)| Item { nbytes: it.stored.nbytes, group: None }));
-    let done = crew.run(IfStuck::MoveShare, &items, |places| {
+    let done = crew.run(IfStuck::MoveShare(&[ErrorKind::NotSaved]), &items, |places| {
         let values = places.iter().map(|&at| (wanted[at].1.stored.clone(), wanted[at].1.meta()));
         Ok((Task::Read { save: save.path.clone().into(), values: values.collect() }, Vec::new()))
     })?;

@@ -22,7 +22,7 @@ const VERSION: u64 = 2;
 /// How the manifest of every version begins.
 const START: &str = r#"{"format": "moorings-save", "version": "#;
 
-/// They are committed in one entry of the log, which every node applies in one turn.
+/// So many are committed in one entry of the log, which every node applies in one turn.
 pub(super) const MOST_NAMES: usize = 50_000;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -177,7 +177,6 @@ impl Manifest {
             Some("has a name outside its prefix")
         } else if !names.is_sorted_by(|a, b| a.name < b.name)
             || names.iter().any(|it| check_published_name(&it.name).is_err())
-            || names.len() > MOST_NAMES
         {
             Some("has names that can't be published together")
         } else {

@@ -30,7 +30,7 @@ use std::{
 
 pub use scribe::work_as_scribe;
 
-use self::progress::Standstill;
+use self::{load::Readers, progress::Standstill};
 use crate::{Error, ErrorKind, Result, Wait, Worker, error::refused, path_as_typed, task};
 
 /// An employer or a scribe has no deadline. Closing it ends whatever it waits for.
@@ -89,7 +89,9 @@ impl Worker {
     /// Checks every byte of the newest save of each name in the directory, and publishes them all or none.
     pub fn load(&self, directory: &Path, wait: Wait) -> Result<Saved> {
         let (directory, by) = (for_every_host(directory)?, self.name().map(|_| self.worker_id()));
-        self.employ("a load", Duration::MAX, wait, move |it| load::load(it, &directory, by))
+        self.employ("a load", Duration::MAX, wait, move |it| {
+            load::load(it, &directory, Readers::Any { by })
+        })
     }
 
     /// A job's first load, if there is a save. It makes the directory, and fails if that could not take another.
@@ -97,7 +99,8 @@ impl Worker {
         let directory = for_every_host(directory)?;
         self.employ("a load", Duration::MAX, wait, move |it| {
             directory::check_is_for_saves(&directory)?;
-            let loaded = match load::load(it, &directory, None) {
+            directory::await_any_save(&directory)?;
+            let loaded = match load::load(it, &directory, Readers::NoneYet) {
                 Err(error) if error.kind == ErrorKind::NotFound => None,
                 loaded => Some(loaded?),
             };

@@ -8,7 +8,10 @@ use rustc_hash::FxHashMap;
 use super::{
     CALLS_AT_ONCE, Checkpoint, UNTIL_CLOSED,
     crew::{Crew, IfStuck, Item},
-    directory::{IfBusy, Unfinished, bytes_in, check_is_for_saves, is_removable, retire},
+    directory::{
+        IfBusy, Listing, Unfinished, bytes_in, check_is_for_saves, is_removable, retire,
+        with_scratch,
+    },
     files, in_parallel,
     lineage::{Family, Succession},
     manifest::{self, Lineage, MOST_NAMES, Manifest, Name},
@@ -46,7 +49,7 @@ pub(super) fn save(
     let family = Family::read(&unfinished.earlier.saves);
     // Likewise, or the names from before a load could pass for its descendants.
     let marks = family.recall(employer, directory)?;
-    let objects = hold_names(employer, prefix)?;
+    let objects = hold_names(employer, prefix, is_checkpoint)?;
     let names = Vec::from_iter(objects.iter().map(|(name, _)| &**name));
     let Succession { lineage, rival, parents, grandparents, has_parent_with_names, remarks } =
         family.succession(employer, &marks, prefix, &names);
@@ -102,15 +105,11 @@ fn write(
 
 /// Fails as a checkpoint of so many bytes would.
 pub(super) fn rehearse(employer: &Worker, directory: &Path, nbytes: u64) -> Result<()> {
-    let unfinished = Unfinished::begin(directory, IfBusy::Wait)?;
-    let family = Family::read(&unfinished.earlier.saves);
-    let spare =
-        family.succession(employer, &family.recall(employer, directory)?, "", &[]).grandparents;
-    let spare_bytes: u64 = spare.iter().filter(|it| is_removable(it)).map(|it| bytes_in(it)).sum();
-    if spare_bytes == 0 {
-        // Only a write shows a quota that is used up.
-        files::write_synced(&unfinished.path.join(manifest::OBJECTS_FILE), &[1; PROBE_BYTES])?;
-    }
+    let listing = Listing::of(directory)?;
+    let family = Family::read(&listing.saves);
+    let next = family.succession(employer, &family.recall(employer, directory)?, "", &[]);
+    let spare = next.grandparents.iter().filter(|it| is_removable(it)).chain(&listing.partial);
+    let spare_bytes: u64 = spare.map(|it| bytes_in(it)).sum();
     // Some disks give no size.
     if let Ok(disk) = rustix::fs::statvfs(directory)
         && let room = disk.f_bavail.saturating_mul(disk.f_frsize).saturating_add(spare_bytes)
@@ -123,18 +122,27 @@ pub(super) fn rehearse(employer: &Worker, directory: &Path, nbytes: u64) -> Resu
         );
         return Err(Error::new(ErrorKind::NotSaved, message));
     }
-    let save = unfinished.path.as_os_str();
-    Crew::hire(employer)?.run_on_each(|| Task::Write { save: save.into(), values: Vec::new() })
+    with_scratch(directory, |save| {
+        if spare_bytes == 0 {
+            // Only a write shows a quota that is used up.
+            files::write_synced(&save.join(manifest::OBJECTS_FILE), &[1; PROBE_BYTES])?;
+        }
+        Crew::hire(employer)?.run_on_each(|| Task::Write { save: save.into(), values: Vec::new() })
+    })
 }
 
 /// The names as they are at one index of the log. If an edition is freed before it is held, they are
 /// listed again, and only those that have changed are read. Meanwhile old editions are made to linger.
-fn hold_names(employer: &Worker, prefix: &str) -> Result<Vec<(String, Object)>> {
+fn hold_names(
+    employer: &Worker,
+    prefix: &str,
+    is_checkpoint: bool,
+) -> Result<Vec<(String, Object)>> {
     let (began, mut outrun_for) = (awake_time(), Duration::ZERO);
     let mut known = FxHashMap::<TicketId, Result<Object>>::default();
     loop {
         let editions = employer.editions(prefix, outrun_for, UNTIL_CLOSED)?;
-        if editions.len() > MOST_NAMES {
+        if editions.len() > MOST_NAMES && !is_checkpoint {
             return Err(refused(format!(
                 "a save can have {MOST_NAMES} names, and not {}; save a prefix at a time, or publish more under each name",
                 editions.len()
@@ -217,7 +225,7 @@ impl Values {
             group: Some(it.stored_as().group()),
         };
         let done = Crew::hire(employer)?.run(
-            IfStuck::MoveShareAfterErrorsToo,
+            IfStuck::MoveShare(&[ErrorKind::NotSaved, ErrorKind::StoreFull]),
             &Vec::from_iter(self.all.iter().map(item)),
             |places| {
                 let values = places.iter().map(|&at| (at, self.all[at].0.nbytes())).collect();

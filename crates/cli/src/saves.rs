@@ -75,7 +75,10 @@ impl Save {
                     format!("moorings: {why}")
                 }
                 Checkpoint::Needless => {
-                    format!("nothing is published, so {} is as it was", directory.display())
+                    format!(
+                        "nothing is published that needs saving, so {} is as it was",
+                        directory.display()
+                    )
                 }
             })
         })?;

@@ -54,6 +54,11 @@ impl Found {
         self.manifest.lineage.is_none()
     }
 
+    fn is_of_run_of(&self, employer: &Worker, marks: &FxHashSet<Mark>) -> bool {
+        let run = &self.lineage.run;
+        *run == employer.cluster().to_string() || marks.contains(&Mark::continues(run))
+    }
+
     fn superseded(&self, prefix: &str, is_ancestor: bool) -> Superseded {
         let id = Some(self.lineage.id.clone());
         Superseded { number: self.number, id, prefix: prefix.into(), is_ancestor }
@@ -65,10 +70,13 @@ impl Found {
         all.filter(|it| it.id.as_ref() == Some(&self.lineage.id)).collect()
     }
 
-    /// Two runs that have a name in common are never mixed. Nor is version 1 with anything before it,
-    /// since it does not say whether a name that it lacks was removed.
+    /// Two branches of a run are never mixed, nor two runs that have a name in common. Nor is version 1
+    /// with anything before it, since it does not say whether a name that it lacks was removed.
     fn follow(&mut self, earlier: &Self) {
-        if self.is_of_version_1() || earlier.names().any(|name| self.has(name)) {
+        if self.is_of_version_1()
+            || self.lineage.run == earlier.lineage.run
+            || earlier.names().any(|name| self.has(name))
+        {
             let is_ancestor = self.is_of_version_1() && earlier.names().all(|name| self.has(name));
             self.lineage.supersedes.insert(earlier.superseded(&self.lineage.prefix, is_ancestor));
         }
@@ -144,9 +152,7 @@ impl Family {
         let mut chosen = Selection::default();
         for (number, why) in &self.unreadable {
             let was_so_before = |later: &Found| {
-                let is_this = |it: &Superseded| {
-                    it.number == *number && (it.id.is_none() || it.prefix.is_empty())
-                };
+                let is_this = |it: &Superseded| it.number == *number && it.prefix.is_empty();
                 later.is_of_version_1() || later.lineage.supersedes.iter().any(is_this)
             };
             if !self.saves.iter().any(|it| it.number > *number && was_so_before(it)) {
@@ -159,8 +165,11 @@ impl Family {
             let about = |name| verdicts.iter().filter(move |it| str::starts_with(name, &it.prefix));
             let is_newer = |name: &str| chosen.parts.iter().any(|(it, _)| it.has(name));
             let taken = Vec::from_iter(save.names().map(|name| about(name).next().is_none()));
+            let is_passed_over = !chosen.parts.is_empty() && !taken.contains(&true);
             let is_left_out = |(name, is_taken): &(_, &bool)| {
-                !(**is_taken || about(*name).any(|it| it.is_ancestor) || is_newer(name))
+                !(**is_taken
+                    || about(*name).any(|it| it.is_ancestor)
+                    || is_passed_over && is_newer(name))
             };
             let left_out = Vec::from_iter(save.names().zip(&taken).filter(is_left_out));
             if let Some((name, _)) = left_out.first() {
@@ -170,7 +179,7 @@ impl Family {
                     left_out.len()
                 ));
             }
-            if !chosen.parts.is_empty() && !taken.contains(&true) {
+            if is_passed_over {
                 continue;
             }
             let is_mixed_in = |(name, is_taken): &(&str, &bool)| {
@@ -197,7 +206,10 @@ impl Family {
         let asked = Vec::from_iter(self.saves.iter().flat_map(of_save).chain([visited]));
         let mut marks = marks::recall(employer, &asked)?;
         if !marks.contains(&visited) {
-            let visit = self.visit(directory);
+            // It may have loaded a copy, so a later save of its own run is still a rival.
+            let others = self.saves.iter().filter(|it| !it.is_of_run_of(employer, &marks));
+            let visit =
+                Vec::from_iter(others.map(|it| Mark::seen(&it.lineage.id)).chain([visited]));
             marks::remember(employer, &visit)?;
             marks.extend(visit);
         }
@@ -225,10 +237,9 @@ impl Family {
                 || lineage.cluster == cluster
                 || marks.contains(&Mark::loaded(&lineage.id)))
             {
-                let is_same_run =
-                    lineage.run == cluster || marks.contains(&Mark::continues(&lineage.run));
                 let overlaps = is_touched || names.iter().any(|it| it.starts_with(&lineage.prefix));
-                if (is_same_run && overlaps || names.iter().any(|name| save.has(name)))
+                if (save.is_of_run_of(employer, marks) && overlaps
+                    || names.iter().any(|name| save.has(name)))
                     && !marks.contains(&Mark::seen(&lineage.id))
                 {
                     next.rival.get_or_insert_with(|| path.clone());

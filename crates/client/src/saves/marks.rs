@@ -40,6 +40,12 @@ impl Mark {
         Self::of("continues", run.as_bytes())
     }
 
+    /// These are the very editions that it published as its job began.
+    pub fn began_with_these_names(employer: &Worker) -> Result<Self> {
+        let editions = employer.editions("", Duration::ZERO, UNTIL_CLOSED)?;
+        Ok(Self::of("began with", &postcard::to_stdvec(&editions).expect("they are plain data")))
+    }
+
     fn of(kind: &str, what: &[u8]) -> Self {
         Self(fingerprint(&[kind.as_bytes(), what].concat()))
     }

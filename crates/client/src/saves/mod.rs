@@ -60,7 +60,7 @@ pub enum Checkpoint {
     Saved(Saved),
     /// It is whole, but another cluster's stays the newest. This says where both are.
     SetAside(Error),
-    /// Nothing is published, and nothing was loaded or saved before.
+    /// The job has changed nothing.
     Needless,
 }
 
@@ -104,6 +104,7 @@ impl Worker {
                 Err(error) if error.kind == ErrorKind::NotFound => None,
                 loaded => Some(loaded?),
             };
+            marks::remember(it, &[marks::Mark::began_with_these_names(it)?])?;
             save::rehearse(it, &directory, loaded.as_ref().map_or(0, |it| it.nbytes))?;
             Ok(loaded)
         })

@@ -15,6 +15,7 @@ use super::{
     files, in_parallel,
     lineage::{Family, Succession},
     manifest::{self, Lineage, MOST_NAMES, Manifest, Name},
+    marks::{self, Mark},
     progress::note_step,
     remark,
     scribe::Task,
@@ -53,7 +54,13 @@ pub(super) fn save(
     let names = Vec::from_iter(objects.iter().map(|(name, _)| &**name));
     let Succession { lineage, rival, parents, grandparents, has_parent_with_names, remarks } =
         family.succession(employer, &marks, prefix, &names);
-    if names.is_empty() && is_checkpoint && !has_parent_with_names {
+    // A copy of what it loaded would be the rival of a job that has done some work.
+    let is_unchanged = || -> Result<bool> {
+        Ok((rival.is_some() || !parents.is_empty())
+            && family.made_by(employer, "").is_empty()
+            && !marks::recall(employer, &[Mark::began_with_these_names(employer)?])?.is_empty())
+    };
+    if is_checkpoint && (names.is_empty() && !has_parent_with_names || is_unchanged()?) {
         return Ok(Checkpoint::Needless);
     }
     if names.is_empty() && !is_checkpoint && family.may_have_names() {

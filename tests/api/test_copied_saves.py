@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 
 @pytest.fixture
@@ -15,7 +15,6 @@ def job(start, connect):
     return lambda: connect(start(1, copies=1, memory="64MiB").nodes[0])
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3327")
 def test_a_cluster_that_loaded_a_copy_does_not_take_the_run_back(job, tmp_path):
     folder, stale, successor, reader = tmp_path / "saves", job(), job(), job()
     successor.publish("day", 10)

@@ -2,13 +2,10 @@
 
 import contextlib
 
-import pytest
-
 import moorings
 from support import WrongAnswer
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3328")
 def test_a_save_of_another_prefix_does_not_excuse_damage(a, tmp_path):
     folder = tmp_path / "saves"
     for prefix in "ocean/", "air/":

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from support import WrongAnswer, demand
+from support import demand
 
 
 @pytest.fixture
@@ -13,7 +13,6 @@ def job(start, connect):
     return lambda: connect(start(1, copies=1, memory="64MiB").nodes[0])
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3325")
 def test_a_save_that_was_passed_over_is_not_mixed_in(job, tmp_path):
     def go_on(worker, day):
         for name in worker.published():

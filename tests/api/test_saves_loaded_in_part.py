@@ -2,7 +2,7 @@
 
 import pytest
 
-from support import WrongAnswer, demand
+from support import demand
 
 
 @pytest.fixture
@@ -11,7 +11,6 @@ def job(start, connect):
     return lambda: connect(start(1, copies=1, memory="64MiB").nodes[0])
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3326")
 def test_a_save_stays_if_another_run_hid_some_of_its_names(job, tmp_path):
     folder = tmp_path / "saves"
     first, fresh, third = job(), job(), job()

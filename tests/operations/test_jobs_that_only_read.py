@@ -3,9 +3,7 @@
 import subprocess
 import sys
 
-import pytest
-
-from support import MOORINGS, WrongAnswer, demand
+from support import MOORINGS, demand
 from support.toolchain import PROGRAMS
 
 
@@ -13,7 +11,6 @@ def job(folder):
     return [MOORINGS, "run", "--hosts=1", "--memory=64MiB", f"--checkpoint={folder}", "--"]
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3324")
 def test_a_job_that_changes_nothing_is_no_rival(a, tmp_path):
     folder = tmp_path / "saves"
     model = [*job(folder), sys.executable, PROGRAMS / "one_more_day.py", "1", "1"]

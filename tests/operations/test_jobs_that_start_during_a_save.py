@@ -4,9 +4,7 @@ import fcntl
 import subprocess
 import sys
 
-import pytest
-
-from support import MOORINGS, WrongAnswer, demand
+from support import MOORINGS, demand
 
 READ = "import moorings; print(moorings.connect().lookup('day'))"
 
@@ -15,7 +13,6 @@ def job(folder):
     return [MOORINGS, "run", "--hosts=1", "--memory=64MiB", f"--checkpoint={folder}", "--"]
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3323")
 def test_a_job_that_waits_for_a_save_goes_on_from_it(a, tmp_path):
     folder, pipe = tmp_path / "saves", subprocess.PIPE
     for day in 10, 20:

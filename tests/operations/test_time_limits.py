@@ -5,9 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-import pytest
-
-from support import MOORINGS, ROOT, WrongAnswer, demand, eventually, leave_out
+from support import MOORINGS, ROOT, demand, eventually, leave_out
 from support.slurm import Slurm, output
 from support.toolchain import PROGRAMS, need
 
@@ -25,7 +23,6 @@ def warn_and_end_a_job(folder):
     eventually(lambda: not output("squeue", "--noheader"), 90)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3322")
 def test_a_warned_job_is_saved_when_slurm_ends_it(tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", f"{os.environ['PATH']}:/usr/sbin:/sbin")
     monkeypatch.setenv("PYTHONPATH", str(ROOT / "tests"), prepend=os.pathsep)

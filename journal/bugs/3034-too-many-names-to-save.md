@@ -6,6 +6,6 @@
 
 **Cause.** Only the save checks the limit (`crates/client/src/saves/save.rs`), and the launcher starts it once the command has ended.
 
-**Still open.** No fix has been tried. The suggested rule: what can be known early is settled early, at the job's start or at the `publish`.
+**Fix.** The limit comes from publishing a load in one entry of the log. Nobody can look before a job's command starts, so a checkpoint has no such limit, and is published 50,000 names at a time. A plain `load` refuses it. The names must still fit in one answer of 64 MiB, which is bug 3103.
 
-**Test.** `test_the_next_job_has_every_name_that_was_confirmed`, in `tests/api/test_many_names.py`, is expected to fail.
+**Test.** `test_the_next_job_has_every_name_that_was_confirmed`, in `tests/api/test_many_names.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `crates/client/src/saves/crew.rs` ranks hosts by how full they are without the value, so an empty one gets one whatever its size. That scribe's error fails the load.
 
-**Still open.** No fix has been tried. The suggested rule: a load places values by room, and moves a share that fails.
+**Fix.** A value is dealt only to a host whose store is as large as it, if there is one.
 
-**Test.** `test_a_load_gives_no_value_to_a_host_that_is_too_small_for_it`, in `tests/operations/test_loads_and_room.py`, is expected to fail.
+**Test.** `test_a_load_gives_no_value_to_a_host_that_is_too_small_for_it`, in `tests/operations/test_loads_and_room.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** A draining host is spared only when the scribes are hired. Any scribe's error ends the whole load (`crates/client/src/saves/crew.rs`).
 
-**Still open.** No fix has been tried. The suggested rule: a load places values by room, and moves a share that fails.
+**Fix.** A scribe that fails with `NotSaved` is dismissed, and its share is dealt again.
 
-**Test.** `test_a_load_survives_the_drain_of_another_host`, in `tests/operations/test_loads_and_room.py`, is expected to fail.
+**Test.** `test_a_load_survives_the_drain_of_another_host`, in `tests/operations/test_loads_and_room.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `run` looks the command up afresh for the last save. Only the scribes are started from the running program.
 
-**Open.**
+**Fix.** The launcher and the supervisors open the command as the job starts, and run that descriptor.
 
 **Test.** `test_a_job_is_saved_though_its_command_was_uninstalled` in `tests/operations/test_surroundings_of_saves.py`.

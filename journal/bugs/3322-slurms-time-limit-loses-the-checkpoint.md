@@ -6,6 +6,6 @@
 
 **Cause.** The fix of 3031 blocks SIGTERM for the launcher's children, which Slurm's tasks are not. Each supervisor (`python/moorings/run/supervisor.py`) still exits on SIGTERM and kills its node. Without `B:` it also removes the mark of the warning, so the job says that no SIGUSR1 had come.
 
-**Open.**
+**Fix.** The supervisors that `srun` starts block SIGTERM under `--checkpoint`, and their nodes inherit that.
 
 **Test.** `test_a_warned_job_is_saved_when_slurm_ends_it` in `tests/operations/test_time_limits.py`.

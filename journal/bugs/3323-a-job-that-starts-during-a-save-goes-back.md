@@ -6,6 +6,6 @@
 
 **Cause.** `load_checkpoint` in `crates/client/src/saves/mod.rs` loads first and waits for the lock afterwards, in `rehearse`, which then sees the rival and ignores it.
 
-**Open.**
+**Fix.** A job waits for a save that is under way before it loads.
 
 **Test.** `test_a_job_that_waits_for_a_save_goes_on_from_it` in `tests/operations/test_jobs_that_start_during_a_save.py`.

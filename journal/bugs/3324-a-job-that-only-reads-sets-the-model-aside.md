@@ -6,6 +6,6 @@
 
 **Cause.** `save` in `crates/client/src/saves/save.rs` writes a checkpoint even if no name has changed since the load, and `Family::succession` takes that copy of the common parent for a rival.
 
-**Open.**
+**Fix.** The cluster remembers a digest of the editions that its job began with. If they are the same at the end, nothing is saved. A job that does publish something is still a rival.
 
 **Test.** `test_a_job_that_changes_nothing_is_no_rival` in `tests/operations/test_jobs_that_only_read.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** In `crates/client/src/saves/lineage.rs`, a save that was passed over on purpose is only marked as seen, so the next does not supersede it. `follow` keeps two saves apart only if they share a name, even when they are of one run.
 
-**Open.**
+**Fix.** A save supersedes every earlier one of its run, under its prefix.
 
 **Test.** `test_a_save_that_was_passed_over_is_not_mixed_in` in `tests/api/test_going_back_to_a_save.py`.

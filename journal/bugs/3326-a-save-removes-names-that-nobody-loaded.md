@@ -6,6 +6,6 @@
 
 **Cause.** `Family::select` in `crates/client/src/saves/lineage.rs` does not count a name as left out if a newer save has it, even one that is no descendant. So it marks the whole earlier save as loaded.
 
-**Open.**
+**Fix.** A save counts as loaded only if each name was taken, or was replaced by a descendant. Otherwise the load says so, and the save stays.
 
 **Test.** `test_a_save_stays_if_another_run_hid_some_of_its_names` in `tests/api/test_saves_loaded_in_part.py`.

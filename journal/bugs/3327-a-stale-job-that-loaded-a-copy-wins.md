@@ -6,6 +6,6 @@
 
 **Cause.** `Family::recall` in `crates/client/src/saves/lineage.rs` knows a directory by its path, and on a first visit marks every save as seen, even a later one of the run that this cluster continues.
 
-**Open.**
+**Fix.** A cluster's first save in a directory passes over only the saves of other runs.
 
 **Test.** `test_a_cluster_that_loaded_a_copy_does_not_take_the_run_back` in `tests/api/test_copied_saves.py`.

@@ -28,6 +28,7 @@ def test_a_link_that_leads_nowhere_does_not_pass_for_having_no_save(a, tmp_path)
         a.load(saves)
 
 
+@pytest.mark.slow
 def test_with_no_locks_a_job_that_starts_spares_a_save_under_way(tmp_path):
     need("strace")
     saves, ended = tmp_path / "saves", tmp_path / "ended"

@@ -32,12 +32,13 @@ Its hosts are idle: stops are not yet among the faults of the simulator's main t
 ## What it costs
 
 - SIGTERM to every node of a cluster that has names or open tickets now takes 60 s, and exits with 1. SIGQUIT is as quick as SIGTERM was. The launchers kill their own clusters, as before.
-- `LocalCluster(join=)` takes those 60 s to close if the cluster that it joined has ended first.
+- `LocalCluster(join=)` takes those 60 s to close if the cluster that it joined has ended first, unless [this process stopped that](bugs/3344-a-cell-waits-for-a-handover.md).
 - Two messages, `AskHeir` and `Heir`.
 
 ## What is left
 
 - A stop waits for its workers' messages too, but not for those to a host that does not answer. They end with it, as any message may that was not flushed.
+- Room is used as a drain uses it, so a stop can fail though the hosts that stay have enough in all. A group moves whole, onto one host (bug 3341), and last copies don't come before second ones (bug 3342).
 - One heir is enough, so a value has one copy until it is repaired, as after any stop.
 - A keeper that lacks one value of a group is no heir, even if the stopping node lacks it too. That stop may wait and fail without need.
 - `moorings drain` still judges by the view alone: it ends when no group names its host.

@@ -70,6 +70,7 @@ class LocalCluster:
     directory: Path
     """Where the sockets are, until the cluster stops."""
     _cell_run: _notebook.CellRun | None
+    _has_joined: bool
 
     def __init__(
         self,
@@ -91,14 +92,15 @@ class LocalCluster:
                 "`voters` is fixed when a cluster is founded, so leave it out with `join`"
             )
         self._cell_run = _notebook.current_run()
-        for older in list(_clusters):
+        # Founders first, so that the hosts added to them know that nobody is left.
+        for older in sorted(_clusters, key=lambda it: it._has_joined):
             # A notebook's `Out` would keep it for good, if the cell had displayed it.
             if self._cell_run and self._cell_run.repeats(older._cell_run):
                 older.close()
         self.nodes, self.arbiter, self.join = [], None, join or ""
         self._settings: dict[str, Any] = {"memory": memory, "nodes_here": hosts, **settings}
-        self._voters = voters
-        self._supervisor = Supervisor(hands_over=bool(join))
+        self._voters, self._has_joined = voters, bool(join)
+        self._supervisor = Supervisor(hands_over=bool(join), founder=founder_at(self.join))
         self.directory = self._supervisor.directory
         try:
             if not join and not settings.get("secret_file"):
@@ -183,6 +185,16 @@ class LocalCluster:
         for node in self.nodes:
             if node._join == before:
                 node._join = self.join
+
+
+def founder_at(join: str) -> Supervisor | None:
+    """Of the cluster at those addresses, if this process has started it."""
+    for cluster in list(_clusters):
+        listens = {node.listen for node in filter(None, [cluster.arbiter, *cluster.nodes])}
+        is_founder = cluster._supervisor.stop.alive and not cluster._has_joined
+        if is_founder and listens & set(join.split(",")):
+            return cluster._supervisor
+    return None
 
 
 def is_any_running() -> bool:

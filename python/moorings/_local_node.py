@@ -47,9 +47,10 @@ class Supervisor:
     the moment that the last of them does.
 
     It kills the nodes, unless it `hands_over` their values to a cluster that outlives them.
+    They try only briefly once that cluster's `founder` has stopped.
     """
 
-    def __init__(self, hands_over: bool = False) -> None:
+    def __init__(self, hands_over: bool = False, founder: Supervisor | None = None) -> None:
         parent = None if len(tempfile.gettempdir()) <= LONGEST_DIRECTORY else "/tmp"
         self.directory = directory = Path(tempfile.mkdtemp(prefix="moorings-", dir=parent))
         self._requests, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
@@ -63,7 +64,14 @@ class Supervisor:
                 # Ctrl-C at a prompt is meant for the running call, not for the cluster.
                 start_new_session=True,
             )
-        self.stop = weakref.finalize(self, _stop, os.getpid(), self._requests, process, directory)
+        ending = (
+            os.getpid(),
+            self._requests,
+            process,
+            directory,
+            founder.stop if founder else None,
+        )
+        self.stop: weakref.finalize[Any, Any] = weakref.finalize(self, _stop, *ending)
         """Returns whether it stopped the nodes."""
 
     @property
@@ -83,16 +91,23 @@ class Supervisor:
 
 
 def _stop(
-    launcher: int, requests: socket.socket, supervisor: subprocess.Popen[bytes], directory: Path
+    launcher: int,
+    requests: socket.socket,
+    supervisor: subprocess.Popen[bytes],
+    directory: Path,
+    founders_stop: weakref.finalize[Any, Any] | None,
 ) -> bool:
     if os.getpid() != launcher:
         return False
+    if has_ended := founders_stop is not None and not founders_stop.alive:
+        with contextlib.suppress(OSError):
+            requests.send(b"ended")
     # Unlike closing, this is felt even while forked children have the socket too.
     requests.shutdown(socket.SHUT_WR)
     requests.close()
     supervisor.wait()
     shutil.rmtree(directory, ignore_errors=True)
-    if supervisor.returncode == 1:
+    if supervisor.returncode == 1 and not has_ended:
         warnings.warn(NOT_HANDED_OVER, RuntimeWarning, 4)
     return True
 

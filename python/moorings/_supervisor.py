@@ -5,6 +5,7 @@ launcher's forked children would hold it open, and a stopped node would never re
 
 Run as a script: `_supervisor.py LAUNCHER_PID DIRECTORY kill|hand-over`, with a socket as its stdin.
 Each packet on that socket is a command line, with descriptors for the node's stdout and stderr.
+One with none says that the cluster has ended, so the nodes soon give up on a handover.
 It exits with 1 if a node could not hand over its values.
 """
 
@@ -23,13 +24,15 @@ POLL_SECONDS = 0.1
 def serve(launcher: int, nodes: list[subprocess.Popen[bytes]]) -> None:
     requests = socket.socket(fileno=0)
     # Only this process has the writing end, so if it is killed the nodes stop too.
-    lifeline, _held_open = os.pipe()
+    lifeline, held_open = os.pipe()
     while os.getppid() == launcher:
         if not select.select([requests], [], [], POLL_SECONDS)[0]:
             continue
         packet, outputs, _, _ = socket.recv_fds(requests, 1 << 16, 2)
         if not packet:
             return
+        if not outputs:
+            return os.close(held_open)
         stdout, stderr = outputs
         try:
             command = json.loads(packet)

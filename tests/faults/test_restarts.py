@@ -10,7 +10,7 @@ import warnings
 import pytest
 
 from moorings._cluster import status_of
-from support import MOORINGS, command, eventually
+from support import MOORINGS, command, eventually, takes
 from support.faults import Estate
 
 pytestmark = pytest.mark.slow
@@ -91,3 +91,12 @@ def test_a_restart_warns_of_an_expelled_host_until_that_is_said_to_be_dead(start
     command("expel", gone.id, "--dead", node=first)
     with warnings.catch_warnings(action="error"):
         second.restart()
+
+
+def test_added_hosts_do_not_wait_for_a_cluster_that_this_process_has_closed(start):
+    base = start(2, memory="64MiB")
+    added = start(1, join=base.join, secret_file=base.secret_file, memory="64MiB")
+    Estate(added.nodes, count=1)
+    base.close()
+    with takes(0, 30), warnings.catch_warnings(action="error"):
+        added.close()

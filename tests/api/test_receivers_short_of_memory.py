@@ -25,7 +25,9 @@ assert message.body[0].fetch() == bytes(100_000)
 
 
 @pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3208")
-def test_a_recv_with_no_memory_for_its_body_does_not_abort(start, connect):
+def test_a_recv_with_no_memory_for_its_body_does_not_abort(start, connect, monkeypatch):
+    # Printing a backtrace needs memory too, and can hang in place of the abort.
+    monkeypatch.setenv("RUST_BACKTRACE", "0")
     nodes = start(2, memory="256MiB").nodes
     sender = connect(nodes[0])
     with script(RECEIVER, nodes[1].address, 30 * MB) as receiver:

@@ -57,7 +57,7 @@ def fields(spiller, a):
 def arrives(number, handle, timeout):
     try:
         assert (handle.fetch(timeout=timeout) == number).all()
-    except (moorings.Timeout, moorings.Unavailable, moorings.ValueLost):
+    except (moorings.StoreFull, moorings.Timeout, moorings.Unavailable, moorings.ValueLost):
         return False
     return True
 

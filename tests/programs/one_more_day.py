@@ -15,3 +15,5 @@ with moorings.connect() as worker:
 signal.signal(signal.SIGTERM, lambda *_: os.write(1, b"SIGTERM\n"))
 print(day, flush=True)
 sys.stdin.read()
+# An ordinary exit takes the handler away first, and the SIGTERM that is passed on may come late.
+os._exit(0)

@@ -7,7 +7,7 @@ Now it tries through each live node, and goes round again for 300 s. Waiting for
 
 A deadline for each task would fail a large save on a slow disk. So scribes report progress, and no sync has more than 64 MiB to wait for. The cost of those syncs was not measured.
 A scribe that is silent for 30 s loses its share only to one that has finished its own. Otherwise a pause of the whole disk would leave one host with everything.
-If nothing at all moves for 90 s, the try ends, and the next host's begins.
+If nothing at all moves for 90 s, the try ends, and the next host's begins. That first gave up on one slow sync too, which was bug 3321.
 
 ## A wrong guess about srun
 

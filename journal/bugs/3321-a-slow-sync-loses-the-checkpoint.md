@@ -6,6 +6,6 @@
 
 **Cause.** `GIVE_UP_AFTER` in `crates/client/src/saves/mod.rs` counts steps, and a sync is one step however much it writes, as when gigabytes in the page cache go to a busy network disk. Each new try removes what the last one wrote, and has no longer than it had.
 
-**Open.**
+**Fix.** No sync has more than 64 MiB to wait for, and one counts as progress for up to 30 minutes. A share that is moved has twice as long on its next host, or a slow disk would pass it from host to host. The cost is that a disk which hangs within the launcher's own sync holds up the next try for those 30 minutes.
 
 **Test.** `test_a_last_save_outlasts_a_slow_sync` in `tests/operations/test_saves_to_slow_disks.py`.

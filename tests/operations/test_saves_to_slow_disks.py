@@ -6,12 +6,11 @@ import subprocess
 import numpy as np
 import pytest
 
-from support import MOORINGS, WrongAnswer, demand
+from support import MOORINGS, demand
 from support.toolchain import need
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3321")
 def test_a_last_save_outlasts_a_slow_sync(a, tmp_path):
     """This is what each try of `run --checkpoint` does."""
     need("strace")

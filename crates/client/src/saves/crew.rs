@@ -75,6 +75,8 @@ struct Scribe {
     waiting: VecDeque<usize>,
     /// When it was last heard from, or given a task.
     active_at: Duration,
+    /// It doubles whenever a share is moved, since the disk may be only slow.
+    stuck_after: Duration,
     /// Its tasks' places and bytes, by the first of those places.
     tasks: BTreeMap<usize, (Vec<usize>, u64)>,
 }
@@ -125,7 +127,15 @@ impl<'a> Crew<'a> {
             employer.watch(id, move |_| _ = loss.send(id.node))?;
             crew.scribes.insert(
                 id.node,
-                Scribe { id, store_bytes, dealt: 0, waiting, active_at: awake_time(), tasks },
+                Scribe {
+                    id,
+                    store_bytes,
+                    dealt: 0,
+                    waiting,
+                    active_at: awake_time(),
+                    stuck_after: STUCK_AFTER,
+                    tasks,
+                },
             );
         }
         Ok(crew)
@@ -190,10 +200,10 @@ impl<'a> Crew<'a> {
     /// none has, the whole disk may be slow, and nothing would be gained.
     fn relieve_one(&mut self, if_stuck: IfStuck) -> Result<Option<NodeId>> {
         let now = awake_time();
-        let is_stuck = |it: &Scribe| !it.tasks.is_empty() && it.active_at + STUCK_AFTER < now;
+        let is_stuck = |it: &Scribe| !it.tasks.is_empty() && it.active_at + it.stuck_after < now;
         let stuck = self.scribes.iter().find(|(_, it)| is_stuck(it));
-        let Some((&stuck, _)) = stuck else { return Ok(None) };
-        let what = format!("{stuck} has got nowhere for {STUCK_AFTER:?}");
+        let Some((&stuck, &Scribe { stuck_after, .. })) = stuck else { return Ok(None) };
+        let what = format!("{stuck} has got nowhere for {stuck_after:?}");
         match (if_stuck, self.scribes.iter().find(|(_, it)| it.tasks.is_empty())) {
             (IfStuck::Fail, _) => {
                 Err(Error::new(ErrorKind::NotSaved, format!("{what}; check its disk")))
@@ -201,7 +211,10 @@ impl<'a> Crew<'a> {
             (_, Some((&idle, _))) => {
                 remark(&format!("{what}, so {idle} takes its share"));
                 let share = self.scribes.remove(&stuck).into_iter().flat_map(Scribe::into_share);
-                self.scribes.entry(idle).and_modify(|it| it.waiting.extend(share));
+                self.scribes.entry(idle).and_modify(|it| {
+                    it.waiting.extend(share);
+                    it.stuck_after = 2 * stuck_after;
+                });
                 Ok(Some(idle))
             }
             _ => Ok(None),
@@ -246,6 +259,9 @@ impl<'a> Crew<'a> {
             return Ok(None);
         };
         note_step();
+        if *body == *scribe::STILL_SYNCING {
+            return Ok(None);
+        }
         scribe.active_at = awake_time();
         if body.is_empty() {
             return Ok(None);

@@ -17,7 +17,7 @@ use rustix::fs::{Advice, fadvise};
 use super::{
     UNTIL_CLOSED, in_parallel,
     manifest::{FAILS_CHECKSUM, Stored, damaged},
-    progress::{awaiting_node, note_step},
+    progress::{awaiting_node, note_step, syncing},
 };
 use crate::{
     Error, ErrorKind, Result, Worker,
@@ -58,7 +58,7 @@ pub(super) fn write(path: &Path, parts: &[&[u8]]) -> Result<(File, u32)> {
             }
             written += run.len() as u64;
             if written - synced > SYNC_BYTES {
-                file.sync_data()?;
+                syncing(|| file.sync_data())?;
                 synced = written;
             }
         }
@@ -69,7 +69,7 @@ pub(super) fn write(path: &Path, parts: &[&[u8]]) -> Result<(File, u32)> {
 }
 
 pub(super) fn sync(file: &File, path: &Path) -> Result<()> {
-    file.sync_all().map(|()| note_step()).map_err(|why| cannot_write(path, &why))
+    syncing(|| file.sync_all()).map_err(|why| cannot_write(path, &why))
 }
 
 pub(super) fn write_synced(path: &Path, bytes: &[u8]) -> Result<u32> {

@@ -134,7 +134,9 @@ impl Worker {
         let mut standstill = Standstill::new();
         let mut await_outcome = || loop {
             self.check()?;
-            if standstill.length_at(progress::steps()) > longest_standstill {
+            if !progress::is_syncing()
+                && standstill.length_at(progress::steps()) > longest_standstill
+            {
                 let message =
                     format!("{what} has got nowhere for {longest_standstill:?}; check the disk");
                 return Err(Error::new(ErrorKind::Unavailable, message));

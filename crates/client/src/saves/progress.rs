@@ -9,6 +9,21 @@ use crate::awake_time;
 
 static STEPS: AtomicU64 = AtomicU64::new(0);
 static WAITS: AtomicU64 = AtomicU64::new(0);
+static SYNCS: AtomicU64 = AtomicU64::new(0);
+static LAST_SYNC_BEGAN_S: AtomicU64 = AtomicU64::new(0);
+
+/// A sync shows no progress until it ends, and on a busy disk that can take minutes.
+const LONGEST_SYNC_S: u64 = 30 * 60;
+
+pub(super) fn syncing<T>(sync: impl FnOnce() -> T) -> T {
+    LAST_SYNC_BEGAN_S.store(awake_time().as_secs(), Relaxed);
+    counted_in(&SYNCS, sync)
+}
+
+pub(super) fn is_syncing() -> bool {
+    SYNCS.load(Relaxed) > 0
+        && awake_time().as_secs() < LAST_SYNC_BEGAN_S.load(Relaxed) + LONGEST_SYNC_S
+}
 
 pub(super) fn note_step() {
     STEPS.fetch_add(1, Relaxed);
@@ -16,9 +31,14 @@ pub(super) fn note_step() {
 
 /// A wait for the node counts as progress, since the node ends one that has none.
 pub(super) fn awaiting_node<T>(wait: impl FnOnce() -> T) -> T {
-    WAITS.fetch_add(1, Relaxed);
+    counted_in(&WAITS, wait)
+}
+
+fn counted_in<T>(count: &AtomicU64, wait: impl FnOnce() -> T) -> T {
+    count.fetch_add(1, Relaxed);
     let outcome = wait();
-    WAITS.fetch_sub(1, Relaxed);
+    note_step();
+    count.fetch_sub(1, Relaxed);
     outcome
 }
 

@@ -34,6 +34,9 @@ pub(super) enum Task {
 /// The files that were written and synced. An empty message is no report, but a greeting or a sign of progress.
 pub(super) type Report = Result<Vec<Stored>>;
 
+/// A message that shows no progress, but that some may come.
+pub(super) const STILL_SYNCING: &[u8] = &[0];
+
 /// What all its messages have.
 pub(super) fn tag() -> Tag {
     Tag::Text("moorings scribe".into())
@@ -54,14 +57,16 @@ pub fn work_as_scribe(address: &Path, employer: WorkerId) -> Result<()> {
         };
         thread::Builder::new().spawn(work).is_ok()
     };
-    let call = || scribe.send_tagged(employer.into(), Some(&tag()), &[], &[], UNTIL_CLOSED);
-    if (0..THREADS).filter(start).count() > 0 && call().is_ok() {
+    let call = |body| scribe.send_tagged(employer.into(), Some(&tag()), body, &[], UNTIL_CLOSED);
+    if (0..THREADS).filter(start).count() > 0 && call(&[]).is_ok() {
         let mut told = 0;
         while (scribe.await_gone(employer, Wait::at_most(TELL_OF_PROGRESS_EVERY)))
             .is_err_and(|error| error.kind == ErrorKind::Timeout)
         {
             if std::mem::replace(&mut told, progress::steps()) != told {
-                _ = call();
+                _ = call(&[]);
+            } else if progress::is_syncing() {
+                _ = call(STILL_SYNCING);
             }
         }
     }

@@ -1,12 +1,13 @@
 """Several clusters and prefixes in one directory: what a save removes, and what a load takes."""
 
 import shutil
+import zlib
 
 import numpy as np
 import pytest
 
 import moorings
-from support import await_stats, sample_save
+from support import WrongAnswer, await_stats, demand, sample_save
 
 
 @pytest.fixture
@@ -143,6 +144,21 @@ def test_a_directory_of_version_1_carries_on(job, folder):
     assert entries(folder) == ["save-000008"]
     (second := job()).load(folder)
     sample_save.check(second)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3290")
+def test_a_load_takes_every_prefix_that_was_saved_in_version_1(job, folder, capfd):
+    save(first := job(), folder, {"ocean/day": 100}, "ocean/")
+    save(first, folder, {"air/day": 100}, "air/")
+    for manifest in folder.glob("*/manifest.json"):
+        _first, _lineage, rest = manifest.read_bytes().split(b"\n", 2)
+        line = b'{"format": "moorings-save", "version": 1, "crc32": %d,\n' % zlib.crc32(rest)
+        manifest.write_bytes(line + rest)
+    names = (second := job()).load(folder)
+    assert "ocean/day" in names or "NOT loaded" in capfd.readouterr().err
+    second.save(folder)
+    assert "ocean/day" in names or "save-000001" in entries(folder)
+    demand("ocean/day" in names, names)
 
 
 def test_a_link_to_nothing_does_not_pass_for_having_no_save(a, folder):

@@ -1,0 +1,11 @@
+# 3346: an infinite wait for a name ends early
+
+**Found by** a model that tested the fixes of stops and names.
+
+**How it showed.** With no fault, send, recv and watch by name with timeout=math.inf say PeerGone after expel_after, where a long finite timeout waits for the worker.
+
+**Cause.** `duration` turns infinity into no timeout, so `Wait::has_time_left` is false. The fix of bug 3205 left this.
+
+**Open.**
+
+**Test.** `test_a_send_with_an_infinite_timeout_waits_for_its_name` in `tests/api/test_endless_waits_for_names.py`.

@@ -9,4 +9,4 @@ The node tells a worker when a name's holder goes, but not when a vacant name is
 | Keep the mark for a second | Not built. It narrows the wrong answer, and does not end it. |
 | A call acts on a vacancy only if it has just seen it | Chosen. It removes a shortcut that only bought speed. |
 
-**Cost.** Each `recv` by the name of a worker that has gone reads the log, and waits if there is no leader. `recv_many` then gives one message at a time. By id neither changes.
+**Cost.** Each `recv` by the name of a worker that has gone reads the log, and waits if there is no leader. By id it does neither. The first version also cut `recv_many` to one message, which was bug 3343.

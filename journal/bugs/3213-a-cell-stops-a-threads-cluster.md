@@ -6,6 +6,6 @@
 
 **Cause.** `_notebook.current_run` gives the cell that ran last, on any thread, even while no cell is running. So both clusters passed for that cell's.
 
-**Fix.** Only a cluster that the main thread starts belongs to a cell. One that another thread starts lasts until it is closed or collected.
+**Fix.** A cluster belongs to a cell only if that cell's code is on the stack. Asking for the main thread missed asyncio's tasks (bug 3345). Any other lasts until it is closed or collected.
 
 **Test.** `test_a_threads_cluster_does_not_belong_to_the_cell_that_ran_last` in `tests/integrations/test_notebook_threads.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Since the fix of bug 3202, `known_sender` gives nothing for a vacant name, so `try_recv_more` finds nothing. With a live sender, after an idle second, cf8c3f30 too sometimes gives only one, probably because the lease on names has lapsed.
 
-**Open.**
+**Fix.** The rest of a batch is taken by the id of its first message's sender, which that call has just found.
 
 **Test.** `test_recv_many_by_name_gives_all_of_an_exited_workers_messages` in `tests/api/test_batches_of_exited_workers.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** The fix of bug 3213 made `current_run` pass over other threads only. A kernel's tasks run on the main thread, between cells.
 
-**Open.**
+**Fix.** A cluster is a cell's only if that cell's own code is on the stack. This replaces the test for the main thread, which was the first fix of bug 3213.
 
 **Test.** `test_a_tasks_cluster_does_not_belong_to_the_cell_that_ran_last` in `tests/integrations/test_notebook_tasks.py`.

@@ -1,7 +1,6 @@
 """What differs when a program is typed in, and not run from a file."""
 
 import sys
-import threading
 from importlib.machinery import SourceFileLoader, SourcelessFileLoader
 from typing import Any, NamedTuple
 
@@ -24,9 +23,12 @@ class CellRun(NamedTuple):
 
 
 def current_run() -> CellRun | None:
-    """None outside IPython and Jupyter, and on other threads, which may outlast their cell."""
+    """None outside IPython and Jupyter, and in a thread or a task, which may outlast its cell."""
     shell: Any = getattr(sys.modules.get("IPython"), "get_ipython", lambda: None)()
-    if shell is None or threading.current_thread() is not threading.main_thread():
+    frame: Any = sys._getframe(1)
+    while frame and frame.f_code.co_qualname != "InteractiveShell.run_code":
+        frame = frame.f_back
+    if shell is None or frame is None:
         return None
     metadata = getattr(shell, "parent_header", {}).get("metadata", {})
     texts = shell.history_manager.input_hist_raw

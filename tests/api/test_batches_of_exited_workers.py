@@ -1,11 +1,8 @@
 """`recv_many` gives all that is here, also by the name of a worker that has exited."""
 
-import pytest
-
-from support import WrongAnswer, demand
+from support import demand
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3343")
 def test_recv_many_by_name_gives_all_of_an_exited_workers_messages(a, b, c):
     gone = a.watch("b")
     for step in range(20):

@@ -3,14 +3,10 @@
 import math
 import time
 
-import pytest
-
 import moorings
-from support import WrongAnswer
 from support.open_bugs import begin, must_not_raise
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3346")
 def test_a_send_with_an_infinite_timeout_waits_for_its_name(start, connect):
     here, there = start(2, expel_after=4).nodes
     sender = connect(here)

@@ -2,9 +2,7 @@
 
 import os
 
-import pytest
-
-from support import WrongAnswer, demand, script
+from support import demand, script
 
 SESSION = """
 import asyncio
@@ -26,7 +24,6 @@ for cluster in clusters:
 """
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3345")
 def test_a_tasks_cluster_does_not_belong_to_the_cell_that_ran_last(tmp_path):
     with script(SESSION, env=os.environ | {"IPYTHONDIR": str(tmp_path)}) as session:
         running, _ = session.communicate(timeout=100)

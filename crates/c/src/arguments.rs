@@ -18,8 +18,7 @@ pub const MOORINGS_FOREVER: f64 = -1.0;
 
 /// Any other negative time is a deadline that has passed, as when it was computed from a clock.
 pub fn limit(timeout: f64) -> Option<Duration> {
-    let seconds = (timeout != MOORINGS_FOREVER).then_some(timeout.max(0.0));
-    seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok())
+    (timeout != MOORINGS_FOREVER).then(|| Wait::duration_of(timeout))
 }
 
 pub fn wait(timeout: f64) -> Wait<'static> {

@@ -28,6 +28,12 @@ impl<'a> Wait<'a> {
         Self { deadline: awake_time().checked_add(timeout), ..Self::FOREVER }
     }
 
+    /// A time as a caller gave it. A negative one has passed. An endless one is thirty years, since
+    /// giving none means the node's default.
+    pub fn duration_of(seconds: f64) -> Duration {
+        Duration::try_from_secs_f64(seconds.clamp(0.0, 1e9)).unwrap_or_default()
+    }
+
     pub fn new(timeout: Option<Duration>) -> Self {
         timeout.map_or(Self::FOREVER, Self::at_most)
     }

@@ -134,8 +134,14 @@ mod tests {
     /// Bug 3221.
     #[test]
     fn a_confirmation_that_an_earlier_leader_left_behind_answers_no_read() {
-        let profile =
-            Profile { address: "m0:7400".into(), rack: None, token: 1, store: 1, seat: 1 };
+        let profile = Profile {
+            address: "m0:7400".into(),
+            rack: None,
+            token: 1,
+            store: 1,
+            seat: 1,
+            store_bytes: u64::MAX,
+        };
         let settings = Settings::default();
         let config = Config { profile, is_arbiter: true, join: Vec::new(), settings, seed: 1 };
         let cx = &mut Context::new(Time::ZERO, config);

@@ -38,3 +38,11 @@ def test_a_stop_spreads_its_values_over_smaller_hosts(start):
     for _ in range(3):
         cluster.add_node(memory="64MiB")
     demand_a_handover(old)
+
+
+# Not strict: the last copies may happen to be moved first.
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3342")
+def test_last_copies_get_room_before_backups(start):
+    cluster = start(9, memory="64MiB")
+    publish_mebibytes(cluster.nodes, 11)
+    demand_a_handover(cluster.nodes[2:])

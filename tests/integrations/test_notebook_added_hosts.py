@@ -37,6 +37,8 @@ timer.start()
 shell.push({"count": 1})
 shell.run_cell(CELL, store_history=True).raise_error()
 timer.cancel()
+for cluster in shell.user_ns["clusters"]:
+    cluster.nodes[0].kill()
 print("stalled" if stalled.is_set() else "quick")
 '''
 

@@ -21,7 +21,7 @@ It needs no agreement. Each node refuses to be an heir before it asks for one, s
 - **Its workers are expelled first.** They would have been a moment later. They can then put nothing behind the handover's back, and what only they held is freed and not copied.
 - **A stopping newcomer confirms no inventory.** Otherwise it could replace the last keeper after it had decided to go. One that had confirmed waits for the view that settles it.
 - **It keeps its vote and takes newcomers in until it is done.** With two hosts, the second is told to stop before the first's successor has joined.
-- **The limit is 60 s with no progress, and not in all.** A fixed limit would lose values that were being copied. Full hosts take turns as a newcomer for ever, so only a host's first turn counts as progress.
+- **The limit is 60 s with no progress, and not in all.** A fixed limit would lose values that were being copied. Full hosts take turns as a newcomer for ever, so a turn counts only once it has got further than that host's earlier ones. To count only the first was [bug 3347](bugs/3347-a-stop-gives-up-while-it-advances.md).
 - **SIGQUIT stops at once.** A second SIGTERM could not mean that: a launcher and a service manager may each send one.
 
 ## Checks

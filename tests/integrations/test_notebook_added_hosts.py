@@ -2,9 +2,7 @@
 
 import os
 
-import pytest
-
-from support import WrongAnswer, demand, script
+from support import demand, script
 
 SESSION = '''
 import threading
@@ -44,7 +42,6 @@ print("stalled" if stalled.is_set() else "quick")
 
 
 # Not strict: the clusters are closed in the order of their addresses in memory.
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3344")
 def test_running_a_cell_again_stops_its_added_hosts_at_once(tmp_path):
     with script(SESSION, env=os.environ | {"IPYTHONDIR": str(tmp_path)}) as session:
         said, _ = session.communicate(timeout=100)

@@ -7,7 +7,7 @@ import time
 import pytest
 
 import moorings
-from support import WrongAnswer, eventually
+from support import eventually
 from support.network import isolated, shell
 from support.open_bugs import must_not_raise
 
@@ -15,7 +15,6 @@ pytestmark = pytest.mark.slow
 DATA = bytes(1 << 20)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3347")
 @isolated
 def test_a_stop_waits_for_a_host_that_was_full_at_first(start, connect, tmp_path):
     leaver, *others = start(3, memory="64MiB", copies=1).nodes

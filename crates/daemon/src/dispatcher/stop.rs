@@ -11,6 +11,8 @@ use crate::control::RESIGN_WITHIN;
 
 /// How long a node that is stopping tries to leave the cluster properly.
 const LEAVE_WITHIN: Duration = Duration::from_secs(1);
+/// How much longer it waits for a copy that is under way, but has got no further than an earlier one.
+const FINISH_COPY_WITHIN: Duration = Duration::from_secs(600);
 const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
@@ -49,12 +51,16 @@ impl Dispatcher {
 
     pub(super) fn hand_over(&mut self) {
         let Some(handover) = &mut self.handover else { return };
+        let mut patience = handover.patience;
         let left = match self.host.hand_over() {
             Ok(()) if self.host.has_mail_to_deliver() => {
                 "messages that its workers had sent".into()
             }
             Ok(()) => return self.resign(),
-            Err(LastCopies { values, has_advanced, .. }) => {
+            Err(LastCopies { values, has_advanced, is_copying, .. }) => {
+                if is_copying && !patience.is_zero() {
+                    patience += FINISH_COPY_WITHIN;
+                }
                 if has_advanced {
                     handover.advanced_at = self.now;
                 }
@@ -62,7 +68,7 @@ impl Dispatcher {
             }
         };
         let standing = self.log.standing();
-        if handover.advanced_at + handover.patience <= self.now || standing.has_halted() {
+        if handover.advanced_at + patience <= self.now || standing.has_halted() {
             let why = standing.trouble();
             self.failure = Some(io::Error::other(format!(
                 "this node has stopped with {left}: {}",

@@ -18,6 +18,8 @@ use std::{
 use crate::{GroupId, Message, NodeId, Time, context::Context};
 
 const ASK_EVERY: Duration = Duration::from_millis(50);
+/// Less than the time between two tries of a full host.
+const LONGEST_LULL: Duration = Duration::from_secs(7);
 
 /// What a stopping node keeps of one group.
 pub(crate) struct Charge {
@@ -34,6 +36,8 @@ pub struct LastCopies {
     pub values: usize,
     /// The handover has got further since this was last asked.
     pub has_advanced: bool,
+    /// Some host is pulling them, though perhaps only what it had to throw away before.
+    pub is_copying: bool,
     /// Some of them have no keeper left that could yet say that it stays.
     pub(crate) needs_drain: bool,
 }
@@ -41,9 +45,30 @@ pub struct LastCopies {
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Handover {
     peers: BTreeMap<NodeId, Peer>,
-    /// The view in which each was first a group's newcomer. Full hosts take turns for ever, which is no advance.
-    first_turns: BTreeMap<(GroupId, NodeId), u64>,
+    turns: BTreeMap<(GroupId, NodeId), Turn>,
     fewest_values: Option<usize>,
+    copies_until: Time,
+}
+
+/// A host's latest turn as a group's newcomer. Full hosts take turns for ever, which is no advance.
+#[derive(Clone, Debug, Default, Hash)]
+struct Turn {
+    /// The view in which it began.
+    since: u64,
+    /// How often the host has been seen to pull in it, and at most in an earlier one.
+    pulls: u64,
+    most_before: u64,
+}
+
+impl Turn {
+    /// Says whether this turn has got clearly further than any before.
+    fn note_pull(&mut self, since: u64) -> bool {
+        if since != self.since {
+            *self = Self { since, pulls: 0, most_before: self.most_before.max(self.pulls) };
+        }
+        self.pulls += 1;
+        self.most_before == 0 || self.pulls > self.most_before * 2 + 2
+    }
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -71,7 +96,8 @@ impl Handover {
         charges: &[Charge],
     ) -> Result<(), LastCopies> {
         let (view, me) = (cx.view().clone(), cx.me());
-        let mut left = LastCopies { values: 0, has_advanced: false, needs_drain: false };
+        let mut left =
+            LastCopies { values: 0, has_advanced: false, is_copying: false, needs_drain: false };
         for &Charge { group: id, values, may_be_promoted } in charges {
             let group = &view.groups[&id];
             let others = Vec::from_iter(group.named().filter(|it| *it != me && cx.is_member(*it)));
@@ -87,13 +113,13 @@ impl Handover {
             }
             left.values += values;
             left.needs_drain |= !answers.contains(&None);
-            for peer in others {
-                let since = group.newcomer_since;
-                let is_first_turn = group.newcomer != Some(peer)
-                    || *self.first_turns.entry((id, peer)).or_insert(since) == since;
-                left.has_advanced |= is_first_turn && self.peers[&peer].has_pulled;
+            for peer in others.into_iter().filter(|peer| self.peers[peer].has_pulled) {
+                self.copies_until = cx.now() + LONGEST_LULL;
+                left.has_advanced |= group.newcomer != Some(peer)
+                    || self.turns.entry((id, peer)).or_default().note_pull(group.newcomer_since);
             }
         }
+        left.is_copying = cx.now() < self.copies_until;
         self.peers.values_mut().for_each(|peer| peer.has_pulled = false);
         if self.fewest_values.is_none_or(|fewest| left.values < fewest) {
             (self.fewest_values, left.has_advanced) = (Some(left.values), true);

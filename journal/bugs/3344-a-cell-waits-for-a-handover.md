@@ -6,6 +6,6 @@
 
 **Cause.** The cell's earlier clusters were closed in any order. If the founder went first, the added hosts tried to hand their values to nobody.
 
-**Fix.** Added hosts try for only 2 s, and don't warn, once this process has stopped the cluster that they joined. A cell closes founders first.
+**Fix.** Added hosts try for only 2 s, and don't warn, once this process has stopped the cluster that they joined. A cell closes founders first, and then all added hosts together. In turn, four sets took 13 s.
 
-**Test.** `test_added_hosts_do_not_wait_for_a_cluster_that_this_process_has_closed`, in `tests/faults/test_restarts.py`.
+**Test.** `test_added_hosts_do_not_wait_for_a_cluster_that_this_process_has_closed`, in `tests/faults/test_restarts.py`, and `tests/integrations/test_notebook_added_hosts.py`.

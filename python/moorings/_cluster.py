@@ -10,6 +10,7 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Self
 
@@ -92,11 +93,14 @@ class LocalCluster:
                 "`voters` is fixed when a cluster is founded, so leave it out with `join`"
             )
         self._cell_run = _notebook.current_run()
-        # Founders first, so that the hosts added to them know that nobody is left.
-        for older in sorted(_clusters, key=lambda it: it._has_joined):
-            # A notebook's `Out` would keep it for good, if the cell had displayed it.
-            if self._cell_run and self._cell_run.repeats(older._cell_run):
-                older.close()
+        # A notebook's `Out` would keep it for good, if the cell had displayed it.
+        close_together(
+            [
+                older
+                for older in list(_clusters)
+                if self._cell_run and self._cell_run.repeats(older._cell_run)
+            ]
+        )
         self.nodes, self.arbiter, self.join = [], None, join or ""
         self._settings: dict[str, Any] = {"memory": memory, "nodes_here": hosts, **settings}
         self._voters, self._has_joined = voters, bool(join)
@@ -185,6 +189,15 @@ class LocalCluster:
         for node in self.nodes:
             if node._join == before:
                 node._join = self.join
+
+
+def close_together(clusters: list[LocalCluster]) -> None:
+    """Founders go first, so that the hosts added to them know that nobody is left."""
+    for founder in [it for it in clusters if not it._has_joined]:
+        founder.close()
+    if added := [it for it in clusters if it._has_joined]:
+        with ThreadPoolExecutor(len(added)) as pool:
+            list(pool.map(LocalCluster.close, added))
 
 
 def founder_at(join: str) -> Supervisor | None:

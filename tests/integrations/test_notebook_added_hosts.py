@@ -41,7 +41,6 @@ print("stalled" if stalled.is_set() else "quick")
 '''
 
 
-# Not strict: the clusters are closed in the order of their addresses in memory.
 def test_running_a_cell_again_stops_its_added_hosts_at_once(tmp_path):
     with script(SESSION, env=os.environ | {"IPYTHONDIR": str(tmp_path)}) as session:
         said, _ = session.communicate(timeout=100)

@@ -1,0 +1,28 @@
+"""What a killed save leaves on a disk that has no locks."""
+
+import os
+
+import pytest
+
+from support import WrongAnswer, demand, eventually
+from support.checkpointed_jobs import Job
+from support.toolchain import need
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3379")
+def test_with_no_locks_a_last_save_does_not_wait_again_for_a_killed_one(tmp_path):
+    """That wait is of 60 s, and Slurm leaves 30."""
+    need("strace")
+    disk = ["strace", "-f", "--seccomp-bpf", "-o/dev/null", "-etrace=flock"]
+    disk.append("-einject=flock:error=ENOSYS")
+    (left := tmp_path / "saves" / f"partial-{0:016}").mkdir(parents=True)
+    os.utime(left, (0, 0))
+    with Job(left.parent, tmp_path / "said", before=disk) as job:
+        assert job.day == 1
+        at_start = job.said().count("under way")
+        job.stdin.close()
+        eventually(lambda: job.poll() is not None or job.said().count("under way") > at_start, 60)
+        if waits := job.poll() is None:
+            left.rmdir()
+    demand(not waits, job.said())

@@ -1,0 +1,11 @@
+# 3383: a stop gives up on mail that is flowing
+
+**Found by** a model that tested the second fixes of saves, stops and queues.
+
+**How it showed.** With no fault, a stopping node gives up after 60 s while slow receivers on a small host take one of its messages every second, and the rest are lost. cf8c3f30 loses them too (a mistake in the fix of 3201, 7affff59).
+
+**Cause.** `hand_over` in `dispatcher/stop.rs` renews `advanced_at` only for copies, and never for mail.
+
+**Open.**
+
+**Test.** `test_a_stop_waits_while_its_mail_is_being_taken` in `tests/operations/test_stops_with_slow_receivers.py`.

@@ -11,7 +11,7 @@ from support.open_bugs import demand_soon, run_apart
 
 # Not strict: some allocation must need a new mapping just when Linux's default limit is reached.
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, reason="bug 3086")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3086")
 def test_40_000_awaited_calls_each_return_or_raise_unavailable(start):
     source = """
         import asyncio, os, sys, moorings.aio

@@ -97,6 +97,7 @@ def test_a_new_view_does_not_restart_the_wait_of_a_load(start, connect, tmp_path
     owner.kill(), backup.kill()
     load = begin(reader.loads, ticket)
     if concurrent.futures.wait([load], 15 + 15 - SLACK_SECONDS).done:
+        assert isinstance(load.exception(), moorings.Unavailable | moorings.ValueLost)
         pytest.xfail("bug 3124 was not reached: the log had recorded that group")
     demand_soon(load.done, 2 * SLACK_SECONDS, "the load has overrun its 30 s")
     assert isinstance(load.exception(), moorings.Unavailable | moorings.ValueLost)

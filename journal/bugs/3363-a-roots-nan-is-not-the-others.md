@@ -6,6 +6,6 @@
 
 **Cause.** `with_roots_fill_value` in _global_array.py compares bytes, and `element` keeps a NaN's sign and payload. `assemble` in team.rs compares those of ranks with tiles in the same way, as it did before.
 
-**Fix.** Open.
+**Fix.** A fill value that is NaN always has its sign cleared, on every rank.
 
 **Test.** `test_any_two_nans_agree_as_fill_values` in `tests/api/test_nans_as_fill_values.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `_fill` in _fill_values.py compares the field's `bytes` with the given `str`, which are never equal.
 
-**Fix.** Open.
+**Fix.** The given text is compared as text of the field's kind.
 
 **Test.** `test_a_records_fill_value_may_give_text_for_a_field_of_bytes` in `tests/api/test_text_in_fill_values.py`.

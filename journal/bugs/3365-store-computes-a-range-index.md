@@ -6,6 +6,6 @@
 
 **Cause.** Since the fix of bug 3212, `store` loads every indexed variable. That of a `CoordinateTransformIndex` is a formula, which the deep copy makes again from the index.
 
-**Fix.** Open.
+**Fix.** `store` passes over a coordinate whose index is a transform.
 
 **Test.** `test_store_leaves_a_range_index_as_a_formula` in `tests/integrations/test_xarray_range_indexes.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `to_numpy` in _foreign.py looks for masked rows only in lists and tuples, and NumPy takes any sequence.
 
-**Fix.** Open.
+**Fix.** Masked rows are looked for in any `Sequence` that NumPy does not read whole.
 
 **Test.** `test_a_deque_of_masked_rows_is_refused_as_a_tile` in `tests/api/test_sequences_of_masked_rows.py`.

@@ -68,7 +68,8 @@ def _fill(place: NDArray[Any], value: Any) -> bool:
         return place.tobytes().rstrip(b"\0") == given.tobytes().rstrip(b"\0")
     if place.dtype.kind in "SU":
         place[...] = given
-        return bool(place.item() == given.item())
+        whole = given.astype(place.dtype.kind) if given.dtype.kind in "SU" else given
+        return bool(place.item() == whole.item())
     return given.dtype.kind not in "mM" and _fill_number(place, given.item())
 
 
@@ -94,6 +95,10 @@ def _fill_number(place: NDArray[Any], number: Any) -> bool:
             return False
         number = getattr(number, "real", number)
     place[...] = number
+    # Ranks compare bytes, and a NaN's sign depends on how it was made.
+    for part in (place.real, place.imag) if place.dtype.kind == "c" else (place,):
+        if part != part:
+            part[...] = abs(part.item())
     if place.dtype.char in "gG" and numpy.finfo("g").nmant == X87_FRACTION_BITS:
         parts = place.reshape(1).view("u1").reshape(-1, numpy.dtype("g").itemsize)
         parts[:, :: 1 if place.dtype.isnative else -1][:, X87_BYTES:] = 0

@@ -13,6 +13,8 @@ import functools
 import importlib
 import sys
 import weakref
+from array import ArrayType
+from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from ._native import Buffer, Piece, retype_dlpack
@@ -27,6 +29,8 @@ MARK = b"@"
 AXIS = "axis="
 # DLPack's name for it.
 CPU = (1, 0)
+# Sequences that have no arrays in them.
+_READ_WHOLE = (str, bytes, bytearray, memoryview, ArrayType, range)
 # What NumPy and exporters raise for an array that DLPack can't pass between them.
 DLPACK_ERRORS = AttributeError, BufferError, RuntimeError, TypeError, ValueError
 NUMPYS_DTYPES = frozenset(
@@ -127,7 +131,8 @@ def to_numpy(value: Any) -> NDArray[Any]:
         return to_numpy(value.data)
     if isinstance(value, loaded("dask.array", "Array")):
         return to_numpy(value.compute())
-    if isinstance(value, list | tuple) and not all(map(numpy.isscalar, value)):
+    has_rows = isinstance(value, Sequence) and not isinstance(value, _READ_WHOLE)
+    if has_rows and not hasattr(value, "__array__") and not all(map(numpy.isscalar, value)):
         rows = [*map(to_numpy, value)]
         return numpy.ma.stack(rows) if any(map(numpy.ma.isMaskedArray, rows)) else numpy.array(rows)
     if speaks_dlpack(type(value)) and (is_on_a_device(value) or not hasattr(value, "__array__")):

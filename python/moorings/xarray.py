@@ -52,7 +52,10 @@ def _variables(data: Any) -> Iterator[tuple[xarray.Variable, bool]]:
         yield data.variable, False
         data = data.coords
     for node in data.subtree if isinstance(data, xarray.DataTree) else [data]:
-        yield from ((each, name in node.xindexes) for name, each in node.variables.items())
+        for name, each in node.variables.items():
+            # A transform, as of a `RangeIndex`, is a formula that has no values to read.
+            if not hasattr(node.xindexes.get(name), "transform"):
+                yield each, name in node.xindexes
 
 
 class Assignable(indexing.CopyOnWriteArray):

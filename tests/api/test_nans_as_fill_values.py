@@ -3,10 +3,9 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 
 def scene(a, b, control=False):
@@ -21,7 +20,6 @@ def scene(a, b, control=False):
     return None
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3363")
 def test_any_two_nans_agree_as_fill_values(a, b):
     wrong = scene(a, b)
     demand(not wrong, wrong)

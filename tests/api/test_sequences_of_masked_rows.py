@@ -3,10 +3,9 @@
 from collections import deque
 
 import numpy as np
-import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 
 def scene(a, control=False):
@@ -18,7 +17,6 @@ def scene(a, control=False):
     return f"the land reads as {array[:, 1]}"
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3366")
 def test_a_deque_of_masked_rows_is_refused_as_a_tile(a):
     wrong = scene(a)
     demand(not wrong, wrong)

@@ -1,10 +1,9 @@
 """Bug 3364: a record's fill value is refused for text that fits."""
 
 import numpy as np
-import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 
 def scene(a, control=False):
@@ -17,7 +16,6 @@ def scene(a, control=False):
     return None
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3364")
 def test_a_records_fill_value_may_give_text_for_a_field_of_bytes(a):
     wrong = scene(a)
     demand(not wrong, wrong)

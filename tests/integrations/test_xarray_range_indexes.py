@@ -3,12 +3,11 @@
 import tracemalloc
 
 import numpy as np
-import pytest
 import xarray as xr
 
 import moorings
 import moorings.xarray
-from support import WrongAnswer, demand
+from support import demand
 
 SAMPLES = 20_000_000
 
@@ -26,7 +25,6 @@ def scene(a, control=False):
     return peak > 4 * SAMPLES and f"a record of 20 MB took {peak // 10**6} MB"
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3365")
 def test_store_leaves_a_range_index_as_a_formula(a):
     wrong = scene(a)
     demand(not wrong, wrong)

@@ -146,6 +146,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 
 ## Knowing that it works
 
+- [What the fixes cost](what-the-fixes-cost.md): the full load before and after, and where fixes caused bugs.
 - [Tests that fail now and then](rare-failures.md): running the suite on too few cores, and the bugs that it showed.
 - [Model checking](model-checking.md): every order of steps in small clusters, and what the bounds leave out.
 - [Random walks](random-walks.md): longer histories through the same model, which found what the simulator could not.

@@ -142,3 +142,15 @@ def test_a_tile_that_comes_after_its_team_or_plan_was_given_up_is_let_go(a, b, c
     b.send(a, "behind its tile")
     a.recv(timeout=SECONDS)
     await_empty(a)
+
+
+def test_a_tile_that_is_sent_before_its_rank_hears_of_the_drop_is_let_go(cluster, a, b):
+    teams = teams_of(a, b)
+    on_each(teams, lambda it: it.plan(it.rank * SIDE, SIDE, None if it.rank else np.s_[:]))
+    with paused(cluster.nodes[0].pid):
+        del teams[0]
+        gc.collect()
+        with pytest.raises(moorings.Timeout):
+            teams.pop().put_global(np.ones(SIDE), SIDE, 2 * SIDE, timeout=4)
+    gc.collect()
+    await_empty(a)

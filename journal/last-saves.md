@@ -26,4 +26,5 @@ Blocking had been enough. Only the tests' release of Slurm was tried.
 - A job whose save can't succeed keeps its hosts for 300 s more.
 - Under `--checkpoint`, a SIGTERM waits until the nodes have started, and does not stop a node.
 - A silent host is declared dead at the end of the job.
-- On a disk with no locks, an abandoned partial save delays a job's start by 20 s, and its save by 60 s.
+- On a disk with no locks, an abandoned partial save delays a job's start by 20 s, and its save by 3 s. That was 60 s at first, which is longer than Slurm leaves (bug 3379).
+- While a stuck process has the lock, no job starts (bug 3380).

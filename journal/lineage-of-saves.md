@@ -12,7 +12,7 @@ Now a save removes only what it descends from, a stale one is set aside, and a l
 | Under a hidden published name | That is a value, which would be counted, and can be lost. |
 | A set of 64-bit marks in the table | Chosen. It outlives any host, and costs a load one more entry of the log. |
 
-The set only grows, by up to three marks for each save that a load finds. Repeated saves add none, since a manifest names its cluster.
+The set only grows, by up to four marks for each save that a load finds, and one for each save of a prefix.
 
 ## What a load does with several saves
 
@@ -23,6 +23,9 @@ To keep a removed name from coming back, it must know each save's prefix and anc
 
 A tester found six faults within half an hour, bugs 3323 to 3328. The change itself had caused three. A job loaded before it waited for a save, a job that only read became a rival,
 and two branches of one run were merged. The last came from judging kinship by names alone.
+
+Those fixes brought bugs 3376 to 3381, 3385 and 3386. Three came from taking "of the same run" to mean "later" or "of the same names", so those rules now ask for a named ancestor or a shared prefix.
+Version 2 can't say which of two distant saves is later, nor what a damaged one held. So 3384 and a part of 3327 are open.
 
 ## Costs
 

@@ -6,6 +6,6 @@
 
 **Cause.** `await_turn` in `saves/directory.rs` takes any partial-* for a save under way. A job's start waits 20 s for it but no longer removes it, and its end waits for it anew, however old it is.
 
-**Open.**
+**Fix.** With no locks, a last save watches a partial one for 3 s, and waits only while it grows. Not waiting at all was considered, but two jobs that end together would then remove each other's tries in turn. They still can if their saves stand still for 3 s. The test now allows the job 30 s, where it allowed 60.
 
 **Test.** `test_with_no_locks_a_last_save_does_not_wait_again_for_a_killed_one` in `tests/operations/test_killed_saves_without_locks.py`.

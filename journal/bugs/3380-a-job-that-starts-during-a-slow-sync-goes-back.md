@@ -6,6 +6,6 @@
 
 **Cause.** `await_any_save` goes ahead after 20 s with no new bytes, though a live process has the lock. A sync may take 30 minutes (the fix of 3321), and a lost host holds a save up for 30 s.
 
-**Open.**
+**Fix.** A job never starts while another process has the lock. It waits, and is refused once that has written nothing for 60 s. A disk with no locks can't tell a stalled save from a killed one, so there it still goes ahead after 20 s.
 
 **Test.** `test_a_job_does_not_start_from_the_save_before_one_that_stalls` in `tests/operations/test_jobs_that_start_during_a_stall.py`.

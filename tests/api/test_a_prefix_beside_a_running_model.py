@@ -2,8 +2,6 @@
 
 import pytest
 
-import moorings
-
 
 @pytest.fixture
 def job(start, connect):
@@ -11,7 +9,6 @@ def job(start, connect):
     return lambda: connect(start(1, copies=1, memory="64MiB").nodes[0])
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.Refused, reason="bug 3381")
 def test_a_save_with_no_name_in_common_is_no_rival(job, tmp_path):
     model, analysis = job(), job()
     model.publish("ocean/day", 10)
@@ -20,4 +17,6 @@ def test_a_save_with_no_name_in_common_is_no_rival(job, tmp_path):
     model.save(folder)
     analysis.publish("diag/mean", 3.5)
     analysis.save(folder, "diag/")
+    assert job().load(folder) == ["diag/mean", "ocean/day"]
+    model.save(folder)
     assert job().load(folder) == ["diag/mean", "ocean/day"]

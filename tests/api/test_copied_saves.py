@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 import moorings
-from support import demand
+from support import WrongAnswer, demand
 
 
 @pytest.fixture
@@ -16,12 +16,22 @@ def job(start, connect):
 
 
 def test_a_cluster_that_loaded_a_copy_does_not_take_the_run_back(job, tmp_path):
+    overtake(job, tmp_path, days=[40])
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3327")
+def test_a_cluster_that_loaded_a_copy_does_not_take_back_two_saves(job, tmp_path):
+    overtake(job, tmp_path, days=[30, 40])
+
+
+def overtake(job, tmp_path, days):
     folder, stale, successor, reader = tmp_path / "saves", job(), job(), job()
     successor.publish("day", 10)
     successor.save(folder)
     stale.load(shutil.copytree(folder, tmp_path / "staged"))
-    successor.publish("day", 40)
-    successor.save(folder)
+    for day in days:
+        successor.publish("day", day)
+        successor.save(folder)
     stale.publish("day", 20)
     with contextlib.suppress(moorings.Refused):
         stale.save(folder)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support import WrongAnswer, demand
+from support import demand
 
 
 @pytest.fixture
@@ -11,7 +11,6 @@ def job(start, connect):
     return lambda: connect(start(1, copies=1, memory="64MiB").nodes[0])
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3386")
 def test_a_save_does_not_hide_its_runs_other_prefix(job, tmp_path):
     first, second, folder = job(), job(), tmp_path / "saves"
     for prefix in "ocean/", "air/":

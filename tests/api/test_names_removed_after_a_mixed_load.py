@@ -2,7 +2,7 @@
 
 import pytest
 
-from support import WrongAnswer, demand
+from support import demand
 
 
 @pytest.fixture
@@ -11,7 +11,6 @@ def job(start, connect):
     return lambda: connect(start(1, copies=1, memory="64MiB").nodes[0])
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3378")
 def test_a_name_stays_removed_though_its_save_was_loaded_in_part(job, tmp_path):
     whole, ocean, air = job(), job(), job()
     whole.publish("ocean/state", 10)

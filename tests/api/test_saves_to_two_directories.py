@@ -2,8 +2,6 @@
 
 import pytest
 
-import moorings
-
 
 @pytest.fixture
 def job(start, connect):
@@ -11,7 +9,6 @@ def job(start, connect):
     return lambda: connect(start(1, copies=1, memory="64MiB").nodes[0])
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.Refused, reason="bug 3376")
 def test_a_runs_earlier_save_in_another_directory_is_no_rival(job, tmp_path):
     for day in 10, 20:
         worker = job()

@@ -4,8 +4,6 @@ import os
 
 import pytest
 
-import moorings
-
 
 @pytest.fixture
 def job(start, connect):
@@ -13,10 +11,11 @@ def job(start, connect):
     return lambda: connect(start(1, copies=1, memory="64MiB").nodes[0])
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.Refused, reason="bug 3377")
 def test_a_prefix_that_was_saved_again_is_loaded_despite_its_damaged_parent(job, tmp_path):
     (worker := job()).publish("ocean/day", 10)
     worker.save(folder := tmp_path / "saves", "ocean/")
     os.truncate(folder / "save-000001" / "manifest.json", 100)
     worker.save(folder, "ocean/")
+    assert (second := job()).load(folder) == ["ocean/day"]
+    second.save(folder, "ocean/")
     assert job().load(folder) == ["ocean/day"]

@@ -5,12 +5,11 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from support import WrongAnswer, demand
+from support import demand
 from support.checkpointed_jobs import Job
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3380")
 def test_a_job_does_not_start_from_the_save_before_one_that_stalls(tmp_path):
     with Job(folder := tmp_path / "saves", tmp_path / "first") as first:
         first.end()

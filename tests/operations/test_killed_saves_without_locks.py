@@ -4,15 +4,14 @@ import os
 
 import pytest
 
-from support import WrongAnswer, demand, eventually
+from support import demand, eventually
 from support.checkpointed_jobs import Job
 from support.toolchain import need
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3379")
 def test_with_no_locks_a_last_save_does_not_wait_again_for_a_killed_one(tmp_path):
-    """That wait is of 60 s, and Slurm leaves 30."""
+    """Slurm leaves it 30 s."""
     need("strace")
     disk = ["strace", "-f", "--seccomp-bpf", "-o/dev/null", "-etrace=flock"]
     disk.append("-einject=flock:error=ENOSYS")

@@ -2,13 +2,9 @@
 
 import subprocess
 
-import pytest
-
-import moorings
 from support import MOORINGS
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.Refused, reason="bug 3385")
 def test_a_job_that_changes_nothing_saves_if_its_save_is_no_longer_whole(a, tmp_path):
     a.publish("sst", a.put(bytes(100_000)))
     a.save(folder := tmp_path / "saves")

@@ -35,9 +35,11 @@ const PARTIAL: &str = "partial-";
 const LOCK_WITHIN: Duration = Duration::from_secs(1);
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
-/// A checkpoint takes the lock from a holder that has written nothing for so long.
-const OVERTAKE_AFTER: Duration = Duration::from_secs(60);
-const START_ANYWAY_AFTER: Duration = Duration::from_secs(20);
+/// If the lock's holder has written nothing for so long, a last save takes the lock, and a job does not start.
+const STUCK_AFTER: Duration = Duration::from_secs(60);
+const WATCH_AT_START_FOR: Duration = Duration::from_secs(20);
+/// A last save may have only 30 s in all.
+const WATCH_AT_END_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Listing {
@@ -275,39 +277,47 @@ fn make_durably(directory: &Path) -> Result<()> {
 fn lock(directory: &Path, if_busy: IfBusy) -> Result<Lock> {
     let path = directory.join(LOCK);
     if if_busy == IfBusy::Wait {
-        match await_turn(directory, OVERTAKE_AFTER)? {
+        match await_turn(directory, WATCH_AT_END_FOR)? {
             Some(lock) => return Ok(lock),
-            None => fs::remove_file(&path).map_err(|why| cannot_write(&path, &why))?,
+            None => {
+                remark(&format!("{}, so this goes ahead", stuck(directory)));
+                fs::remove_file(&path).map_err(|why| cannot_write(&path, &why))?;
+            }
         }
     }
     let lock = lock_soon(&path).map_err(|why| cannot_write(&path, &why))?;
     lock.ok_or_else(|| refused(format!("{}; wait for it", busy(directory))))
 }
 
+fn stuck(directory: &Path) -> String {
+    format!("{}, but has written nothing for {STUCK_AFTER:?}", busy(directory))
+}
+
 fn busy(directory: &Path) -> String {
     format!("another save to {} is under way", directory.display())
 }
 
-/// `None` if another save is under way, and has written nothing for so long.
-fn await_turn(directory: &Path, longest_standstill: Duration) -> Result<Option<Lock>> {
-    let (path, mut standstill) = (directory.join(LOCK), None);
+/// `None` if another save has the lock, and is stuck. With no locks, only its growth tells a save from
+/// what a killed one left, so that is watched for so long.
+fn await_turn(directory: &Path, watch_for: Duration) -> Result<Option<Lock>> {
+    let (path, mut standstill) = (directory.join(LOCK), Standstill::new());
+    let (mut written_at_first, mut has_said) = (None, false);
     loop {
         let lock = lock_soon(&path).map_err(|why| cannot_write(&path, &why))?;
         let partial = Listing::of(directory)?.partial;
-        match lock {
-            Some(lock) if lock.is_real || partial.is_empty() => return Ok(Some(lock)),
-            Some(_) => thread::sleep(LOCK_WITHIN),
-            None => {}
+        if lock.as_ref().is_some_and(|it| it.is_real || partial.is_empty()) {
+            return Ok(lock);
         }
-        let standstill = standstill.get_or_insert_with(|| {
+        let written = partial.iter().map(|it| bytes_in(it)).sum();
+        let has_grown = written != *written_at_first.get_or_insert(written);
+        if (lock.is_none() || has_grown) && !std::mem::replace(&mut has_said, true) {
             remark(&format!("waiting, since {}", busy(directory)));
-            Standstill::new()
-        });
-        if standstill.length_at(partial.iter().map(|it| bytes_in(it)).sum()) > longest_standstill {
-            remark(&format!(
-                "it has written nothing for {longest_standstill:?}, so this goes ahead"
-            ));
-            return Ok(None);
+        }
+        if standstill.length_at(written) > if lock.is_some() { watch_for } else { STUCK_AFTER } {
+            return Ok(lock);
+        }
+        if lock.is_some() {
+            thread::sleep(LOCK_WITHIN);
         }
         note_step();
     }
@@ -316,7 +326,8 @@ fn await_turn(directory: &Path, longest_standstill: Duration) -> Result<Option<L
 /// Makes the directory. A job that loaded it before a save had ended would start from the one before.
 pub(super) fn await_any_save(directory: &Path) -> Result<()> {
     make_durably(directory)?;
-    await_turn(directory, START_ANYWAY_AFTER).map(drop)
+    let turn = await_turn(directory, WATCH_AT_START_FOR)?;
+    turn.map(drop).ok_or_else(|| refused(format!("{}; wait for it, or end it", stuck(directory))))
 }
 
 /// Lends a new folder that saves pass over, so that neither disturbs the other.

@@ -14,6 +14,7 @@ use super::{
     files,
     manifest::{self, Lineage, Manifest, Superseded},
     marks::{self, Mark},
+    progress::note_step,
     random_id,
 };
 use crate::{Error, Result, Worker};
@@ -59,6 +60,23 @@ impl Found {
         *run == employer.cluster().to_string() || marks.contains(&Mark::continues(run))
     }
 
+    /// What a cluster has if it loaded an ancestor. A manifest lists only those that were still there.
+    fn marks_of_ancestors(&self) -> impl Iterator<Item = Mark> {
+        let ancestors = self.lineage.supersedes.iter().filter(|it| it.is_ancestor);
+        ancestors.filter_map(|it| it.id.as_deref().map(Mark::loaded))
+    }
+
+    /// Whether each file is there, at its full length.
+    fn has_its_files(&self) -> bool {
+        let has = |file: &str, nbytes: u64| {
+            note_step();
+            self.path.join(file).symlink_metadata().is_ok_and(|it| it.len() == nbytes)
+        };
+        let mut stored = self.manifest.values.iter().map(|it| &it.stored);
+        has(manifest::OBJECTS_FILE, self.manifest.names.iter().map(|it| it.nbytes as u64).sum())
+            && stored.all(|it| has(&it.file, it.nbytes.saturating_add(it.offset.into())))
+    }
+
     fn superseded(&self, prefix: &str, is_ancestor: bool) -> Superseded {
         let id = Some(self.lineage.id.clone());
         Superseded { number: self.number, id, prefix: prefix.into(), is_ancestor }
@@ -73,8 +91,10 @@ impl Found {
     /// Two branches of a run are never mixed, nor two runs that have a name in common. Nor is version 1
     /// with anything before it, since it does not say whether a name that it lacks was removed.
     fn follow(&mut self, earlier: &Self) {
+        let is_in_its_prefix = |it: &str| it.starts_with(&earlier.lineage.prefix);
         if self.is_of_version_1()
             || self.lineage.run == earlier.lineage.run
+                && (is_in_its_prefix(&self.lineage.prefix) || self.names().any(is_in_its_prefix))
             || earlier.names().any(|name| self.has(name))
         {
             let is_ancestor = self.is_of_version_1() && earlier.names().all(|name| self.has(name));
@@ -88,7 +108,7 @@ impl Found {
 pub(super) struct Family {
     /// The newest is last.
     saves: Vec<Found>,
-    unreadable: Vec<(u64, Error)>,
+    unreadable: Vec<(u64, PathBuf, Error)>,
 }
 
 /// What a load takes.
@@ -124,7 +144,7 @@ impl Family {
                     family.saves.iter().for_each(|earlier| save.follow(earlier));
                     family.saves.push(save);
                 }
-                Err(why) => family.unreadable.push((*number, why)),
+                Err(why) => family.unreadable.push((*number, path.clone(), why)),
             }
         }
         family
@@ -147,15 +167,26 @@ impl Family {
         own.filter(|it| it.is_under(prefix)).map(|it| it.path.clone()).collect()
     }
 
+    /// The names that a load would give, unless it is plain without reading the values that it would fail.
+    pub fn loadable_names(&self) -> Option<FxHashSet<&str>> {
+        let parts = self.select().ok()?.parts;
+        let names = parts.iter().flat_map(|&(save, ref taken)| save.names().zip(taken));
+        let taken = names.filter_map(|(name, is_taken)| is_taken.then_some(name));
+        parts.iter().all(|(save, _)| save.has_its_files()).then(|| taken.collect())
+    }
+
+    /// Whether a later save takes the place of all of this unreadable one.
+    fn can_do_without(&self, number: u64) -> bool {
+        let is_this = |it: &Superseded| it.number == number && it.prefix.is_empty();
+        let mut later = self.saves.iter().filter(|it| it.number > number);
+        later.any(|it| it.is_of_version_1() || it.lineage.supersedes.iter().any(is_this))
+    }
+
     /// Each name from the newest save that has it, unless that has been superseded.
     pub fn select(&self) -> Result<Selection<'_>> {
         let mut chosen = Selection::default();
-        for (number, why) in &self.unreadable {
-            let was_so_before = |later: &Found| {
-                let is_this = |it: &Superseded| it.number == *number && it.prefix.is_empty();
-                later.is_of_version_1() || later.lineage.supersedes.iter().any(is_this)
-            };
-            if !self.saves.iter().any(|it| it.number > *number && was_so_before(it)) {
+        for (number, _, why) in &self.unreadable {
+            if !self.can_do_without(*number) {
                 return Err(why.clone());
             }
             chosen.remarks.push(format!("an earlier save is left out, since {why}"));
@@ -191,23 +222,41 @@ impl Family {
                 chosen.remarks.push(remark);
             }
             chosen.marks.push(Mark::continues(&save.lineage.run));
-            chosen.marks.extend(left_out.is_empty().then(|| Mark::loaded(&save.lineage.id)));
+            let Lineage { id, prefix, .. } = &save.lineage;
+            if left_out.is_empty() {
+                chosen.marks.extend([Mark::loaded(id), Mark::had(&save.path, prefix)]);
+            } else {
+                chosen.marks.push(Mark::loaded_in_part(id));
+            }
             chosen.parts.push((save, taken));
         }
         Ok(chosen)
     }
 
     /// What the cluster remembers of these saves. If it has never been here, it has now.
-    pub fn recall(&self, employer: &Worker, directory: &Path) -> Result<FxHashSet<Mark>> {
+    pub fn recall(
+        &self,
+        employer: &Worker,
+        directory: &Path,
+        prefix: &str,
+    ) -> Result<FxHashSet<Mark>> {
         let visited = Mark::visited(directory);
         let of_save = |Found { lineage: it, .. }: &Found| {
-            [Mark::seen(&it.id), Mark::loaded(&it.id), Mark::continues(&it.run)]
+            [
+                Mark::seen(&it.id),
+                Mark::loaded(&it.id),
+                Mark::loaded_in_part(&it.id),
+                Mark::continues(&it.run),
+            ]
         };
-        let asked = Vec::from_iter(self.saves.iter().flat_map(of_save).chain([visited]));
-        let mut marks = marks::recall(employer, &asked)?;
+        let mut asked = FxHashSet::from_iter(self.saves.iter().flat_map(of_save).chain([visited]));
+        asked.extend(self.saves.iter().flat_map(Found::marks_of_ancestors));
+        asked.extend(self.unreadable.iter().map(|(_, path, _)| Mark::had(path, prefix)));
+        let mut marks = marks::recall(employer, &Vec::from_iter(asked))?;
         if !marks.contains(&visited) {
-            // It may have loaded a copy, so a later save of its own run is still a rival.
-            let others = self.saves.iter().filter(|it| !it.is_of_run_of(employer, &marks));
+            // It may have loaded a copy, so what descends from that is still a rival.
+            let is_later = |save: &Found| save.marks_of_ancestors().any(|it| marks.contains(&it));
+            let others = self.saves.iter().filter(|it| !is_later(it));
             let visit =
                 Vec::from_iter(others.map(|it| Mark::seen(&it.lineage.id)).chain([visited]));
             marks::remember(employer, &visit)?;
@@ -237,12 +286,17 @@ impl Family {
                 || lineage.cluster == cluster
                 || marks.contains(&Mark::loaded(&lineage.id)))
             {
-                let overlaps = is_touched || names.iter().any(|it| it.starts_with(&lineage.prefix));
+                let overlaps = is_touched
+                    || lineage.prefix.starts_with(prefix)
+                        && names.iter().any(|it| it.starts_with(&lineage.prefix));
                 if (save.is_of_run_of(employer, marks) && overlaps
                     || names.iter().any(|name| save.has(name)))
                     && !marks.contains(&Mark::seen(&lineage.id))
                 {
                     next.rival.get_or_insert_with(|| path.clone());
+                }
+                if is_touched && marks.contains(&Mark::loaded_in_part(&lineage.id)) {
+                    supersedes.push(save.superseded(prefix, false));
                 }
                 unrelated.extend(is_touched.then_some(path));
                 continue;
@@ -262,11 +316,13 @@ impl Family {
         }
         supersedes
             .retain(|old| self.saves.iter().any(|it| old.id.as_ref() == Some(&it.lineage.id)));
-        for &(number, ref why) in &self.unreadable {
+        for &(number, ref path, ref why) in &self.unreadable {
+            let is_replaced =
+                self.can_do_without(number) || marks.contains(&Mark::had(path, prefix));
             supersedes.push(Superseded {
                 number,
                 id: None,
-                prefix: prefix.into(),
+                prefix: if is_replaced { "" } else { prefix }.into(),
                 is_ancestor: false,
             });
             next.remarks.push(format!("an earlier save stays, since {why}"));

@@ -1,6 +1,11 @@
 //! What a cluster remembers of saves. It is in the log, since any worker on any host may save next.
 
-use std::{os::unix::ffi::OsStrExt, path::Path, thread, time::Duration};
+use std::{
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use moorings_ipc::{Call, Outcome, PublishedCall};
@@ -17,13 +22,7 @@ pub(super) struct Mark(u64);
 impl Mark {
     /// It has loaded from this directory, found no save there, or saved to it.
     pub fn visited(directory: &Path) -> Self {
-        // The directory may be made only later.
-        let resolve = |known: &Path| {
-            let rest = directory.strip_prefix(known).ok()?;
-            Some(rest.iter().fold(known.canonicalize().ok()?, |path, part| path.join(part)))
-        };
-        let real = directory.ancestors().find_map(resolve).unwrap_or_else(|| directory.into());
-        Self::of("visited", real.as_os_str().as_bytes())
+        Self::of("visited", real(directory).as_os_str().as_bytes())
     }
 
     /// The save with this id was there at the time.
@@ -33,6 +32,16 @@ impl Mark {
 
     pub fn loaded(id: &str) -> Self {
         Self::of("loaded", id.as_bytes())
+    }
+
+    /// It has loaded those of the save's names that no other run's save hid.
+    pub fn loaded_in_part(id: &str) -> Self {
+        Self::of("part of", id.as_bytes())
+    }
+
+    /// It has made or loaded the save at this path, which was of this prefix. That needs no manifest.
+    pub fn had(save: &Path, prefix: &str) -> Self {
+        Self::of("had", &[real(save).as_os_str().as_bytes(), prefix.as_bytes()].join(&0))
     }
 
     /// It has loaded some save of this run.
@@ -49,6 +58,15 @@ impl Mark {
     fn of(kind: &str, what: &[u8]) -> Self {
         Self(fingerprint(&[kind.as_bytes(), what].concat()))
     }
+}
+
+/// Without links, even if it is made only later.
+fn real(path: &Path) -> PathBuf {
+    let resolve = |known: &Path| {
+        let rest = path.strip_prefix(known).ok()?;
+        Some(rest.iter().fold(known.canonicalize().ok()?, |path, part| path.join(part)))
+    };
+    path.ancestors().find_map(resolve).unwrap_or_else(|| path.into())
 }
 
 pub(super) fn fingerprint(bytes: &[u8]) -> u64 {

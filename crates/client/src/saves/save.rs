@@ -49,16 +49,18 @@ pub(super) fn save(
     let unfinished = Unfinished::begin(directory, if_busy)?;
     let family = Family::read(&unfinished.earlier.saves);
     // Likewise, or the names from before a load could pass for its descendants.
-    let marks = family.recall(employer, directory)?;
+    let marks = family.recall(employer, directory, prefix)?;
     let objects = hold_names(employer, prefix, is_checkpoint)?;
     let names = Vec::from_iter(objects.iter().map(|(name, _)| &**name));
     let Succession { lineage, rival, parents, grandparents, has_parent_with_names, remarks } =
         family.succession(employer, &marks, prefix, &names);
     // A copy of what it loaded would be the rival of a job that has done some work.
     let is_unchanged = || -> Result<bool> {
-        Ok((rival.is_some() || !parents.is_empty())
-            && family.made_by(employer, "").is_empty()
-            && !marks::recall(employer, &[Mark::began_with_these_names(employer)?])?.is_empty())
+        Ok(family.made_by(employer, "").is_empty()
+            && !marks::recall(employer, &[Mark::began_with_these_names(employer)?])?.is_empty()
+            && family
+                .loadable_names()
+                .is_some_and(|saved| rival.is_some() || names.iter().all(|it| saved.contains(it))))
     };
     if is_checkpoint && (names.is_empty() && !has_parent_with_names || is_unchanged()?) {
         return Ok(Checkpoint::Needless);
@@ -87,6 +89,11 @@ pub(super) fn save(
     if !is_checkpoint {
         retire(&parents);
     }
+    drop(unfinished);
+    if !prefix.is_empty() {
+        // The save is whole without this.
+        _ = marks::remember(employer, &[Mark::had(&path, prefix)]);
+    }
     remarks.iter().for_each(|it| remark(it));
     Ok(Checkpoint::Saved(manifest.summary(&path)))
 }
@@ -114,7 +121,7 @@ fn write(
 pub(super) fn rehearse(employer: &Worker, directory: &Path, nbytes: u64) -> Result<()> {
     let listing = Listing::of(directory)?;
     let family = Family::read(&listing.saves);
-    let next = family.succession(employer, &family.recall(employer, directory)?, "", &[]);
+    let next = family.succession(employer, &family.recall(employer, directory, "")?, "", &[]);
     let spare = next.grandparents.iter().filter(|it| is_removable(it)).chain(&listing.partial);
     let spare_bytes: u64 = spare.map(|it| bytes_in(it)).sum();
     // Some disks give no size.

@@ -21,7 +21,7 @@ def test_with_no_locks_a_last_save_does_not_wait_again_for_a_killed_one(tmp_path
         assert job.day == 1
         at_start = job.said().count("under way")
         job.stdin.close()
-        eventually(lambda: job.poll() is not None or job.said().count("under way") > at_start, 60)
+        eventually(lambda: job.poll() is not None or job.said().count("under way") > at_start, 30)
         if waits := job.poll() is None:
             left.rmdir()
     demand(not waits, job.said())

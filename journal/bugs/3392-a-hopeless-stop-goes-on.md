@@ -1,0 +1,11 @@
+# 3392: a hopeless stop goes on for eleven minutes
+
+**Found by** a model that tested the fix of bug 3347, which caused it.
+
+**How it showed.** With no fault, a stop that no host has room for goes on for up to eleven minutes instead of 60 s, if two small hosts take their turns 5 s apart.
+
+**Cause.** `LONGEST_LULL` is less than the time between two tries of one full host, but all hosts and groups share `copies_until`. So a copy always seems to be under way.
+
+**Open.**
+
+**Test.** `tests/operations/test_hopeless_stops.py`.

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from . import _native, _notebook
-from ._local_node import WATCH_SECONDS, LocalNode, Supervisor, found_on_arbiter, last_words
+from ._local_node import WATCH_SECONDS, Founder, LocalNode, Supervisor, found_on_arbiter, last_words
 from ._node_command import (
     START_SECONDS,
     executable,
@@ -200,13 +200,13 @@ def close_together(clusters: list[LocalCluster]) -> None:
             list(pool.map(LocalCluster.close, added))
 
 
-def founder_at(join: str) -> Supervisor | None:
-    """Of the cluster at those addresses, if this process has started it."""
+def founder_at(join: str) -> Founder | None:
+    """Of the cluster at those addresses, if this process has started it with an arbiter."""
     for cluster in list(_clusters):
         listens = {node.listen for node in filter(None, [cluster.arbiter, *cluster.nodes])}
-        is_founder = cluster._supervisor.stop.alive and not cluster._has_joined
-        if is_founder and listens & set(join.split(",")):
-            return cluster._supervisor
+        stop = cluster._supervisor.stop
+        if stop.alive and cluster.arbiter and listens & set(join.split(",")):
+            return Founder(stop, cluster.arbiter.id)
     return None
 
 

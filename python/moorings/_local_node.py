@@ -16,11 +16,11 @@ import time
 import warnings
 import weakref
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from . import _native
 from ._node_command import START_SECONDS, executable, flags
-from .errors import Refused, Unavailable
+from .errors import Error, Refused, Unavailable
 
 # The kernel allows a socket's path 107 bytes.
 LONGEST_DIRECTORY = 70
@@ -40,6 +40,23 @@ NOT_HANDED_OVER = (
 )
 
 
+class Founder(NamedTuple):
+    """The LocalCluster of this process whose arbiter founded a cluster."""
+
+    stop: weakref.finalize[Any, Any]
+    arbiter: str
+
+    def has_ended_cluster(self, members: Path) -> bool:
+        """Whether it has stopped with the only vote, as a node with its socket in `members` says.
+
+        If the vote has moved, as by `moorings recover`, the cluster goes on without its founder.
+        """
+        for address in [] if self.stop.alive else members.glob("*.sock"):
+            with contextlib.suppress(Error):
+                return list(json.loads(_native.status(str(address), 5))["voters"]) == [self.arbiter]
+        return False
+
+
 class Supervisor:
     """The parent of a cluster's nodes. It stops them once this object is gone, if not before.
 
@@ -47,10 +64,10 @@ class Supervisor:
     the moment that the last of them does.
 
     It kills the nodes, unless it `hands_over` their values to a cluster that outlives them.
-    They try only briefly once that cluster's `founder` has stopped.
+    They try only briefly once that cluster's `founder` has ended it.
     """
 
-    def __init__(self, hands_over: bool = False, founder: Supervisor | None = None) -> None:
+    def __init__(self, hands_over: bool = False, founder: Founder | None = None) -> None:
         parent = None if len(tempfile.gettempdir()) <= LONGEST_DIRECTORY else "/tmp"
         self.directory = directory = Path(tempfile.mkdtemp(prefix="moorings-", dir=parent))
         self._requests, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
@@ -64,13 +81,7 @@ class Supervisor:
                 # Ctrl-C at a prompt is meant for the running call, not for the cluster.
                 start_new_session=True,
             )
-        ending = (
-            os.getpid(),
-            self._requests,
-            process,
-            directory,
-            founder.stop if founder else None,
-        )
+        ending = (os.getpid(), self._requests, process, directory, founder)
         self.stop: weakref.finalize[Any, Any] = weakref.finalize(self, _stop, *ending)
         """Returns whether it stopped the nodes."""
 
@@ -95,11 +106,11 @@ def _stop(
     requests: socket.socket,
     supervisor: subprocess.Popen[bytes],
     directory: Path,
-    founders_stop: weakref.finalize[Any, Any] | None,
+    founder: Founder | None,
 ) -> bool:
     if os.getpid() != launcher:
         return False
-    if has_ended := founders_stop is not None and not founders_stop.alive:
+    if has_ended := founder is not None and founder.has_ended_cluster(directory):
         with contextlib.suppress(OSError):
             requests.send(b"ended")
     # Unlike closing, this is felt even while forked children have the socket too.

@@ -8,7 +8,8 @@ import time
 import pytest
 
 import moorings
-from support import WrongAnswer, eventually
+from faults.test_names_in_doubt import recover
+from support import command, eventually
 from support.faults import paused
 from support.open_bugs import begin, must_not_raise
 
@@ -16,7 +17,6 @@ pytestmark = pytest.mark.slow
 DATA = bytes(1 << 20)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3391")
 def test_added_hosts_hand_over_to_a_cluster_that_outlives_its_founder(start, connect, tmp_path):
     first = start(1, voters=5, copies=1)
     secret = shutil.copy(first.secret_file, tmp_path / "secret")
@@ -38,3 +38,23 @@ def test_added_hosts_hand_over_to_a_cluster_that_outlives_its_founder(start, con
     finally:
         for node in staying.nodes:
             node.kill()
+
+
+def test_added_hosts_hand_over_to_a_cluster_that_was_recovered(start, connect, tmp_path):
+    first = start(1, copies=1)
+    secret = shutil.copy(first.secret_file, tmp_path / "secret")
+    leaving, staying = (start(1, join=first.join, secret_file=secret, copies=1) for _ in range(2))
+    (heir,) = staying.nodes
+    try:
+        first.close()
+        recover(heir, without=[first.arbiter, *first.nodes])
+        command("recover", "--accept", node=heir)
+        with moorings.connect(leaving.nodes[0].address) as writer:
+            writer.publish("day", writer.put(DATA))
+        with paused(heir.pid):
+            closing = begin(leaving.close)
+            time.sleep(8)
+        closing.result(30)
+        assert connect(heir).lookup("day", timeout=15).fetch(timeout=15) == DATA
+    finally:
+        heir.kill()

@@ -21,7 +21,7 @@ It needs no agreement. Each node refuses to be an heir before it asks for one, s
 - **Its workers are expelled first.** They would have been a moment later. They can then put nothing behind the handover's back, and what only they held is freed and not copied.
 - **A stopping newcomer confirms no inventory.** Otherwise it could replace the last keeper after it had decided to go. One that had confirmed waits for the view that settles it.
 - **It keeps its vote and takes newcomers in until it is done.** With two hosts, the second is told to stop before the first's successor has joined.
-- **The limit is 60 s with no progress, and not in all.** A fixed limit would lose values that were being copied. Full hosts take turns as a newcomer for ever, so a turn counts only once it has got further than that host's earlier ones. To count only the first was [bug 3347](bugs/3347-a-stop-gives-up-while-it-advances.md).
+- **The limit is 60 s with no progress, and not in all.** A fixed limit would lose values that were being copied. Full hosts take turns as a newcomer for ever, so a turn counts only once it has got further than that host's earlier ones. To count only the first was [bug 3347](bugs/3347-a-stop-gives-up-while-it-advances.md). A turn that [began in time](bugs/3392-a-hopeless-stop-goes-on.md) may finish.
 - **SIGQUIT stops at once.** A second SIGTERM could not mean that: a launcher and a service manager may each send one.
 
 ## Checks
@@ -32,7 +32,7 @@ Its hosts are idle: stops are not yet among the faults of the simulator's main t
 ## What it costs
 
 - SIGTERM to every node of a cluster that has names or open tickets now takes 60 s, and exits with 1. SIGQUIT is as quick as SIGTERM was. The launchers kill their own clusters, as before.
-- `LocalCluster(join=)` takes those 60 s to close if the cluster that it joined has ended first, unless [this process stopped that](bugs/3344-a-cell-waits-for-a-handover.md).
+- `LocalCluster(join=)` takes those 60 s to close if the cluster that it joined has ended first, unless [this process stopped that](bugs/3344-a-cell-waits-for-a-handover.md), with [its only voter](bugs/3391-a-cluster-outlives-its-founder.md), an arbiter.
 - Two messages, `AskHeir` and `Heir`.
 
 ## What is left

@@ -6,14 +6,12 @@ import time
 import pytest
 
 import moorings
-from support import MOORINGS, WrongAnswer
+from support import MOORINGS
 from support.open_bugs import demand_soon
 
 pytestmark = pytest.mark.slow
 
 
-# Not strict: on a busy machine the two hosts' turns may fall together.
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3392")
 def test_a_stop_gives_up_though_two_full_hosts_take_turns(start):
     cluster = start(1, memory="8MiB", copies=1)
     address = f"{cluster.directory}/leaver"

@@ -11,7 +11,7 @@ use crate::control::RESIGN_WITHIN;
 
 /// How long a node that is stopping tries to leave the cluster properly.
 const LEAVE_WITHIN: Duration = Duration::from_secs(1);
-/// How much longer it waits for a copy that is under way, but has got no further than an earlier one.
+/// How much longer it waits for a copy that began in time, but has got no further than an earlier one.
 const FINISH_COPY_WITHIN: Duration = Duration::from_secs(600);
 const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
 
@@ -20,6 +20,8 @@ pub(super) struct Handover {
     /// It fails once it has not advanced for this long.
     patience: Duration,
     advanced_at: Time,
+    /// A copy is in time if it begins within `patience` of this: the last advance, or fault that broke one off.
+    tries_from: Time,
     explain_at: Option<Time>,
 }
 
@@ -43,7 +45,12 @@ impl Dispatcher {
             self.resign();
         } else {
             let explain_at = Some(self.now + EXPLAIN_AFTER);
-            self.handover = Some(Handover { patience, advanced_at: self.now, explain_at });
+            self.handover = Some(Handover {
+                patience,
+                advanced_at: self.now,
+                tries_from: self.now,
+                explain_at,
+            });
         }
         // Even a node that goes at once must be nobody's heir.
         _ = self.host.hand_over();
@@ -57,8 +64,12 @@ impl Dispatcher {
                 "messages that its workers had sent".into()
             }
             Ok(()) => return self.resign(),
-            Err(LastCopies { values, has_advanced, is_copying, .. }) => {
-                if is_copying && !patience.is_zero() {
+            Err(LastCopies { values, has_advanced, copying_since, is_interrupted, .. }) => {
+                if has_advanced || is_interrupted {
+                    handover.tries_from = self.now;
+                }
+                let is_in_time = |began| began <= handover.tries_from + patience;
+                if copying_since.is_some_and(is_in_time) && !patience.is_zero() {
                     patience += FINISH_COPY_WITHIN;
                 }
                 if has_advanced {

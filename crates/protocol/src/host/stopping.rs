@@ -21,12 +21,7 @@ impl Host {
         let values = self.store.value_count();
         match values == 0 || self.has_left() && self.store.unrecorded.is_empty() {
             true => Ok(()),
-            false => Err(LastCopies {
-                values,
-                has_advanced: false,
-                is_copying: false,
-                needs_drain: false,
-            }),
+            false => Err(LastCopies { values, ..LastCopies::default() }),
         }
     }
 }

@@ -30,14 +30,16 @@ pub(crate) struct Charge {
 }
 
 /// Why a stopping node can't go yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LastCopies {
     /// At most so many values would end with it.
     pub values: usize,
     /// The handover has got further since this was last asked.
     pub has_advanced: bool,
-    /// Some host is pulling them, though perhaps only what it had to throw away before.
-    pub is_copying: bool,
+    /// When the oldest turn began in which a host is still pulling, though perhaps only what it had thrown away before.
+    pub copying_since: Option<Time>,
+    /// A host has fallen silent in such a turn, which says nothing about its room.
+    pub is_interrupted: bool,
     /// Some of them have no keeper left that could yet say that it stays.
     pub(crate) needs_drain: bool,
 }
@@ -47,7 +49,6 @@ pub(crate) struct Handover {
     peers: BTreeMap<NodeId, Peer>,
     turns: BTreeMap<(GroupId, NodeId), Turn>,
     fewest_values: Option<usize>,
-    copies_until: Time,
 }
 
 /// A host's latest turn as a group's newcomer. Full hosts take turns for ever, which is no advance.
@@ -55,6 +56,8 @@ pub(crate) struct Handover {
 struct Turn {
     /// The view in which it began.
     since: u64,
+    first_pull: Time,
+    last_pull: Time,
     /// How often the host has been seen to pull in it, and at most in an earlier one.
     pulls: u64,
     most_before: u64,
@@ -62,11 +65,15 @@ struct Turn {
 
 impl Turn {
     /// Says whether this turn has got clearly further than any before.
-    fn note_pull(&mut self, since: u64) -> bool {
+    fn note_pull(&mut self, since: u64, now: Time) -> bool {
         if since != self.since {
-            *self = Self { since, pulls: 0, most_before: self.most_before.max(self.pulls) };
+            (self.since, self.pulls, self.most_before) =
+                (since, 0, self.most_before.max(self.pulls));
         }
-        self.pulls += 1;
+        if self.pulls == 0 {
+            self.first_pull = now;
+        }
+        (self.pulls, self.last_pull) = (self.pulls + 1, now);
         self.most_before == 0 || self.pulls > self.most_before * 2 + 2
     }
 }
@@ -95,9 +102,8 @@ impl Handover {
         silent: &BTreeSet<NodeId>,
         charges: &[Charge],
     ) -> Result<(), LastCopies> {
-        let (view, me) = (cx.view().clone(), cx.me());
-        let mut left =
-            LastCopies { values: 0, has_advanced: false, is_copying: false, needs_drain: false };
+        let (view, me, now) = (cx.view().clone(), cx.me(), cx.now());
+        let mut left = LastCopies::default();
         for &Charge { group: id, values, may_be_promoted } in charges {
             let group = &view.groups[&id];
             let others = Vec::from_iter(group.named().filter(|it| *it != me && cx.is_member(*it)));
@@ -114,12 +120,17 @@ impl Handover {
             left.values += values;
             left.needs_drain |= !answers.contains(&None);
             for peer in others.into_iter().filter(|peer| self.peers[peer].has_pulled) {
-                self.copies_until = cx.now() + LONGEST_LULL;
                 left.has_advanced |= group.newcomer != Some(peer)
-                    || self.turns.entry((id, peer)).or_default().note_pull(group.newcomer_since);
+                    || self
+                        .turns
+                        .entry((id, peer))
+                        .or_default()
+                        .note_pull(group.newcomer_since, now);
             }
         }
-        left.is_copying = cx.now() < self.copies_until;
+        let under_way = || self.turns.iter().filter(|(_, it)| now < it.last_pull + LONGEST_LULL);
+        left.copying_since = under_way().map(|(_, turn)| turn.first_pull).min();
+        left.is_interrupted = under_way().any(|((_, host), _)| silent.contains(host));
         self.peers.values_mut().for_each(|peer| peer.has_pulled = false);
         if self.fewest_values.is_none_or(|fewest| left.values < fewest) {
             (self.fewest_values, left.has_advanced) = (Some(left.values), true);

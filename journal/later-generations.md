@@ -22,5 +22,5 @@ We first waited 2 s, which missed the 5 s that a test allows two hosts for a res
 
 ## What is left
 
-If the returning host reaches the successor, and no node of the later generation reaches either in time, it still recovers alone. Nothing is on a disk, so neither can know.
+If the returning host reaches the successor, and no node of the later generation reaches either in time, it still recovers alone ([bug 3283](bugs/3283-an-unheard-generation-is-forked.md)). Nothing is on a disk, so neither can know.
 That takes a false `--dead` or `--without`, as do two clusters whose voters were only cut apart.

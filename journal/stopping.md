@@ -37,7 +37,7 @@ Its hosts are idle: stops are not yet among the faults of the simulator's main t
 
 ## What is left
 
-- A stop waits for its workers' messages too, but not for those to a host that does not answer. They end with it, as any message may that was not flushed.
+- A stop waits for its workers' messages too, but not for those to a host that does not answer. They end with it, as any message may that was not flushed ([bug 3282](bugs/3282-a-stop-drops-mail-for-a-paused-host.md)).
 - Room is used as a drain uses it, so a stop can fail though the hosts that stay have enough in all. A group moves whole, onto one host (bug 3341), and last copies don't come before second ones (bug 3342).
 - One heir is enough, so a value has one copy until it is repaired, as after any stop.
 - A keeper that lacks one value of a group is no heir, even if the stopping node lacks it too. That stop may wait and fail without need.

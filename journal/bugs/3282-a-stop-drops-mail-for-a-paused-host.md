@@ -1,0 +1,11 @@
+# 3282: a stop drops its mail for a paused host
+
+**Found by** the model that fixed [bug 3201](3201-a-drain-leaves-out-messages-behind-a-sent-put.md), as a gap in that fix.
+
+**How it showed.** A worker sent 1 MiB to a worker whose node was paused, and its own node got SIGTERM. That ended within seconds. After the pause the message never came.
+
+**Cause.** `Host::has_mail_to_deliver` leaves out the peers that it doubts, so that a dead host holds up no stop.
+
+**Open.** The stop could wait until such a peer answers or is expelled.
+
+**Test.** `tests/operations/test_stops_with_paused_receivers.py`.

@@ -1,0 +1,36 @@
+"""A host that was left out returns while no node of the later generation can be reached."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+
+import moorings
+from support import WrongAnswer, command, demand, eventually
+from support.faults import paused
+from support.network import cut_off, heal, isolated, shell
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3283")
+@isolated
+def test_a_host_that_hears_of_no_later_generation_gives_no_older_edition(start, connect, tmp_path):
+    cluster = start(2, voters=5, copies=1, memory="64MiB", expel_after=120)
+    first, left_out = cluster.nodes
+    connect(left_out).publish("state", 1)
+    cut_off([left_out], [first])
+    shell(f"nft add rule inet cut in ip daddr {left_out.host} drop")
+    words = "expel", left_out.id, "--dead"
+    eventually(lambda: command(*words, node=first, check=False).returncode == 0, 30)
+    later = cluster.add_node(join=first.listen)
+    connect(later).publish("state", 2)
+    eventually(lambda: later.id in connect(later).stats()["voters"], 30)
+    os.kill(first.pid, signal.SIGTERM)
+    eventually(lambda: not first.running, 30)
+    with paused(later.pid), contextlib.suppress(moorings.Unavailable, moorings.Timeout):
+        heal()
+        first.kill()
+        first._launch()
+        state = moorings.connect(left_out.address, timeout=40).lookup("state", timeout=40)
+        demand(state == 2, "a lookup missed a publish that had returned")

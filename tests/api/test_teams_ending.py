@@ -1,6 +1,7 @@
 """An error that the ranks might not share ends their team on every rank, and a new one works."""
 
 import asyncio
+import threading
 import time
 
 import numpy as np
@@ -65,14 +66,27 @@ def test_a_failed_run_reaches_a_rank_that_waits_for_another_in_another_plan(a, b
     await_empty(a)
 
 
+def make_spares(workers, counts):
+    ids = [it.id for it in workers]
+    return [moorings.Team(it, ids) for it, n in zip(workers, counts, strict=True) for _ in range(n)]
+
+
 @pytest.mark.parametrize("spares", [(0, 1, 0), (1, 0, 0), (0, 1, 2)], ids=str)
-@pytest.mark.parametrize("is_kept", [False, True])
-def test_a_spare_team_fails_one_call_on_every_rank(a, b, c, spares, is_kept):
-    ids = [a.id, b.id, c.id]
-    kept = [
-        moorings.Team(it, ids) for it, n in zip((a, b, c), spares, strict=True) for _ in range(n)
-    ]
-    if not is_kept:
+def test_a_spare_team_that_is_kept_never_mixes_steps(a, b, c, spares):
+    _kept = make_spares((a, b, c), spares)
+    for day in range(3):
+        errors = on_each(teams_of(a, b, c), lambda it, day=day: put_day(it, day, 1 if day else 3))
+        assert set(kinds(errors)) <= {"Timeout", "PeerGone", "Refused"}
+    assert any("more teams" in str(it) for it in errors)
+
+
+@pytest.mark.parametrize("spares", [(0, 1, 0), (1, 0, 0), (0, 1, 2)], ids=str)
+@pytest.mark.parametrize("is_kept_at_first", [False, True])
+def test_a_spare_team_fails_one_call_on_every_rank(a, b, c, spares, is_kept_at_first):
+    kept = make_spares((a, b, c), spares)
+    if is_kept_at_first:
+        threading.Timer(0.5, kept.clear).start()
+    else:
         kept.clear()
     for error in on_each(teams_of(a, b, c), lambda it: put_day(it, 0, SECONDS)):
         assert isinstance(error, moorings.Refused) and "more teams" in str(error)

@@ -6,6 +6,6 @@
 
 **Cause.** `check_heading` in arrays/round.rs compares a message's step only with the hearer's own, and not with the other messages'. `decide` in team.rs has every rank's step, and does not compare them.
 
-**Fix.** Open.
+**Fix.** A rank with no step compares each step that it hears with the first that it heard. A run's rank hears all who give it a part, and rank 0 hears every tile.
 
 **Test.** `test_steps_are_compared_though_the_collector_gives_none` in `tests/api/test_steps_beside_a_collector.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `answer` in crates/c/src/status.rs refuses a null result before the call is entered. `moorings_plan` does the same.
 
-**Fix.** Open.
+**Fix.** `moorings_put_global` and `moorings_plan` take part with that refusal, as for any other wrong argument, so the call fails on every rank.
 
 **Test.** `test_a_null_result_does_not_leave_a_rank_a_step_ahead` in `tests/integrations/test_null_results_in_teams.py`.

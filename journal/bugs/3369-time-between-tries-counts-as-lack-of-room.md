@@ -6,6 +6,6 @@
 
 **Cause.** `Line::copy` in arrays/round.rs measures from the start of the first such try, and does not add up the tries' waits.
 
-**Fix.** Open.
+**Fix.** The call adds up the time of its tries that found no room. So one that is polled rarely, on a store that stays full, raises `Timeout` for longer before `StoreFull`.
 
 **Test.** `test_two_short_tries_that_find_no_room_do_not_end_the_team` in `tests/api/test_rare_polls_for_room.py`.

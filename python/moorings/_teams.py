@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import functools
 import operator
 import signal
 from typing import TYPE_CHECKING, Any, TypeAlias
 
 from . import _global_array, _native, _parts, _values
+from ._fill_values import X87_BYTES, X87_FRACTION_BITS
 from ._global_array import GlobalArray, lengths
 from ._worker import _site
 from .errors import BadIndex, Timeout, Unavailable
@@ -166,7 +168,8 @@ class _Routes:
             out = numpy.empty_like(tile, shape=self.shape)
         into = None if out is None else _global_array.plain(out, "`out`")[self._ascending]
         fill = None if out is None else _global_array.element(self._fill_value, dtype)
-        return tile, into, str(dtype) if dtype.kind == "V" else dtype.str, fill, step, site, out
+        code = str(dtype) if dtype.kind == "V" else dtype.str
+        return tile, into, code, _significant(dtype), fill, step, site, out
 
 
 class Plan(_Routes):
@@ -242,6 +245,26 @@ def _is_from_a_handler(error: Exception) -> bool:
     return False
 
 
+@functools.lru_cache(64)
+def _significant(dtype: Any) -> bytes:
+    """An element's bits that are not padding, which NumPy leaves unwritten. Empty means all."""
+    import numpy
+
+    def of(dtype: Any) -> NDArray[Any]:
+        if dtype.subdtype:
+            return numpy.resize(of(dtype.base), dtype.itemsize)
+        bits = numpy.full(dtype.itemsize, 255 if dtype.names is None else 0, "u1")
+        for field, at, *_ in (dtype.fields or {}).values():
+            bits[at : at + field.itemsize] |= of(field)
+        is_long = dtype.type in (numpy.longdouble, numpy.clongdouble)
+        if is_long and numpy.finfo("g").nmant == X87_FRACTION_BITS:
+            parts = bits.reshape(-1, numpy.dtype("g").itemsize)
+            parts[:, :: 1 if dtype.isnative else -1][:, X87_BYTES:] = 0
+        return bits
+
+    return b"" if (bits := of(dtype)).all() else bits.tobytes()
+
+
 def _filled(arrays: tuple[Any, ...], _: None) -> Any:
     return arrays[-1]
 
@@ -260,7 +283,7 @@ def _tile(
     parts, _, meta, *_ = packed
     code, dtype = _global_array.code_in(meta), _values.layout(meta).dtype
     place = lengths(offset, "the offset"), lengths(shape, "the shape")
-    own = parts[0] if parts else b"", meta, site
+    own = parts[0] if parts else b"", _significant(dtype), meta, site
     return own, root, step, *place, (code, dtype.itemsize), _global_array.element(fill_value, dtype)
 
 

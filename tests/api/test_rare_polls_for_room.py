@@ -5,10 +5,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 SIDE = 1 << 20
 
@@ -33,7 +32,6 @@ def scene(a, b, control=False):
     return None
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3369")
 def test_two_short_tries_that_find_no_room_do_not_end_the_team(a, b):
     wrong = scene(a, b)
     demand(not wrong, wrong)

@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from api.test_teams import on_each
+from api.test_teams_out_of_step import teams_of
+from support import demand
 
 
 def scene(a, b, control=False):
@@ -20,7 +22,20 @@ def scene(a, b, control=False):
     return None
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3367")
 def test_a_put_global_of_padded_records_can_be_repeated(a, b):
     wrong = scene(a, b)
     demand(not wrong, wrong)
+
+
+def test_a_repeated_run_may_differ_in_its_padding_but_in_no_field(a, b):
+    cell = np.dtype([("land", "u1"), ("sst", "f8")], align=True)
+    tile = np.zeros(3, [("layers", cell, 2)])
+    plans = on_each(teams_of(a, b), lambda it: it.plan(3 * it.rank, 3, np.s_[:]))
+    pytest.raises(moorings.Timeout, plans[0].run, tile, timeout=0.1)
+    tile.view("u1")[1::16] = 7
+    pytest.raises(moorings.Timeout, plans[0].run, tile, timeout=0.1)
+    for name in cell.names:
+        tile["layers"][name][2, 1] = 1
+        with pytest.raises(moorings.Refused, match="unfinished"):
+            plans[0].run(tile, timeout=0.1)
+        tile["layers"][name][2, 1] = 0

@@ -3,10 +3,9 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 
 def scene(*workers, control=False):
@@ -28,7 +27,6 @@ def scene(*workers, control=False):
     return [each[0] for each in got if each[0]]
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3362")
 def test_steps_are_compared_though_the_collector_gives_none(a, b, c):
     wrong = scene(a, b, c)
     demand(not wrong, wrong)

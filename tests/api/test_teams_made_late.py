@@ -4,10 +4,8 @@ import contextlib
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 
-import pytest
-
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 SST, SALT = 15, 35
 
@@ -47,7 +45,6 @@ def scene(a, b, control=False):
     return sorted(arrays, key=str) != [[SST, SST], [SALT, SALT]] and f"they got {arrays}"
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3361")
 def test_a_rank_may_make_its_second_team_late(a, b):
     wrong = scene(a, b)
     demand(not wrong, wrong)

@@ -2,10 +2,8 @@
 
 import contextlib
 
-import pytest
-
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 SOURCE = r"""
 #include <moorings.h>
@@ -34,7 +32,6 @@ int main(int count, char **arguments) {
 """
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3368")
 def test_a_null_result_does_not_leave_a_rank_a_step_ahead(tools, cluster, a, tmp_path):
     (source := tmp_path / "main.c").write_text(SOURCE)
     with tools.start(tools.compile_c(source, tmp_path), a.id, node=cluster.nodes[1]) as child:

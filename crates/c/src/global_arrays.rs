@@ -50,6 +50,10 @@ fn take_part<A>(own: Result<A>) -> client::Result<A> {
     own.map_err(|why| client::Error::new(ErrorKind::Refused, why.message))
 }
 
+fn no_result<A>() -> client::Result<A> {
+    take_part(Err(refused("the pointer for the result is null")))
+}
+
 /// Makes a team of the workers with these ids, by rank, of which `worker` is one. Each of them must
 /// do the same, and then make the same collective calls in the same order. One that fails with
 /// MOORINGS_TIMEOUT or MOORINGS_UNAVAILABLE is not over: repeat it. Any other failure of a run ends
@@ -98,8 +102,22 @@ pub unsafe extern "C" fn moorings_put_global(
             own.fill = element(fill, layout)?.map(Vec::from);
             (tile.elements()?, c_string(site).map(CStr::to_string_lossy).unwrap_or_default())
         };
-        Ok((own, Some(Tile { elements, order: layout.order()?, meta, site: site.into() })))
+        Ok((
+            own,
+            Some(Tile {
+                elements,
+                significant: Vec::new(),
+                order: layout.order()?,
+                meta,
+                site: site.into(),
+            }),
+        ))
     };
+    if global.is_null() {
+        return guard(|| {
+            Ok(team.get()?.put_global(no_result(), wait(timeout))?.take().map(drop)?)
+        });
+    }
     // SAFETY: the caller's promise.
     answer(unsafe { Out::new(global) }, || {
         let gathered = team.get()?.put_global(take_part(own()), wait(timeout))?.take()?;
@@ -211,6 +229,9 @@ pub unsafe extern "C" fn moorings_plan(
         let wants = region(wants)?.map(|it| it.spans().into_iter().map(cut).collect());
         Ok(Wish { has: region(has)?, wants, shape: region(whole)?.map(|it| it.shape), fills_gaps })
     };
+    if plan.is_null() {
+        return guard(|| Ok(team.get()?.plan(no_result(), wait(timeout))?.take().map(drop)?));
+    }
     // SAFETY: the caller's promise.
     answer(unsafe { Out::new(plan) }, || {
         let plan = team.get()?.plan(take_part(wish()), wait(timeout))?.take()?;
@@ -242,6 +263,7 @@ pub unsafe extern "C" fn moorings_run(
                 tile: tile.map(|tile| tile.elements()).transpose()?,
                 into: into.map(|into| into.elements()).transpose()?,
                 fill: element(fill, &layout)?.map(Vec::from),
+                significant: Vec::new(),
                 site: site.into(),
                 step: None,
             })

@@ -120,10 +120,10 @@ pub struct Team {
     team: arrays::Team,
 }
 
-/// The tile's bytes, meta and site; the root, the step, its offset, the array's shape, the dtype's code and size,
+/// The tile's bytes, significant bits, meta and site; the root, the step, its offset, the array's shape, the dtype's code and size,
 /// and the fill value.
 type Share<'py> = (
-    Option<(Bound<'py, PyAny>, Vec<u8>, String)>,
+    Option<(Bound<'py, PyAny>, Vec<u8>, Vec<u8>, String)>,
     i64,
     Option<i64>,
     Vec<u64>,
@@ -146,9 +146,9 @@ impl Team {
     fn put_global<'py>(&self, request: Request<'py>) -> PyResult<Py<PyAny>> {
         let parse = |given: &Bound<'py, PyAny>| {
             let (tile, root, step, offset, shape, dtype, fill): Share = given.extract()?;
-            let tile = tile.map(|(bytes, meta, site)| {
+            let tile = tile.map(|(bytes, significant, meta, site)| {
                 let elements = elements_of(&bytes, &mut Vec::new());
-                elements.map(|elements| Tile { elements, order: Order::C, meta, site })
+                elements.map(|elements| Tile { elements, significant, order: Order::C, meta, site })
             });
             let (shape, offset) = (shape.into(), offset.into());
             Ok((Contribution { root, shape, offset, dtype, fill, step }, tile.transpose()?))
@@ -190,12 +190,13 @@ pub struct Plan {
     plan: arrays::Plan,
 }
 
-/// The tile, the array to fill, their dtype, the fill value, the step, the caller's line, and what Python will
-/// return.
+/// The tile, the array to fill, their dtype and its significant bits, the fill value, the step, the caller's line,
+/// and what Python will return.
 type Arrays<'py> = (
     Option<Bound<'py, PyAny>>,
     Option<Bound<'py, PyAny>>,
     String,
+    Vec<u8>,
     Option<Vec<u8>>,
     Option<i64>,
     String,
@@ -212,10 +213,10 @@ impl Plan {
     #[pyo3(signature = (*request))]
     fn run<'py>(&self, request: Request<'py>) -> PyResult<Py<PyAny>> {
         let parse = |given: &Bound<'py, PyAny>| {
-            let (tile, into, dtype, fill, step, site, _): Arrays = given.extract()?;
+            let (tile, into, dtype, significant, fill, step, site, _): Arrays = given.extract()?;
             let tile = tile.map(|tile| elements_of(&tile, &mut Vec::new())).transpose()?;
             let into = into.map(|into| elements_of(&into, &mut Vec::new())).transpose()?;
-            Ok(Field { dtype, tile, into, fill, site, step })
+            Ok(Field { dtype, tile, into, significant, fill, site, step })
         };
         let plan = self.plan.clone();
         collective(&self.worker, request, parse, move |field, wait| plan.run(field, wait), drop)

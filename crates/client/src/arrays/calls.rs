@@ -41,6 +41,7 @@ struct Call {
     arguments: Result<Vec<u8>>,
     /// Of the tile, once the call has been left unfinished.
     digest: Option<u32>,
+    significant: Vec<u8>,
     round: Round,
     /// Whatever else this kind of call keeps between tries.
     progress: Box<dyn Any + Send>,
@@ -51,6 +52,7 @@ pub(super) struct Given<'a> {
     pub arguments: Vec<u8>,
     pub step: Option<i64>,
     pub tile: Option<Source<'a>>,
+    pub significant: Vec<u8>,
 }
 
 /// A call's result. Unless its turn is closed, the call is not over, and a repeat gives the result again.
@@ -138,9 +140,10 @@ impl Series {
             State::Idle { next } => {
                 self.ranks.note_entered();
                 let step = given.as_ref().ok().and_then(|it| it.step);
+                let significant = given.as_ref().map_or(Vec::new(), |it| it.significant.clone());
                 let arguments = given.map(|it| it.arguments).map_err(Error::clone);
                 let (round, progress) = (Round::new(next, step), Box::<P>::default());
-                Ok(turn(Call { name, arguments, digest: None, round, progress }))
+                Ok(turn(Call { name, arguments, digest: None, significant, round, progress }))
             }
             State::Unfinished(call) => {
                 let checked = call.check_repeat(name, &given);
@@ -192,7 +195,7 @@ impl Call {
             (Err(_), Err(_)) => true,
             (Ok(arguments), Ok(given)) => {
                 (arguments, self.round.step) == (&given.arguments, given.step)
-                    && self.digest == Some(digest_of(given.tile.as_ref()))
+                    && self.digest == Some(digest_of(given.tile.as_ref(), &self.significant))
             }
             (Ok(_), &Err(error)) | (Err(error), Ok(_)) if error.kind == ErrorKind::Refused => {
                 return Err(refused(format!("{} ({error})", unfinished())));
@@ -232,7 +235,7 @@ impl Drop for Turn<'_> {
         let Some(mut call) = self.call.take().filter(|_| ranks.worker.check().is_ok()) else {
             return;
         };
-        call.digest.get_or_insert_with(|| digest_of(self.tile.as_ref()));
+        call.digest.get_or_insert_with(|| digest_of(self.tile.as_ref(), &call.significant));
         call.round.is_repeat = true;
         self.release(State::Unfinished(call));
         if ranks.has_ended() {
@@ -241,11 +244,19 @@ impl Drop for Turn<'_> {
     }
 }
 
-fn digest_of(tile: Option<&Source>) -> u32 {
+fn digest_of(tile: Option<&Source>, significant: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
     if let Some(tile) = tile {
         let tiles = std::slice::from_ref(tile);
-        Source::joined(tiles, tile.order(), |parts| parts.iter().for_each(|it| hasher.update(it)));
+        Source::joined(tiles, tile.order(), |parts| {
+            if significant.is_empty() {
+                return parts.iter().for_each(|it| hasher.update(it));
+            }
+            let mut masks = significant.iter().cycle();
+            for bytes in parts.iter().flat_map(|it| it.chunks(1 << 16)) {
+                hasher.update(&Vec::from_iter(bytes.iter().zip(&mut masks).map(|(a, b)| a & b)));
+            }
+        });
     }
     hasher.finalize()
 }

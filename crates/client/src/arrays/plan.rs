@@ -34,6 +34,8 @@ pub struct Field<'a> {
     /// Each may be absent if it would be empty.
     pub tile: Option<Source<'a>>,
     pub into: Option<Target<'a>>,
+    /// As in [`super::Tile`].
+    pub significant: Vec<u8>,
     /// One element, for the gaps.
     pub fill: Option<Vec<u8>>,
     /// As in a put.
@@ -125,10 +127,11 @@ impl Plan {
     pub fn run<'a>(&self, field: Result<Field<'a>>, wait: Wait) -> Result<Ready<'a, ()>> {
         let routes = &self.0;
         let field = field.and_then(|field| routes.check(&field).map(|()| field));
-        let given = field.as_ref().map(|Field { dtype, step, tile, .. }| Given {
+        let given = field.as_ref().map(|Field { dtype, step, tile, significant, .. }| Given {
             arguments: dtype.clone().into(),
             step: *step,
             tile: tile.clone(),
+            significant: significant.clone(),
         });
         routes.runs.attempt("run", given, wait, |line, run: &mut Run| {
             let field = field.as_ref().map_err(Error::clone)?;

@@ -108,6 +108,10 @@ impl Ranks {
         self.state().finished[kind as usize] += 1;
     }
 
+    pub fn note_unfinished(&self) {
+        self.worker.session().inbox().teams.of(self.workers).note_unfinished(self.count);
+    }
+
     /// Why a call of this kind can't go on, if it has yet to hear from the `awaited` ranks under this tag.
     pub fn find_end(&self, kind: Kind, tag: &Tag, awaited: &[usize]) -> Option<End> {
         let finished = match &*self.state() {
@@ -135,8 +139,18 @@ impl Ranks {
             finished >= it.allowed[kind as usize] || silent.iter().any(|&n| self.ids[n] == *id)
         });
         // One that sets the counts right comes first.
-        if let Some((_, it)) = stopping.min_by_key(|(_, it)| u64::MAX - it.counts.end) {
+        let doubted = teams.find_doubted(self.count);
+        if let Some((_, it)) = stopping.min_by_key(|(_, it)| u64::MAX - it.counts.end)
+            && (doubted.is_none() || it.counts.end > self.count + 1)
+        {
             return Some((it.why.clone(), it.counts.clone()));
+        }
+        if let Some(doubted) = doubted {
+            let (other, own) = (self.ids.iter().position(|id| *id == doubted)?, self.rank);
+            return Some(self.alone(refused(format!(
+                "rank {other} had made more teams of these workers than rank {own}, and has not \
+                 used one in which that rank waited; if it is a spare, connect a new team"
+            ))));
         }
         let gone = silent.into_iter().find(|&rank| inbox.await_sender(self.ids[rank], session))?;
         Some(self.alone(has_gone(gone)))
@@ -199,6 +213,11 @@ impl Drop for Ranks {
         }
         let allowed = [state.finished[Kind::Team as usize], u64::MAX];
         let partners = state.partners.clone();
+        if !state.is_used {
+            let session = self.worker.session();
+            let news = session.inbox().teams.of(self.workers).news_of_spare(self.count);
+            news.inspect(|news| session.send_news(self.ids.iter().copied(), self.workers, news));
+        }
         let why = format!("rank {} has let go of this team; make a new one", self.rank);
         let (why, counts) = self.alone(Error::new(ErrorKind::PeerGone, why));
         self.leave(partners.into_iter(), Leaving { counts, allowed, why });

@@ -3,7 +3,7 @@
 //! Invariant: every message names its team's count and its call's number, and one of another call is never used.
 //! Every wait ends within a moment of the news that it is in vain.
 
-use std::{cell::RefCell, time::Duration};
+use std::{cell::RefCell, mem, time::Duration};
 
 use moorings_shm::awake_time;
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,8 @@ pub(super) struct Round {
     pub number: u64,
     /// The program's own number for the call.
     pub step: Option<i64>,
+    /// The first rank that was heard to give a step, and that step.
+    heard_step: Option<(usize, i64)>,
     pub told: usize,
     pub heard: Vec<Message>,
     pub is_repeat: bool,
@@ -39,8 +41,8 @@ pub(super) struct Round {
     pub has_changed_tile: bool,
     /// The last copy was stopped part of the way.
     was_cut_short: bool,
-    /// When the first try of that copy which found no room began.
-    lacks_room_since: Option<Duration>,
+    /// How long the tries of that copy which found no room have taken, in all.
+    lacked_room_for: Duration,
 }
 
 impl Round {
@@ -106,6 +108,7 @@ impl Line<'_> {
         let must_stop = || wait.check_interrupted("").is_err() || find_end().is_some();
         let check = || {
             let Some(end) = find_end() else { return Ok(()) };
+            ranks.note_unfinished();
             ranks.end(end.clone());
             Err(end.0)
         };
@@ -114,7 +117,9 @@ impl Line<'_> {
         match advance(&mut Line { ranks, round, wait, began, series, awaited }) {
             // A rank that has failed and then left has said why.
             Err(error) if may_pass(&error) || error.kind == ErrorKind::PeerGone => {
-                check().and(Err(error))
+                check()?;
+                ranks.note_unfinished();
+                Err(error)
             }
             outcome => outcome,
         }
@@ -153,18 +158,20 @@ impl Line<'_> {
         Ok(())
     }
 
-    fn check_heading(&self, rank: usize, Heading { team, call, step }: Heading) -> Result<()> {
+    fn check_heading(&mut self, rank: usize, Heading { team, call, step }: Heading) -> Result<()> {
         if (team, call) != (self.ranks.count, self.round.number) {
             return Err(out_of_step(rank));
         }
-        match step.zip(self.round.step) {
-            Some((theirs, own)) if theirs != own => Err(refused(format!(
-                "rank {rank} is at step {theirs}, and rank {} at step {own}; \
-                 make a new team, and begin again from one step",
-                self.ranks.rank
-            ))),
-            _ => Ok(()),
+        let Some(step) = step else { return Ok(()) };
+        let own = self.round.step.map(|own| (self.ranks.rank, own));
+        let (other, expected) = own.unwrap_or(*self.round.heard_step.get_or_insert((rank, step)));
+        if step != expected {
+            return Err(refused(format!(
+                "rank {rank} is at step {step}, and rank {other} at step {expected}; \
+                 make a new team, and begin again from one step"
+            )));
         }
+        Ok(())
     }
 
     /// Does a copy that can only start afresh. If the last was cut short, this one is seen through while the node
@@ -175,7 +182,7 @@ impl Line<'_> {
         &mut self,
         copy: impl Fn(&Round, Wait, Option<Duration>) -> Result<T>,
     ) -> Result<T> {
-        let (round, wait, began) = (&mut *self.round, self.wait, self.began);
+        let (round, wait, mut began) = (&mut *self.round, self.wait, self.began);
         let mut patience = round.was_cut_short.then_some(PATIENCE);
         round.was_cut_short = true;
         loop {
@@ -184,12 +191,13 @@ impl Line<'_> {
                 None => copy(round, wait, None),
             };
             let Err(error) = copied else {
-                (round.was_cut_short, round.lacks_room_since) = (false, None);
+                (round.was_cut_short, round.lacked_room_for) = (false, Duration::ZERO);
                 return copied;
             };
             if error.kind == ErrorKind::StoreFull {
-                let waited =
-                    awake_time().saturating_sub(*round.lacks_room_since.get_or_insert(began));
+                let now = awake_time();
+                round.lacked_room_for += now.saturating_sub(mem::replace(&mut began, now));
+                let waited = round.lacked_room_for;
                 if waited >= MOST_WAIT_FOR_ROOM {
                     return Err(error);
                 } else if waited < LEAST_WAIT_FOR_ROOM && wait.has_run_out() {

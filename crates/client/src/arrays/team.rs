@@ -44,6 +44,8 @@ pub struct Contribution {
 /// The elements that one rank puts.
 pub struct Tile<'a> {
     pub elements: Source<'a>,
+    /// The bits of one element that are not padding, or empty if it has none. A repeat's padding may differ.
+    pub significant: Vec<u8>,
     /// In which to pack them.
     pub order: Order,
     /// These are as in a put.
@@ -149,6 +151,7 @@ impl Question {
             arguments: arguments.expect("it is plain data"),
             step: if let Self::Tile(own) = self { own.step } else { None },
             tile: tile.map(|it| it.elements.clone()),
+            significant: tile.map_or(Vec::new(), |it| it.significant.clone()),
         }
     }
 }
@@ -194,7 +197,7 @@ impl Progress {
     }
 
     fn put(&mut self, line: &mut Line, tile: &Tile) -> Result<Handle> {
-        let Tile { elements, order, meta, site } = tile;
+        let Tile { elements, order, meta, site, .. } = tile;
         loop {
             let is_new = self.put.is_none();
             let put = match &mut self.put {

@@ -22,10 +22,12 @@ const FRESH_COUNTS: u64 = 1 << 40;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum News {
     Left(Leaving),
-    /// The sender has begun to use the team after these, and never these. It had made so many.
+    /// The sender has begun to use a team after these, and not yet these. It had made so many.
     PassedOver {
         counts: Range<u64>,
         made: u64,
+        /// It still has one of them, so it may only be late to use it.
+        is_held: bool,
     },
     /// It has begun to use one of those after all.
     Used(u64),
@@ -57,6 +59,8 @@ pub(crate) struct Counts {
     unused: u64,
     live: FxHashSet<u64>,
     news: Vec<(WorkerId, News)>,
+    /// Teams in which this worker stopped waiting, each with a worker whose spare it may be.
+    doubts: FxHashSet<(WorkerId, u64)>,
 }
 
 impl Teams {
@@ -76,6 +80,7 @@ impl Teams {
         teams.live.remove(&count);
         if next > teams.made {
             (teams.made, teams.unused) = (next, next);
+            teams.doubts.clear();
         }
         teams.news.retain(|(_, news)| news.matters(teams.made, &teams.live));
         self.unaware.insert((workers, count), partners);
@@ -91,10 +96,13 @@ impl Teams {
         }
         let teams = self.of(workers);
         match news {
-            News::Used(count) => teams.news.retain(|(from, news)| {
+            News::Used(count) => {
+                teams.doubts.remove(&(sender, count));
+                teams.news.retain(|(from, news)| {
                 *from != sender
                     || !matches!(news, News::PassedOver { counts, .. } if counts.contains(&count))
-            }),
+            });
+            }
             _ if news.matters(teams.made, &teams.live) => teams.news.push((sender, news)),
             _ => {}
         }
@@ -125,17 +133,44 @@ impl Counts {
             return Some(News::Used(count));
         }
         self.unused = count + 1;
-        (!counts.is_empty()).then_some(News::PassedOver { counts, made: self.made })
+        let is_held = counts.clone().any(|count| self.live.contains(&count));
+        (!counts.is_empty()).then_some(News::PassedOver { counts, made: self.made, is_held })
     }
 
-    /// A worker that has made more teams than this one, and uses a later one in place of this. With it come the
-    /// teams that must end, so that all ranks count alike again.
+    /// What the other ranks must be told when this one lets go of a team that it never used.
+    pub fn news_of_spare(&self, count: u64) -> Option<News> {
+        let news = News::PassedOver { counts: count..count + 1, made: self.made, is_held: false };
+        (count < self.unused).then_some(news)
+    }
+
+    /// The workers that have made more teams than this one and use a later one, and whether each may yet use this.
+    fn ahead(&self, count: u64) -> impl Iterator<Item = (WorkerId, bool)> {
+        self.news.iter().filter_map(move |(sender, news)| match news {
+            News::PassedOver { counts, made, is_held }
+                if counts.contains(&count) && *made > self.made && self.unused <= counts.end =>
+            {
+                Some((*sender, *is_held))
+            }
+            _ => None,
+        })
+    }
+
+    /// A worker for which this team was surely a spare. With it come the teams that must end, so that all ranks
+    /// count alike again.
     pub fn find_ahead(&self, count: u64) -> Option<(WorkerId, Range<u64>)> {
-        let (sender, _) = self.news.iter().find(|(_, news)| {
-            matches!(news, News::PassedOver { counts, made }
-                if counts.contains(&count) && *made > self.made && self.unused <= counts.end)
-        })?;
-        Some((*sender, count..(count + 1).next_multiple_of(FRESH_COUNTS)))
+        let (sender, _) = self.ahead(count).find(|(_, is_held)| !is_held)?;
+        Some((sender, count..(count + 1).next_multiple_of(FRESH_COUNTS)))
+    }
+
+    /// The program may now take its next step in its next team, where a rank with a spare has this step.
+    pub fn note_unfinished(&mut self, count: u64) {
+        let doubts = Vec::from_iter(self.ahead(count).map(|(sender, _)| (sender, count)));
+        self.doubts.extend(doubts);
+    }
+
+    /// A worker that may have a spare among the teams before this one.
+    pub fn find_doubted(&self, count: u64) -> Option<WorkerId> {
+        self.doubts.iter().find(|(_, earlier)| *earlier < count).map(|(worker, _)| *worker)
     }
 
     pub fn leavers(&self, count: u64) -> impl Iterator<Item = (WorkerId, &Leaving)> {

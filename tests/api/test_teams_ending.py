@@ -13,6 +13,7 @@ from api.test_teams import on_each, rows_to_columns, transposes
 from api.test_teams_out_of_step import SIDE, leave_unfinished, put_day, teams_of
 from api.test_teams_repeats import SECONDS, all_to_all, fill_store
 from support import await_empty
+from support.faults import paused
 
 
 def kinds(outcomes):
@@ -201,6 +202,33 @@ def test_news_of_an_end_that_misses_a_worker_fails_no_flush(a, b):
     with pytest.raises(moorings.PeerGone):
         a.recv(sender=b.id, timeout=SECONDS)
     teams.clear()
+    a.flush()
+    time.sleep(0.3)  # For the news to come back.
+    a.flush()
+
+
+def test_a_flush_succeeds_after_letting_go_of_a_team_whose_other_rank_has_left(a, b):
+    teams = teams_of(a, b)
+    all_to_all(teams)
+    b.close()
+    with pytest.raises(moorings.PeerGone):
+        a.recv(sender=b.id, timeout=SECONDS)
+    a.put(b"").drop()  # Its answer comes behind the node's word that the rank has gone.
+    teams.clear()
+    a.flush()
+
+
+@pytest.mark.xfail(strict=True, raises=moorings.PeerGone, reason="bug 3293")
+def test_news_that_crosses_a_ranks_leaving_fails_no_flush(start, connect):
+    here, there, _ = start(3).nodes
+    a, b, witness = map(connect, (here, there, there))
+    teams = teams_of(a, b)
+    all_to_all(teams)
+    b.flush()
+    with paused(here.pid):
+        b.close()
+        pytest.raises(moorings.PeerGone, witness.recv, sender=b.id, timeout=SECONDS)
+        teams.clear()
     a.flush()
 
 

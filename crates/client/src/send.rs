@@ -295,6 +295,8 @@ impl Worker {
         let missed = {
             let peers = &mut session.notices().peers;
             session.with_outbox(|Outbox { unflushed, .. }| {
+                // With nothing to confirm to a receiver, what missed it was a team's news, or has been reported.
+                peers.bounced.retain(|to| unflushed.has(*to));
                 unflushed.note_lost(&mem::take(&mut peers.bounced));
                 match flushed {
                     Ok(()) => unflushed.confirm(flush),

@@ -188,6 +188,10 @@ impl Session {
         for to in to.filter(|to| *to != self.welcome.worker) {
             // If this worker has ended, its going is the news.
             _ = self.request(|outbox| {
+                // It has gone, and a flush would take the news's return for that of an earlier message.
+                if outbox.unflushed.has(to) && !outbox.departures.has(to) {
+                    return Ok(());
+                }
                 let (number, mut body) = (outbox.departures.next_number(to), Vec::new());
                 let (layout, tag) = (Layout::default(), Some(&NEWS));
                 Envelope { is_wrapped: false, layout, number: Some(number), tag, name: None }

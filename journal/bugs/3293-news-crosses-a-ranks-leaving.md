@@ -1,0 +1,11 @@
+# 3293: news that crosses a rank's leaving fails the next flush
+
+**Found by** the model that fixed [bug 3292](3292-a-teams-news-fails-a-flush.md).
+
+**How it showed.** If a rank lets go of its team, or ends it, before it has heard that another rank has left, its next flush can raise PeerGone, though no message of the program was lost.
+
+**Cause.** The rewrite of teams added news. The node's report of a message that found no receiver does not say which it was, so it might be an earlier one that no flush has confirmed.
+
+**Fix.** Open. Counting the reports against the news sent was rejected on paper, since one missing report would hide a real loss. News needs a mark that tells the nodes not to report it.
+
+**Test.** `test_news_that_crosses_a_ranks_leaving_fails_no_flush` in `tests/api/test_teams_ending.py`.

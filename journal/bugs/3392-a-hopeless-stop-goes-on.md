@@ -1,8 +1,8 @@
-# 3392: a hopeless stop goes on for eleven minutes
+# 3392: a hopeless stop goes on for minutes
 
 **Found by** a model that tested the fix of bug 3347, which caused it.
 
-**How it showed.** With no fault, a stop that no host has room for goes on for up to eleven minutes instead of 60 s, if two small hosts take their turns 5 s apart.
+**How it showed.** With no fault, a stop that no host has room for goes on for minutes instead of 60 s (460 s was seen, and the limit is 660 s), if two small hosts take their turns 5 s apart.
 
 **Cause.** `LONGEST_LULL` is less than the time between two tries of one full host, but all hosts and groups share `copies_until`. So a copy always seems to be under way.
 

@@ -1,0 +1,35 @@
+"""Bug 3418: a late rank with a spare team mixes steps."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import moorings
+from support import WrongAnswer, demand
+
+
+def put(team, day, timeout=10):
+    """The root's array as a list, None on another rank, or the error."""
+    try:
+        array = team.put_global([day], team.rank, team.size, timeout=timeout)
+    except (moorings.Timeout, moorings.PeerGone, moorings.Refused) as error:
+        return error.with_traceback(None)
+    return None if array is None else array[...].tolist()
+
+
+def scene(a, b, control=False):
+    ids = [a.id, b.id]
+    if not control:
+        moorings.Team(b, ids)
+    assert isinstance(put(moorings.Team(a, ids), 1, 0.5), moorings.Error)
+    with ThreadPoolExecutor(1) as pool:
+        root = pool.submit(put, moorings.Team(a, ids), 2)
+        if put(moorings.Team(b, ids), 1, 5) is not None:
+            put(moorings.Team(b, ids), 2)
+    return root.result() == [2, 1] and f"the root got {root.result()}"
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3418")
+def test_a_late_rank_with_a_spare_team_mixes_no_steps(a, b):
+    wrong = scene(a, b)
+    demand(not wrong, wrong)

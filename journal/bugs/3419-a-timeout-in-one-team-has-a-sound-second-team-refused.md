@@ -1,0 +1,13 @@
+# 3419: a timeout in one team has a sound second team refused
+
+**Found by** a model that tested the fix of [bug 3361](3361-two-teams-are-taken-for-one.md).
+
+**How it showed.** Every rank makes the same two teams; if one times out in the first before it makes the second, while another has begun in the second and is late for the first, the second team is refused on every rank.
+
+The fix of bug 3361 (57e81a6f) caused this refusal: cf8c3f30 gives both arrays right.
+
+**Cause.** The timeout notes a doubt, and `find_doubted` in session/teams.rs then ends every later team, though by then both ranks have made the same number.
+
+**Fix.** Open.
+
+**Test.** `test_a_timeout_in_one_team_leaves_the_next_team_working` in `tests/api/test_second_teams_after_timeouts.py`, an expected failure.

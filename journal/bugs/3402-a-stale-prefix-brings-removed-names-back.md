@@ -1,0 +1,11 @@
+# 3402: a stale prefix brings removed names back
+
+**Found by** a model that tested the third fixes of saves and stops.
+
+**How it showed.** A stale job's save of a prefix is accepted if its successor has removed every name under it and saved, and every load then has those names again. cf8c3f30 has it too; by the code, the fix of 3381 (ff3a5b5e) brought it back.
+
+**Cause.** `overlaps` in `Family::succession` takes a wider save for a rival only if it has a name under the prefix.
+
+**Open.**
+
+**Test.** `test_a_stale_save_does_not_refill_an_emptied_prefix` in `tests/api/test_stale_saves_of_emptied_prefixes.py`.

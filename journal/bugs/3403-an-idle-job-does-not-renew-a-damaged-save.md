@@ -1,0 +1,11 @@
+# 3403: an idle job does not renew a damaged save
+
+**Found by** a model that tested the third fixes of saves and stops.
+
+**How it showed.** If a file of the loaded save is damaged but keeps its length during a --checkpoint job that changes no name, the job exits with 0 unsaved, and the only sound copy ends with its nodes. A fix caused it (9ad6e1ac; the remainder of 3385): cf8c3f30 saved it anew.
+
+**Cause.** `Found::has_its_files` compares only the files' lengths.
+
+**Open.**
+
+**Test.** `test_a_job_that_changes_nothing_saves_if_its_save_is_damaged` in `tests/operations/test_saves_damaged_during_a_job.py`.

@@ -1,0 +1,11 @@
+# 3404: a reused path excuses a damaged save
+
+**Found by** a model that tested the third fixes of saves and stops.
+
+**How it showed.** If a directory is emptied, another cluster's save of air/ takes the path of a running cluster's save of ocean/, and its manifest is damaged, the next save of ocean/ lets loads succeed without the air. cf8c3f30 has it too; by the code, the fix of 3377 (ff3a5b5e) brought it back.
+
+**Cause.** `Mark::had` knows a save only by its path and prefix.
+
+**Open.**
+
+**Test.** `test_a_save_does_not_excuse_another_that_took_its_parents_path` in `tests/api/test_damage_at_a_reused_path.py`.

@@ -1,7 +1,6 @@
 //! The connections of the log.
 
 use std::{
-    iter,
     net::TcpListener,
     sync::atomic::Ordering::SeqCst,
     thread,
@@ -11,15 +10,10 @@ use std::{
 use moorings_transport::{ControlEvent, DialFailure, Event, MOST_PACKET_BYTES, Route};
 
 use crate::{
-    harness::{Host, MIB, PROMPT, SECRET, eventually, value},
+    harness::{Host, PROMPT, SECRET, eventually, value},
+    packets::{QUIET, route_to, send_until_it_arrives},
     proxy::{Lane, Proxy},
 };
-
-const QUIET: Duration = Duration::from_millis(500);
-
-fn route_to(host: &Host) -> Route {
-    Route::Address(host.peer().address)
-}
 
 fn next_packet(host: &Host) -> (Route, Vec<u8>) {
     loop {
@@ -33,19 +27,6 @@ fn next_dial(host: &Host) -> Result<(), DialFailure> {
     match host.event() {
         Event::Control(ControlEvent::Dialled { outcome, .. }) => outcome,
         other => panic!("{other:?}"),
-    }
-}
-
-/// Sends it again and again, as the log would.
-fn send_until_it_arrives(from: &Host, route: &Route, to: &Host, packet: &[u8]) {
-    let began = Instant::now();
-    loop {
-        assert!(began.elapsed() < PROMPT * 10, "it never arrived");
-        from.transport.send_control(route.clone(), packet.to_vec());
-        let event = to.events.recv_timeout(Duration::from_millis(20));
-        if let Ok(Event::Control(ControlEvent::Packet(_, arrived))) = event {
-            return assert_eq!(&*arrived, packet);
-        }
     }
 }
 
@@ -110,18 +91,4 @@ fn an_altered_packet_is_never_given_out_and_a_new_connection_carries_the_next() 
     eventually(|| proxy.replies.ended.load(SeqCst) == 1);
     send_until_it_arrives(&dialer, &route, &acceptor, b"next");
     assert_eq!(proxy.connections.load(SeqCst), 2);
-}
-
-#[test]
-fn packets_for_a_node_that_takes_none_are_dropped_once_the_queues_are_full() {
-    let [dialer, acceptor] = [1, 2].map(Host::new);
-    for _ in 0..300 {
-        dialer.transport.send_control(route_to(&acceptor), vec![0; MIB]);
-        thread::sleep(Duration::from_millis(2));
-    }
-    let events = iter::from_fn(|| acceptor.events.recv_timeout(QUIET).ok());
-    let arrived =
-        events.filter(|it| matches!(it, Event::Control(ControlEvent::Packet(..)))).count();
-    assert!((30..120).contains(&arrived), "{arrived}");
-    send_until_it_arrives(&dialer, &route_to(&acceptor), &acceptor, b"next");
 }

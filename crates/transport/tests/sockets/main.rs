@@ -5,6 +5,7 @@ mod bundles;
 mod connections;
 mod control;
 mod harness;
+mod packets;
 mod proxy;
 mod pulls;
 mod slabs;

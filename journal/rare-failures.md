@@ -45,3 +45,9 @@ Each failed once or twice with 24 tests on 6 or 10 cores, beside other work. Non
 | `test_nothing_is_sent_twice_when_every_link_is_as_slow` | Puts hedged. It then passed 10 of 10. |
 | `test_an_enumeration_with_a_long_chain_beside_many_numbers_is_sent_in_good_time` | It takes 4 s of a core, and has 20. |
 | `test_an_item_stays_in_its_queue_while_its_readers_node_is_away` | After the test had passed, a Dask worker took over 5 s to die of SIGKILL. We don't know why. |
+
+## The log's full queues
+
+`packets_for_a_node_that_takes_none_are_dropped_once_the_queues_are_full` failed in 5 of 6 runs beside the other socket tests, on 32 threads of one process. Only a few packets had come before its half second of silence.
+Alone it passed 120 of 120. In a process of its own, beside those same tests, it passed 10 of 10, and a bystander never stalled for over 10 ms. So the stall is inside the shared process. We guess at the lock on its address space, and did not show that.
+The test now has its own binary, and is otherwise unchanged. That is no fix to the product. A model that read the change accepted it. Another had rejected longer waits, as less strict.

@@ -12,6 +12,13 @@
 No cost shows, and no gain is claimed: the first run waited 91 s for its host's processors. No run had an error. This load has no teams, saves, stops or queues, and those were not timed.
 What each fix costs in waits or refusals is on its own page.
 
+A second series also ran `bench/transpose.py`. The host was busy during its first pair.
+
+| build | p99 in ms | handoffs a second | transpose in ms |
+| --- | --- | --- | --- |
+| cf8c3f30 | 219, 28, 43 | 197,976, 200,247, 199,848 | 181, 119, 130 |
+| a866cc36 | 215, 26, 40 | 193,460, 199,931, 199,858 | 157, 129, 127 |
+
 ## Testing
 
 Three models that wrote none of the code tested cf8c3f30, and found 29 bugs in under an hour (3201 to 3230). One recorded 4.3 million calls under 534 faults, on 2 to 66 hosts, with 724,000 datagrams delayed, repeated or altered. Those records showed only bug 3206. The rest came from reading the code and building a scene.

@@ -51,3 +51,6 @@ Each failed once or twice with 24 tests on 6 or 10 cores, beside other work. Non
 `packets_for_a_node_that_takes_none_are_dropped_once_the_queues_are_full` failed in 5 of 6 runs beside the other socket tests, on 32 threads of one process. Only a few packets had come before its half second of silence.
 Alone it passed 120 of 120. In a process of its own, beside those same tests, it passed 10 of 10, and a bystander never stalled for over 10 ms. So the stall is inside the shared process. We guess at the lock on its address space, and did not show that.
 The test now has its own binary, and is otherwise unchanged. That is no fix to the product. A model that read the change accepted it. Another had rejected longer waits, as less strict.
+
+Then `packets_pass_both_ways_in_order_between_nodes_that_are_not_members` failed once on 32 threads: a packet never came. A stall of 2 s closes such a connection, but we did not show that this was the cause.
+`make test-rust` now runs at most eight tests at once, with which that binary passed 4 of 4. Nobody else has checked that change, and a fault in the product is not ruled out.

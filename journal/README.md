@@ -94,6 +94,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [The store](store.md): reusing warm pages, and still giving memory back.
 - [Spilling](spilling.md): files with no name, past the page cache, and the figures beside Ray.
 - [Unreadable copies](unreadable-copies.md): mending one, and who may say that a value is lost.
+- [Scrubbing](scrubbing.md): reading spilled copies in the background, and copies that are kept but don't count.
 - [Warm memory](warm-memory.md): pages and mappings that wait for the next value, and backups that do not rotate.
 - [A sound interface to the arena](arena-interface.md): two `unsafe` ways in, and what types can and can't say about shared memory.
 - [A worker that is paused in a call](paused-workers.md): taking its room back, although it may yet write or read there.

@@ -35,7 +35,7 @@ Only with `--damage` does the simulated driver report a source that lacks a valu
 
 ## What is left
 
-- Nothing reads a spilled copy in the background, so damage stays hidden until it is needed. But a newcomer confirms no old copy on its disk ([bug 270](bugs/270-newcomers-old-spilled-copy.md)).
+- Damage stays hidden until [the scrub](scrubbing.md) reaches it. But a newcomer confirms no old copy on its disk ([bug 270](bugs/270-newcomers-old-spilled-copy.md)).
 - The model checks have no damage. Only the simulator, `crates/protocol/tests/unreadable.rs` and the tests on real processes do.
 
 ## Twenty seconds for room

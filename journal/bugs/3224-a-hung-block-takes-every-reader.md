@@ -6,6 +6,7 @@
 
 **Cause.** A fetch that times out leaves its thread in the read, and the next try takes another of the four `READERS` for the same chunk. `DISK_TURNS` seems to have the same flaw for other hosts.
 
-**Open.**
+**Fix.** A chunk has at most two reads under way, whoever asks (`crates/spill/src/reads.rs`). Once those have hung, others fail and are tried again. Each read that hangs gets another reader, up to 64.
+`DISK_TURNS` does not grow, so eight or more hung blocks can still stop a disk from serving other hosts.
 
 **Test.** `test_a_hung_block_holds_up_only_its_own_value` in `tests/operations/test_failed_spill_disks.py`.

@@ -128,7 +128,6 @@ def damage_spilled_copies(node, folder):
     assert count, "nothing was spilled"
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3010")
 def test_values_survive_a_death_10_s_after_their_spilled_backups_were_damaged(
     start, connect, tmp_path
 ):

@@ -11,7 +11,7 @@ import pytest
 
 import moorings
 from moorings_check.disk import Disk
-from support import MB, MOORINGS, WrongAnswer, demand, eventually
+from support import MB, MOORINGS, demand, eventually
 
 MEMORY = 8 * MB
 EXPEL_AFTER = 4
@@ -67,7 +67,6 @@ def demand_all(numbered):
         demand(arrives(number, handle, 4), f"value {number} can't be fetched")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3222")
 def test_the_copies_on_a_dead_disk_are_made_again_elsewhere(cluster, connect, disk, fields):
     handles = connect(cluster.add_node()).lookup("fields")
     disk.fails_reads = disk.is_full = lambda: True
@@ -78,13 +77,34 @@ def test_the_copies_on_a_dead_disk_are_made_again_elsewhere(cluster, connect, di
     demand_all(enumerate(handles))
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3223")
+@pytest.mark.slow
+@pytest.mark.parametrize(("role", "fault"), [("owner", "fails"), ("backup", "hangs")])
+def test_a_bad_disk_that_nobody_reads_is_replaced(cluster, connect, disk, spiller, a, role, fault):
+    putter = spiller if role == "owner" else a
+    putter.publish("fields", [putter.put(np.full(MB, n, "u1")) for n in range(2 * MEMORY // MB)])
+    third = cluster.add_node()
+    handles = connect(third).lookup("fields")
+    disk.fails_reads = lambda: fault == "fails"
+    disk.delay_s = lambda: inf if fault == "hangs" else 0
+    eventually(lambda: all({*it.hosts} == {cluster.nodes[0].id, third.id} for it in handles), 30)
+    cluster.nodes[0].kill()
+    demand_all(enumerate(handles))
+
+
+@pytest.mark.slow
+def test_copies_do_not_count_during_an_outage_of_their_disk(a, disk, fields):
+    disk.fails_reads = lambda: True
+    eventually(lambda: a.stats()["under_replicated"] >= MEMORY // MB, 20)
+    disk.fails_reads = lambda: False
+    eventually(lambda: a.stats()["under_replicated"] == 0, 20)
+    demand_all(enumerate(fields))
+
+
 def test_a_host_with_a_dead_disk_fetches_from_the_other_keeper(disk, fields):
     disk.fails_reads = disk.is_full = lambda: True
     demand_all(enumerate(fields))
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3224")
 def test_a_hung_block_holds_up_only_its_own_value(cluster, disk, spiller):
     handles = []
     for number in range(3):

@@ -6,6 +6,7 @@
 use std::{
     fs::{self, File},
     io,
+    num::NonZeroU64,
     ops::Range,
     os::unix::fs::{FileExt, MetadataExt},
     path::PathBuf,
@@ -185,7 +186,13 @@ impl Stretch {
     }
 
     pub fn read(&self, index: usize, chunk: &mut Buffer) -> io::Result<()> {
-        self.file().read_exact_at(chunk.blocks(), self.offset_of(index))
+        self.file().read_exact_at(chunk.blocks(), self.offset_of(index))?;
+        if self.turn.is_some() {
+            // Otherwise the next check would see only the page cache.
+            let len = NonZeroU64::new(chunk.blocks().len() as u64);
+            _ = fadvise(self.file(), self.offset_of(index), len, Advice::DontNeed);
+        }
+        Ok(())
     }
 
     fn file(&self) -> &File {

@@ -8,6 +8,8 @@
 
 mod disk;
 mod files;
+mod reads;
+mod scrub;
 mod spilled;
 
 pub use disk::Disk;

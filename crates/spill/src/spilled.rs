@@ -11,6 +11,7 @@ use std::{
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
     },
     thread,
     time::Duration,
@@ -23,7 +24,11 @@ use moorings_shm::{
 use moorings_types::{Slab, ValueId};
 use tracing::warn;
 
-use crate::files::{Buffer, Files, Stretch};
+use crate::{
+    files::{Buffer, Files, Stretch},
+    reads::Reads,
+    scrub::Errand,
+};
 
 /// This may be the value's last copy, so one bad read must not condemn it.
 const READ_AGAIN_AFTER: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
@@ -35,8 +40,22 @@ const FAILURES_WITHIN: Duration = Duration::from_secs(3);
 /// What the copies on one disk share.
 pub(crate) struct Home {
     pub files: Files,
+    pub reads: Reads,
+    pub scrub: mpsc::Sender<Errand>,
+    pub is_out: Arc<AtomicBool>,
+    pub needs_trial: AtomicBool,
     pub bad_block_after: Duration,
-    pub on_damage: Box<dyn Fn(ValueId) + Send + Sync>,
+    pub on_change: Box<dyn Fn(ValueId) + Send + Sync>,
+}
+
+impl Home {
+    pub fn passes_trial(&self) -> bool {
+        self.needs_trial.store(true, Relaxed);
+        // Trials take turns like the reads of one chunk, since they too may hang.
+        let passes = self.reads.in_turn((0, 0), || self.files.passes_trial()) == Some(true);
+        self.needs_trial.store(!passes, Relaxed);
+        passes
+    }
 }
 
 /// What a blob has besides its bytes.
@@ -70,7 +89,7 @@ pub struct Spilled {
 pub enum ReadError {
     /// So will every later read be.
     Damaged,
-    /// The disk gave errors. A later read may succeed.
+    /// The disk gave errors, or hangs there. A later read may succeed.
     Failed,
 }
 
@@ -98,7 +117,7 @@ impl Spilled {
         self.is_damaged.load(Relaxed)
     }
 
-    /// Whether any read has ended in [`ReadError::Failed`].
+    /// Whether a read has given errors or hung, and no check has read the whole copy since.
     pub fn has_failed(&self) -> bool {
         self.has_failed.load(Relaxed)
     }
@@ -120,20 +139,63 @@ impl Spilled {
         }
     }
 
-    fn load(&self, index: usize, buffer: &mut Buffer) -> Result<(), ReadError> {
+    /// Whether the chunk is sound. Nobody needs it now, so an error does not count towards a bad block.
+    pub(crate) fn check(self: &Arc<Self>, index: usize, buffer: &mut Buffer) -> bool {
+        match self.read_once(index, buffer) {
+            Some(Ok(is_sound)) => return is_sound || self.load(index, buffer).is_ok(),
+            Some(Err(error)) => {
+                if !self.has_failed() {
+                    self.home.passes_trial();
+                }
+                self.note_failure(Some(error), false);
+                (self.home.on_change)(self.value);
+            }
+            None => self.note_hang(),
+        }
+        false
+    }
+
+    pub(crate) fn note_hang(self: &Arc<Self>) {
+        self.home.needs_trial.fetch_or(!self.has_failed(), Relaxed);
+        self.note_failure(Some(io::ErrorKind::TimedOut.into()), false);
+        (self.home.on_change)(self.value);
+    }
+
+    pub(crate) fn note_recovery(&self) {
+        self.has_failed.store(false, Relaxed);
+        (self.home.on_change)(self.value);
+    }
+
+    pub(crate) fn hung_reads(&self) -> usize {
+        self.home.reads.hung()
+    }
+
+    /// Whether the disk gives the bytes that were written. `None` if it hangs there.
+    fn read_once(&self, index: usize, buffer: &mut Buffer) -> Option<io::Result<bool>> {
         buffer.resize(CHUNK_BYTES.min(self.size() as usize - index * CHUNK_BYTES));
+        let chunk = (std::ptr::from_ref(self).addr(), index);
+        Some(match self.home.reads.in_turn(chunk, || self.stretch.read(index, buffer))? {
+            Ok(()) if sums::plain(buffer.bytes()) == self.sums[index] => {
+                self.suspects().remove(&index);
+                Ok(true)
+            }
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error),
+            _other_bytes_or_too_few => Ok(false),
+        })
+    }
+
+    fn load(self: &Arc<Self>, index: usize, buffer: &mut Buffer) -> Result<(), ReadError> {
         let (mut pauses, mut disk_error) = (READ_AGAIN_AFTER.into_iter(), None);
         let began = awake_time();
         while !self.is_damaged() {
-            match self.stretch.read(index, buffer) {
-                Ok(()) if sums::plain(buffer.bytes()) == self.sums[index] => {
-                    self.suspects().remove(&index);
-                    return Ok(());
+            match self.read_once(index, buffer) {
+                Some(Ok(true)) => return Ok(()),
+                Some(Ok(false)) => {}
+                Some(Err(error)) => disk_error = Some(error),
+                None => {
+                    self.note_hang();
+                    return Err(ReadError::Failed);
                 }
-                Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {
-                    disk_error = Some(error);
-                }
-                _other_bytes_or_too_few => {}
             }
             let Some(pause) = pauses.next() else {
                 let is_on_bad_block =
@@ -143,14 +205,14 @@ impl Spilled {
             };
             thread::sleep(pause);
         }
-        (self.home.on_damage)(self.value);
+        (self.home.on_change)(self.value);
         Err(if self.is_damaged() { ReadError::Damaged } else { ReadError::Failed })
     }
 
     /// The chunk is read once more after the trial, since an outage may have ended just then.
     fn is_on_bad_block(&self, index: usize, buffer: &mut Buffer, began: Duration) -> bool {
         let fails_alone =
-            self.home.files.passes_trial() && self.stretch.read(index, buffer).is_err();
+            self.home.passes_trial() && matches!(self.read_once(index, buffer), Some(Err(_)));
         let (mut suspects, now) = (self.suspects(), awake_time());
         let so_far = suspects.remove(&index).filter(|so_far| began <= so_far.end + FAILURES_WITHIN);
         let uncounted = |until| now.saturating_sub(until + FAILURES_WITHIN);
@@ -163,7 +225,7 @@ impl Spilled {
         self.suspects.lock().expect("nothing here panics")
     }
 
-    fn note_failure(&self, disk_error: Option<io::Error>, is_on_bad_block: bool) {
+    fn note_failure(self: &Arc<Self>, disk_error: Option<io::Error>, is_on_bad_block: bool) {
         let value = self.value;
         match disk_error {
             Some(error) if is_on_bad_block && !self.is_damaged.swap(true, Relaxed) => {
@@ -171,6 +233,7 @@ impl Spilled {
             }
             Some(error) if !self.has_failed.swap(true, Relaxed) => {
                 warn!("the spilled copy of {value} can't be read just now, and is kept: {error}");
+                _ = self.home.scrub.send(Errand::Failed(Arc::downgrade(self)));
             }
             None if !self.is_damaged.swap(true, Relaxed) => {
                 warn!("the spilled copy of {value} is damaged: it does not match its checksum");

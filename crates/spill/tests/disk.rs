@@ -32,7 +32,7 @@ fn blob(len: u64) -> Arc<Blob> {
 }
 
 fn spill(disk: &Disk, blob: &Arc<Blob>) -> Arc<Spilled> {
-    Arc::new(disk.write(value(), &Arc::downgrade(blob)).unwrap().unwrap())
+    disk.write(value(), &Arc::downgrade(blob)).unwrap().unwrap()
 }
 
 fn read(spilled: &Arc<Spilled>, slab: &Slab, skipped: u64) -> Result<Vec<u8>, ReadError> {

@@ -112,7 +112,7 @@ impl Dispatcher {
                 } else if let Some(call) = self.calls.caller_of(pull) {
                     self.call_handler().on_part_pulled(call, blob);
                 } else if let Some(value) = self.copies.mended_by(pull) {
-                    self.copies.bring_back(value, &blob.into());
+                    self.copies.bring_back(value, &blob.into(), &mut self.host);
                     self.next_chores = self.now;
                 }
             }

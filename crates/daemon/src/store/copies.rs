@@ -460,7 +460,11 @@ impl Copies {
 
     /// For a new membership, which has the copies of the last.
     pub fn declare_files(&self, node: &mut Node) {
-        self.spills().into_iter().flat_map(Spills::values).for_each(|value| node.spilled(value));
+        let Some(spills) = self.spills() else { return };
+        for value in spills.values() {
+            node.spilled(value);
+            node.doubt(value, spills.is_in_doubt(value));
+        }
     }
 
     pub fn is_only_on_disk(&self, value: ValueId) -> bool {
@@ -520,29 +524,37 @@ impl Copies {
                 }
             }
             // The report may be of an earlier file.
-            (DiskEvent::Unread(value), Some(node)) => match spills.file(value) {
+            (DiskEvent::Changed(value), Some(node)) => match spills.file(value) {
                 Some(file) if file.is_damaged() => {
-                    self.give_up_file(value);
                     if !self.here.blobs.contains_key(&value) {
                         node.unreadable(value);
                     }
+                    self.give_up_file(value, host);
                 }
-                Some(file) if file.has_failed() => self.mends.add(value),
-                _ => {}
+                Some(file) => {
+                    node.doubt(value, spills.is_in_doubt(value));
+                    if file.has_failed() {
+                        self.mends.add(value);
+                    }
+                }
+                None => {}
             },
             (DiskEvent::ReadFailed(reading), _) => spills.read_again(reading),
-            (DiskEvent::Unread(_) | DiskEvent::Read, _) => {}
+            (DiskEvent::Changed(_) | DiskEvent::Read, _) => {}
         }
     }
 
     /// Brings in a second copy of a file that the disk has failed to read, and only then gives that up.
-    pub fn mend_files(&mut self, host: &Host) {
+    pub fn mend_files(&mut self, host: &mut Host) {
+        if self.spills.as_mut().is_some_and(Spills::review) {
+            host.node_mut().into_iter().for_each(|node| self.declare_files(node));
+        }
         while let Some(value) = self.mends.first_unless_quiet() {
             let file = self.spills().and_then(|spills| spills.file(value));
             let hosts = host.node().map(|node| node.hosts_to_ask(value)).unwrap_or_default();
             match file.filter(|file| file.has_failed()).map(|file| file.size()) {
-                Some(_) if self.here.blobs.contains_key(&value) => self.give_up_file(value),
-                Some(size) if !hosts.is_empty() => {
+                Some(_) if self.here.blobs.contains_key(&value) => self.replace_file(value, host),
+                Some(size) if !hosts.is_empty() && self.can_keep_in_memory(size) => {
                     return self.mends.pull_first(|| {
                         let room = self.admission.room_to_read(size)?;
                         Some(self.transport.pull(value, 0, room, peers::among(&hosts, host)))
@@ -559,17 +571,31 @@ impl Copies {
     }
 
     /// Takes a whole value from another keeper, if this host has it only on its disk.
-    pub fn bring_back(&mut self, value: ValueId, blob: &Arc<Blob>) {
+    pub fn bring_back(&mut self, value: ValueId, blob: &Arc<Blob>, host: &mut Host) {
         let file = self.spills().and_then(|spills| spills.file(value));
         let whole = file.filter(|file| file.size() == blob.len() && self.is_only_on_disk(value));
         let Some(has_failed) = whole.map(|file| file.has_failed()) else { return };
         self.publish(value, blob.clone(), Rank::Used);
         if has_failed {
-            self.give_up_file(value);
+            self.replace_file(value, host);
         }
     }
 
-    fn give_up_file(&mut self, value: ValueId) {
+    /// The room beyond the capacity is for fetches, and only a disk that works would give it back.
+    fn can_keep_in_memory(&self, more_bytes: u64) -> bool {
+        let Usage { used, capacity, .. } = self.usage();
+        used + more_bytes <= capacity || self.spills().is_some_and(Spills::is_working)
+    }
+
+    /// For a file that has failed, and whose bytes are in memory. They can leave for as long as it stays.
+    fn replace_file(&mut self, value: ValueId, host: &mut Host) {
+        if self.can_keep_in_memory(0) {
+            self.give_up_file(value, host);
+        }
+    }
+
+    fn give_up_file(&mut self, value: ValueId, host: &mut Host) {
+        host.node_mut().into_iter().for_each(|node| node.doubt(value, false));
         self.spills.iter_mut().for_each(|spills| spills.give_up_file(value));
         self.transport.set_spilled(value, None);
     }

@@ -9,3 +9,4 @@ pub mod space;
 pub mod spare_room;
 pub mod spill_order;
 pub mod spills;
+mod threads;

@@ -1,7 +1,7 @@
 //! The spilled copies that the disk has failed to read, and that are to be pulled from another keeper.
 //!
-//! Such a file may be sound, and may be the last copy, so the protocol is told nothing. But it may also
-//! lie on a bad block, and the value would then be short of a copy unnoticed.
+//! Such a file may be sound, and may be the last copy, so it is kept until another has come. Meanwhile
+//! the protocol has it in doubt, and looks for another host.
 //!
 //! Invariant: only the first is pulled, so all of them together take the room of one.
 

@@ -11,9 +11,8 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex, Weak,
+        Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
-        mpsc,
     },
     thread,
     time::Duration,
@@ -30,12 +29,15 @@ use crate::{
     store::{
         reading::Reading,
         spill_order::{Rank, SpillOrder},
+        threads::Threads,
     },
 };
 
 /// Each has one chunk in flight. Reads have threads of their own, so that none queues behind a write.
 const WRITERS: usize = 2;
 const READERS: usize = 4;
+/// Another is started for each read that hangs.
+const MOST_READERS: usize = 64;
 
 /// Under pressure, this share of the store is freed whenever less than half of it is free.
 const HEADROOM_SHARE: u64 = 8;
@@ -52,14 +54,14 @@ const MEASURE_EVERY: Duration = Duration::from_millis(500);
 pub enum DiskEvent {
     Written {
         value: ValueId,
-        outcome: io::Result<Option<Spilled>>,
+        outcome: io::Result<Option<Arc<Spilled>>>,
     },
     /// Some [`Reading`] has ended.
     Read,
     /// The disk gave errors, so it should have another turn.
     ReadFailed(Weak<Reading>),
-    /// Its file is damaged, or a read of it has failed.
-    Unread(ValueId),
+    /// Its file is damaged, or a read of it has failed, or it reads again.
+    Changed(ValueId),
 }
 
 pub struct Spills {
@@ -67,8 +69,10 @@ pub struct Spills {
     disk: Arc<Disk>,
     /// No value of up to this size is worth a file.
     small_bytes: u64,
-    to_write: mpsc::Sender<(ValueId, Weak<Blob>)>,
-    to_read: mpsc::Sender<Weak<Reading>>,
+    writers: Threads<(ValueId, Weak<Blob>)>,
+    readers: Threads<Weak<Reading>>,
+    /// As of the last [`Self::review`].
+    is_out: bool,
     /// The copies in memory that are large enough, but for those that are being written.
     order: SpillOrder,
     /// Each with its size, and the rank that it had.
@@ -93,9 +97,9 @@ impl Spills {
         tell: impl Fn(DiskEvent) + Clone + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let (small_bytes, bad_block_after) = (config.carry_limit, config.settings.expel_after);
-        let [on_damage, on_written, on_read] = [(); 3].map(|()| tell.clone());
+        let [on_change, on_written, on_read] = [(); 3].map(|()| tell.clone());
         let disk = Disk::open(directory, bad_block_after, move |value| {
-            on_damage(DiskEvent::Unread(value))
+            on_change(DiskEvent::Changed(value))
         });
         let disk = Arc::new(disk.map_err(|error| {
             let directory = directory.display();
@@ -105,10 +109,10 @@ impl Spills {
             ))
         })?);
         let for_writers = disk.clone();
-        let to_write = start_threads("spill-write", WRITERS, move |(value, blob)| {
+        let writers = Threads::start("spill-write", WRITERS, move |(value, blob)| {
             on_written(DiskEvent::Written { value, outcome: for_writers.write(value, &blob) });
         })?;
-        let to_read = start_threads("spill-read", READERS, move |reading| {
+        let readers = Threads::start("spill-read", READERS, move |reading| {
             on_read(match Reading::run(&reading) {
                 Err(ReadError::Failed) => DiskEvent::ReadFailed(reading),
                 Ok(()) | Err(ReadError::Damaged) => DiskEvent::Read,
@@ -128,8 +132,9 @@ impl Spills {
             failure: None,
             disk,
             small_bytes,
-            to_write,
-            to_read,
+            writers,
+            readers,
+            is_out: false,
         })
     }
 
@@ -155,6 +160,23 @@ impl Spills {
 
     pub fn file(&self, value: ValueId) -> Option<&Arc<Spilled>> {
         self.files.get(&value).map(|(spilled, _)| spilled)
+    }
+
+    /// Whether it has a file that should not be counted on.
+    pub fn is_in_doubt(&self, value: ValueId) -> bool {
+        self.file(value).is_some_and(|file| self.is_out || file.has_failed())
+    }
+
+    /// Makes up for readers that hang. Returns whether [`Self::is_in_doubt`] may have changed for every file.
+    pub fn review(&mut self) -> bool {
+        _ = self.readers.grow_to((READERS + self.disk.hung_reads()).min(MOST_READERS));
+        let was_out = std::mem::replace(&mut self.is_out, self.disk.is_out());
+        was_out != self.is_out
+    }
+
+    /// Whether a copy that comes into memory now could leave it again.
+    pub fn is_working(&self) -> bool {
+        self.can_write() && self.disk.is_trusted() && self.free_bytes() > 0
     }
 
     /// Those that have files.
@@ -203,7 +225,7 @@ impl Spills {
             } else {
                 self.writing.insert(value, (blob.len(), rank));
                 self.writing_bytes += blob.len();
-                _ = self.to_write.send((value, Arc::downgrade(blob)));
+                self.writers.send((value, Arc::downgrade(blob)));
                 started.push(value);
             }
         }
@@ -220,7 +242,7 @@ impl Spills {
     pub fn on_written(
         &mut self,
         value: ValueId,
-        outcome: io::Result<Option<Spilled>>,
+        outcome: io::Result<Option<Arc<Spilled>>>,
         now: Time,
     ) -> Option<Arc<Spilled>> {
         let (size, rank) = self.writing.remove(&value)?;
@@ -230,7 +252,7 @@ impl Spills {
             Ok(Some(spilled)) => {
                 self.failure.take().inspect(|_| info!("spilling to {directory} works again"));
                 self.spilled_bytes += size;
-                self.files.insert(value, (Arc::new(spilled), Weak::new()));
+                self.files.insert(value, (spilled, Weak::new()));
             }
             Ok(None) => {}
             Err(error) => {
@@ -262,12 +284,12 @@ impl Spills {
         if is_whole {
             *latest = Arc::downgrade(&reading);
         }
-        _ = self.to_read.send(Arc::downgrade(&reading));
+        self.readers.send(Arc::downgrade(&reading));
         Some(reading)
     }
 
     pub fn read_again(&self, reading: Weak<Reading>) {
-        _ = self.to_read.send(reading);
+        self.readers.send(reading);
     }
 
     /// For a file that is damaged, or that has failed and whose bytes are in memory.
@@ -327,20 +349,4 @@ fn start_measuring(disk: &Arc<Disk>) -> io::Result<Arc<AtomicU64>> {
         }
     })?;
     Ok(free_bytes)
-}
-
-fn start_threads<T: Send + 'static>(
-    name: &str,
-    count: usize,
-    work: impl Fn(T) + Send + Sync + 'static,
-) -> io::Result<mpsc::Sender<T>> {
-    let (sender, jobs) = mpsc::channel();
-    let shared = Arc::new((Mutex::new(jobs), work));
-    for shared in std::iter::repeat_n(shared, count) {
-        thread::Builder::new().name(name.into()).spawn(move || {
-            let next = || shared.0.lock().ok()?.recv().ok();
-            std::iter::from_fn(next).for_each(&shared.1);
-        })?;
-    }
-    Ok(sender)
 }

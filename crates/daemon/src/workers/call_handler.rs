@@ -339,7 +339,7 @@ impl CallHandler<'_> {
     pub fn on_part_pulled(&mut self, key: CallKey, blob: Blob) {
         let (whole, blob) = (0..blob.len(), Arc::new(blob));
         if let Some(Waiting::Part { handle, .. }) = self.calls.waiting(key) {
-            self.copies.bring_back(handle.value, &blob);
+            self.copies.bring_back(handle.value, &blob, self.host);
         }
         self.lend(key, blob, whole);
     }

@@ -16,6 +16,20 @@ impl Keeper {
         }
     }
 
+    /// A follower tells its owner what it would of a value that it lacks, and has no room for.
+    pub fn doubt(&mut self, cx: &mut Context, value: ValueId, is_in_doubt: bool) {
+        let Some(replica) = self.replicas.get_mut(&value.group()) else { return };
+        if !replica.values.set_doubt(value, is_in_doubt) {
+            return;
+        }
+        match &mut replica.role {
+            Role::Follower(follower) if is_in_doubt => follower.on_doubt(cx, value),
+            Role::Follower(follower) => follower.on_arrived(cx, value),
+            _ => cx.want_view(),
+        }
+        self.resume_saves(cx, value.group(), Wait::Copy(value));
+    }
+
     /// A pull has found that this host lacks the value.
     pub fn on_lacking(&mut self, cx: &mut Context, value: ValueId, source: NodeId) {
         self.owner(value.group()).into_iter().for_each(|o| o.inquiries.ask(cx, value, source));

@@ -126,6 +126,11 @@ impl Follower {
         }
     }
 
+    pub fn on_doubt(&mut self, cx: &mut Context, value: ValueId) {
+        self.on_lacking(cx, value);
+        self.on_no_room(cx, value);
+    }
+
     /// Only the owner can find out whether another host would do better.
     pub fn on_crawling(&mut self, cx: &mut Context, value: ValueId) {
         let is_due = self.last_crawl.is_none_or(|(at, wait)| at + wait <= cx.now());

@@ -33,6 +33,10 @@ impl Keeper {
         stored.is_some_and(|stored| stored.bytes == Bytes::Lost)
     }
 
+    pub fn is_in_doubt(&self, value: ValueId) -> bool {
+        self.replicas.get(&value.group()).is_some_and(|it| it.values.doubted().contains(&value))
+    }
+
     /// Only the owner knows.
     pub fn is_lacked_by_a_backup(&self, value: ValueId) -> bool {
         let role = self.replicas.get(&value.group()).map(|replica| &replica.role);
@@ -60,6 +64,7 @@ impl Keeper {
     /// The values of a group that this node can't read, or knows that some follower lacks.
     pub fn lacked_in(&self, group: GroupId) -> BTreeSet<ValueId> {
         let mut lacked = BTreeSet::from_iter(self.unreadable_in(group).map(|(value, _)| value));
+        lacked.extend(self.replicas.get(&group).into_iter().flat_map(|it| it.values.doubted()));
         if let Some(Role::Owner(owner)) = self.replicas.get(&group).map(|replica| &replica.role) {
             lacked.extend(owner.lacked());
         }

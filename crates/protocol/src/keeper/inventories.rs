@@ -65,11 +65,16 @@ impl Keeper {
         }
         lost.iter().for_each(|handle| self.lose(cx, *handle));
         let missing = values.iter().filter(|handle| !self.keep(cx, **handle, Purpose::Repair));
-        let missing = Vec::from_iter(missing.map(|handle| handle.value));
+        let mut missing = Vec::from_iter(missing.map(|handle| handle.value));
         let lacked = Vec::from_iter(missing.iter().copied().filter(|v| self.is_unreadable(*v)));
+        let doubted = self.replicas[&group].values.doubted();
+        let doubted =
+            Vec::from_iter(values.iter().map(|it| it.value).filter(|v| doubted.contains(v)));
+        missing.extend(&doubted);
         let follower = self.follower(group).expect("only a follower gets an inventory");
         follower.on_page(cx, missing, end);
         lacked.into_iter().for_each(|value| follower.on_lacking(cx, value));
+        doubted.into_iter().for_each(|value| follower.on_doubt(cx, value));
     }
 
     /// Between two pages, each entry is either as it was or as the owner has it. So this node still has

@@ -1,7 +1,7 @@
 //! What a keeper asks of the view, so that its group has enough keepers that answer.
 //!
-//! A keeper is *fit* if it is a member, is not being drained, is heard from, and has room for its
-//! inventory. A group that is short of fit keepers gets a newcomer, which replaces an unfit one once
+//! A keeper is *fit* if it is a member, is not being drained, is heard from, has room for its inventory, and
+//! doubts none of its copies. A group that is short of fit keepers gets a newcomer, which replaces an unfit one once
 //! it has everything. So a false alarm costs only copying. A backup is replaced in the same way if
 //! all the keepers are in one rack, and a member of another can take its place. A newcomer that
 //! can't get some values may take a place that is free, or join beside an absent keeper, so that the
@@ -77,6 +77,8 @@ pub(super) struct Situation {
     pub has_unreadable_values: bool,
     /// Nor has it room to mend one of them.
     pub lacks_room: bool,
+    /// Its own disk fails to give some value. A follower that has such a disk says that it is full.
+    pub has_doubts: bool,
     /// The members that lately had no room for it, and the keepers that still have none, with the time
     /// since each said so.
     pub full: BTreeMap<NodeId, Duration>,
@@ -295,6 +297,7 @@ impl<'a> Repair<'a> {
     fn fit_keepers(&self, group: &Group, situation: &Situation) -> Vec<NodeId> {
         let is_behind = |keeper| {
             situation.lacking.contains(keeper) && self.may_be_at_fault(keeper, group, situation)
+                || situation.has_doubts && *keeper == self.cx.me()
         };
         let is_fit =
             |keeper: &&NodeId| self.is_fit(**keeper) && !situation.full.contains_key(keeper);

@@ -11,7 +11,8 @@ impl Keeper {
         self.replicas.iter().any(|(id, replica)| {
             let Role::Owner(owner) = &replica.role else { return false };
             let is_keeper = |node| cx.view().groups[id].keepers.contains(&node);
-            owner.inquiries.len() > 0 || owner.lacking().any(is_keeper)
+            owner.inquiries.len() + replica.values.doubted().len() > 0
+                || owner.lacking().any(is_keeper)
         })
     }
 
@@ -36,6 +37,7 @@ impl Keeper {
         let is_whole = |(id, replica): &(&GroupId, &Replica)| {
             cx.stays()
                 && cx.view().groups[*id].keepers.contains(&cx.me())
+                && replica.values.doubted().is_empty()
                 && replica.values.amiss().all(|(_, bytes)| bytes != Bytes::Unreadable)
         };
         self.replicas.iter().filter(is_whole).map(|(id, _)| *id).collect()
@@ -56,6 +58,7 @@ impl Keeper {
             let saved = replica.values.len().saturating_sub(owner.map_or(0, |o| o.unsaved_puts()));
             if heard().count() >= view.copies {
                 let in_doubt = owner.map_or(0, |owner| owner.values_in_doubt(is_heard));
+                let in_doubt = in_doubt.saturating_add(replica.values.doubted().len());
                 shortage.awaited += in_doubt.min(saved) as u64;
                 continue;
             }

@@ -120,7 +120,10 @@ impl Replica {
             return owner.answer_save(cx, &save, Message::NoRoomForTicket { token: save.token });
         }
         let is_short = |value: &ValueId| match self.values.get(value).map(|stored| stored.bytes) {
-            Some(Bytes::Here) => 1 + owner.backups_of(*value) < needed,
+            Some(Bytes::Here) => {
+                usize::from(!self.values.doubted().contains(value)) + owner.backups_of(*value)
+                    < needed
+            }
             bytes => bytes == Some(Bytes::Unreadable),
         };
         // It goes all the way round, since a value that had its copies may have lost one.

@@ -1,6 +1,6 @@
 //! The records of one group's values, in order, so that a pass over them can stop and go on.
 //!
-//! Invariant: `amiss` has exactly those whose bytes are not [`Bytes::Here`].
+//! Invariant: `amiss` has exactly those whose bytes are not [`Bytes::Here`], and none of them is `doubted`.
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
@@ -13,6 +13,8 @@ use crate::{Handle, ValueId};
 pub(super) struct Values {
     all: BTreeMap<ValueId, Stored>,
     amiss: BTreeSet<ValueId>,
+    /// See [`crate::Node::doubt`].
+    doubted: BTreeSet<ValueId>,
     /// How many there are of each size. A million different sizes would take 500 GB.
     sizes: BTreeMap<u64, u64>,
 }
@@ -53,15 +55,33 @@ impl Values {
         true
     }
 
+    /// Returns whether that is news.
+    pub fn set_doubt(&mut self, value: ValueId, is_in_doubt: bool) -> bool {
+        match is_in_doubt && self.get(&value).is_some_and(|stored| stored.bytes == Bytes::Here) {
+            true => self.doubted.insert(value),
+            false => self.doubted.remove(&value),
+        }
+    }
+
+    pub fn doubted(&self) -> &BTreeSet<ValueId> {
+        &self.doubted
+    }
+
+    pub fn without_doubts(self) -> Self {
+        Self { doubted: BTreeSet::new(), ..self }
+    }
+
     pub fn remove(&mut self, value: &ValueId) {
         self.all.remove(value).inspect(|old| self.uncount(old.size));
         self.amiss.remove(value);
+        self.doubted.remove(value);
     }
 
     pub fn pop_first(&mut self) -> Option<ValueId> {
         let (value, old) = self.all.pop_first()?;
         self.uncount(old.size);
         self.amiss.remove(&value);
+        self.doubted.remove(&value);
         Some(value)
     }
 
@@ -105,6 +125,7 @@ impl Values {
     }
 
     fn note(&mut self, value: ValueId, bytes: Bytes) {
+        self.doubted.remove(&value);
         _ = if bytes == Bytes::Here { self.amiss.remove(&value) } else { self.amiss.insert(value) };
     }
 }

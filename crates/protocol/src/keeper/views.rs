@@ -24,7 +24,10 @@ impl Keeper {
                 replica.values.remove(&value);
                 self.tickets.end_all_of(value);
             }
-            *replica = Replica { values: take(&mut replica.values), ..Replica::default() };
+            *replica = Replica {
+                values: take(&mut replica.values).without_doubts(),
+                ..Replica::default()
+            };
         }
         Store {
             keeper: Self { replicas: self.replicas, tickets: self.tickets, ..Self::default() },
@@ -95,6 +98,7 @@ impl Keeper {
                     informed: owner.informed().collect(),
                     leavers: owner.leavers(),
                     has_unreadable_values: owner.inquiries.len() > 0,
+                    has_doubts: !replica.values.doubted().is_empty(),
                     lacks_room: owner.inquiries.lack_room(),
                     full: full.map(|(node, until)| (*node, age(until))).collect(),
                 };

@@ -147,7 +147,9 @@ impl Description<'_> {
 
     fn is_under_replicated(self, value: ValueId) -> bool {
         let keeper = &self.node.keeper;
-        let is_lacked = keeper.is_unreadable(value) || keeper.is_lacked_by_a_backup(value);
+        let is_lacked = keeper.is_unreadable(value)
+            || keeper.is_in_doubt(value)
+            || keeper.is_lacked_by_a_backup(value);
         !keeper.is_saving(value) && (self.lacks_keepers(value.group()) || is_lacked)
     }
 }

@@ -239,6 +239,13 @@ impl Node {
         self.route_signals();
     }
 
+    /// The driver's disk has failed to give this copy, or gives it again. One that is in doubt is still served
+    /// and never called lost, but does not count, so another host takes this one's place if any can.
+    pub fn doubt(&mut self, value: ValueId, is_in_doubt: bool) {
+        self.keeper.doubt(&mut self.cx, value, is_in_doubt);
+        self.route_signals();
+    }
+
     /// A source has said that it lacks a value that the driver is pulling. Call it every time.
     pub fn lacking(&mut self, value: ValueId, source: NodeId) {
         self.keeper.on_lacking(&mut self.cx, value, source);

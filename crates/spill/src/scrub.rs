@@ -1,0 +1,183 @@
+//! Reading every copy again and again, so that a bad one is found while another host still has a good one.
+//!
+//! Invariant: an error or a hang condemns no copy here. It only makes it one that [has failed](Spilled::has_failed),
+//! until it has been read whole. See journal/scrubbing.md.
+
+use std::{
+    collections::VecDeque,
+    io,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc::{self, RecvTimeoutError},
+    },
+    thread,
+    time::Duration,
+};
+
+use moorings_shm::{awake_time, sums::CHUNK_BYTES};
+
+use crate::{Spilled, files::Buffer, reads::HUNG_AFTER};
+
+const CHECK_EVERY: Duration = Duration::from_secs(4);
+const CHECK_FAILED_EVERY: Duration = Duration::from_millis(500);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// The rest of the disk's time is for real work. A short read counts as a longer one.
+const MOST_BYTES_PER_S: f64 = 64e6;
+const LEAST_COUNTED_BYTES: usize = 64 << 10;
+
+/// Once it has spent this long on finding only bad copies, the rest are not likely to be better.
+const OUT_AFTER: Duration = Duration::from_secs(3);
+/// Each keeps a thread.
+const MOST_HUNG_READS: usize = 32;
+
+pub(crate) enum Errand {
+    Written(Weak<Spilled>),
+    Failed(Weak<Spilled>),
+}
+
+/// Copies, each with when it is due.
+#[derive(Default)]
+struct Round {
+    line: VecDeque<(Duration, Weak<Spilled>)>,
+    tidy_at_len: usize,
+}
+
+impl Round {
+    fn push(&mut self, copy: Weak<Spilled>, after: Duration) {
+        // A round can take hours, in which millions of copies come and go.
+        if self.line.len() > self.tidy_at_len {
+            self.line.retain(|(_, copy)| copy.strong_count() > 0);
+            self.tidy_at_len = 2 * self.line.len();
+        }
+        self.line.push_back((awake_time() + after, copy));
+    }
+
+    fn pop_due(&mut self) -> Option<Weak<Spilled>> {
+        while self.line.front()?.0 <= awake_time() {
+            let (_, copy) = self.line.pop_front()?;
+            if copy.strong_count() > 0 {
+                return Some(copy);
+            }
+        }
+        None
+    }
+}
+
+#[derive(Default)]
+struct Scrub {
+    all: Round,
+    failed: Round,
+    reader: Option<Reader>,
+    /// Spent on copies that turned out to be bad, since one was last found sound.
+    in_vain: Duration,
+}
+
+pub(crate) fn start(is_out: Arc<AtomicBool>) -> io::Result<mpsc::Sender<Errand>> {
+    let (sender, errands) = mpsc::channel();
+    thread::Builder::new().name("spill-scrub".into()).spawn(move || {
+        let mut scrub = Scrub::default();
+        loop {
+            match errands.try_recv() {
+                Ok(Errand::Written(copy)) => scrub.all.push(copy, CHECK_EVERY),
+                Ok(Errand::Failed(copy)) => scrub.failed.push(copy, CHECK_FAILED_EVERY),
+                Err(mpsc::TryRecvError::Empty) => scrub.take_turn(),
+                Err(mpsc::TryRecvError::Disconnected) => return,
+            }
+            is_out.store(scrub.in_vain >= OUT_AFTER, Relaxed);
+        }
+    })?;
+    Ok(sender)
+}
+
+impl Scrub {
+    fn take_turn(&mut self) {
+        let (failed, next) = (self.failed.pop_due(), self.all.pop_due());
+        if failed.is_none() && next.is_none() {
+            // Each copy has had its own verdict.
+            self.in_vain = Duration::ZERO;
+            thread::sleep(LOOK_EVERY);
+        }
+        if let Some(copy) = failed {
+            match self.is_sound(&copy) {
+                true => copy.upgrade().into_iter().for_each(|copy| copy.note_recovery()),
+                false => self.failed.push(copy, CHECK_FAILED_EVERY),
+            }
+        }
+        if let Some(copy) = next {
+            let (began, is_trusted) =
+                (awake_time(), copy.upgrade().is_some_and(|it| !it.has_failed()));
+            if is_trusted && !self.is_sound(&copy) && copy.strong_count() > 0 {
+                self.in_vain += awake_time().saturating_sub(began).min(HUNG_AFTER);
+            }
+            self.all.push(copy, CHECK_EVERY);
+        }
+    }
+
+    /// It holds the copy for one chunk at a time, so that a dropped one soon leaves the disk.
+    fn is_sound(&mut self, copy: &Weak<Spilled>) -> bool {
+        let Some(size) = copy.upgrade().map(|copy| copy.size() as usize) else { return false };
+        let counted = size.clamp(LEAST_COUNTED_BYTES, CHUNK_BYTES);
+        let pause = Duration::from_secs_f64(counted as f64 / MOST_BYTES_PER_S);
+        let is_sound = (0..size.div_ceil(CHUNK_BYTES)).all(|index| {
+            let began = awake_time();
+            let is_sound = copy.upgrade().is_some_and(|copy| self.reads_well(copy, index));
+            // A slow disk has as long again for its real work.
+            let took = if is_sound { awake_time().saturating_sub(began) } else { Duration::ZERO };
+            thread::sleep(pause.max(took));
+            is_sound
+        });
+        if is_sound {
+            self.in_vain = Duration::ZERO;
+        }
+        is_sound
+    }
+
+    fn reads_well(&mut self, copy: Arc<Spilled>, index: usize) -> bool {
+        if self.reader.is_none() && copy.hung_reads() < MOST_HUNG_READS {
+            match Reader::start() {
+                Ok(reader) => self.reader = Some(reader),
+                // A limit on threads says nothing of the disk.
+                Err(_) => return copy.check(index, &mut Buffer::default()),
+            }
+        }
+        let verdict = self.reader.as_ref().and_then(|reader| reader.check(copy.clone(), index));
+        verdict.unwrap_or_else(|| {
+            self.reader = None;
+            copy.note_hang();
+            false
+        })
+    }
+}
+
+/// A thread that is left behind if its read hangs.
+struct Reader {
+    chunks: mpsc::Sender<(Arc<Spilled>, usize)>,
+    verdicts: mpsc::Receiver<bool>,
+}
+
+impl Reader {
+    fn start() -> io::Result<Self> {
+        let ((chunks, asked), (tell, verdicts)) = (mpsc::channel(), mpsc::channel());
+        let mut buffer = Buffer::default();
+        let check = move |(copy, index): (Arc<Spilled>, usize)| {
+            _ = tell.send(copy.check(index, &mut buffer));
+        };
+        let thread = thread::Builder::new().name("spill-check".into());
+        thread.spawn(move || asked.into_iter().for_each(check))?;
+        Ok(Self { chunks, verdicts })
+    }
+
+    /// A pause of the whole process does not count as the disk's.
+    fn check(&self, copy: Arc<Spilled>, index: usize) -> Option<bool> {
+        let deadline = awake_time() + HUNG_AFTER;
+        self.chunks.send((copy, index)).ok()?;
+        loop {
+            match self.verdicts.recv_timeout(LOOK_EVERY) {
+                Err(RecvTimeoutError::Timeout) if awake_time() < deadline => {}
+                verdict => return verdict.ok(),
+            }
+        }
+    }
+}

@@ -304,12 +304,12 @@ def test_a_drain_waits_until_the_reader_of_the_last_good_copy_has_room(
     own = [reader.put(bytes(MB)) for _ in range(15)]
     _array = mine.fetch(timeout=10)
     push_to_disk(a, b)
-    for node in first_two:
-        assert disk.damage(node.pid, directory)
     with subprocess.Popen([MOORINGS, "drain", "--node", first_two[1].address]) as drain:
         try:
             with pytest.raises(subprocess.TimeoutExpired):
                 drain.wait(3)
+            for node in first_two:
+                assert disk.damage(node.pid, directory)
             del own
             assert drain.wait(30) == 0
         finally:
@@ -350,10 +350,10 @@ def test_its_repair_evicts_no_such_copy_though_it_is_unused(spilling, connect, d
     reader = connect(cluster.add_node(spill_directory=None))
     mine, arrays, own = fetch_into_a_full_host(a, reader, values)
     push_to_disk(a, b)
-    for node in first_two:
-        assert disk.damage(node.pid, directory)
     del arrays
     with held_up_drain(first_two[1]):
+        for node in first_two:
+            assert disk.damage(node.pid, directory)
         del own
 
     assert all(v.matches(h.fetch(timeout=10)) for v, h in zip(values, mine, strict=True))

@@ -6,6 +6,6 @@
 
 **Cause.** `python/moorings/run/host_lists.py` takes each entry's first word, as befits a host file's `a slots=4`, and the option is passed to it as one line.
 
-**Still open.** No fix has been tried. The suggested rule: a list is read whole, or refused.
+**Fix.** Every word of an entry is a host, up to the first that is a count or a setting such as `slots=4`. The option's lines are read as a host file's are.
 
-**Test.** `test_a_host_list_with_blanks_is_read_whole_or_refused`, in `tests/operations/test_unusual_text.py`, is expected to fail. It looks at what `mpirun` is asked to start.
+**Test.** `test_a_host_list_with_blanks_is_read_whole_or_refused`, in `tests/operations/test_unusual_text.py`. It looks at what `mpirun` is asked to start.

@@ -6,6 +6,6 @@
 
 **Cause.** For a cluster on one machine, the launcher does not use `variables_for_ranks`.
 
-**Still open.** No fix has been tried.
+**Fix.** It now uses it.
 
-**Test.** `test_ranks_that_are_passed_no_variables_are_told_of_a_local_clusters_node`, in `tests/operations/slurm_jobs.py`, is expected to fail.
+**Test.** `test_ranks_that_are_passed_no_variables_are_told_of_a_local_clusters_node`, in `tests/operations/slurm_jobs.py`.

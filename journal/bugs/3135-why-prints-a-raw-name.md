@@ -6,6 +6,6 @@
 
 **Cause.** `why`, in `crates/cli/src/inspect.rs`, prints the name with no escaping, as `status` does for a silent worker. Only a name's length is checked.
 
-**Still open.** No fix has been tried.
+**Fix.** Every text in a node's answer has its control characters escaped, in the one place where the commands turn an answer into text. `--json` is as it was.
 
-**Test.** `test_why_escapes_a_workers_name`, in `tests/operations/test_unusual_text.py`, is expected to fail.
+**Test.** `test_why_escapes_a_workers_name`, in `tests/operations/test_unusual_text.py`.

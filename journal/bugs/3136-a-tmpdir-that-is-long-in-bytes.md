@@ -6,6 +6,6 @@
 
 **Cause.** `python/moorings/_local_node.py` compares the path's length in characters with a limit in bytes.
 
-**Still open.** No fix has been tried.
+**Fix.** It counts bytes.
 
-**Test.** `test_a_cluster_starts_though_tmpdir_is_long_only_in_bytes`, in `tests/operations/test_unusual_text.py`, is expected to fail.
+**Test.** `test_a_cluster_starts_though_tmpdir_is_long_only_in_bytes`, in `tests/operations/test_unusual_text.py`.

@@ -68,7 +68,7 @@ class Supervisor:
     """
 
     def __init__(self, hands_over: bool = False, founder: Founder | None = None) -> None:
-        parent = None if len(tempfile.gettempdir()) <= LONGEST_DIRECTORY else "/tmp"
+        parent = None if len(tempfile.gettempdirb()) <= LONGEST_DIRECTORY else "/tmp"
         self.directory = directory = Path(tempfile.mkdtemp(prefix="moorings-", dir=parent))
         self._requests, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         script = Path(__file__).with_name("_supervisor.py")

@@ -102,14 +102,12 @@ def test_more_memory_than_the_job_has_is_warned_of(slurm):
     assert "above the 200.0 MiB that this job has" in said
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3134")
 def test_ranks_that_are_passed_no_variables_are_told_of_a_local_clusters_node(slurm):
     said = slurm.batch("-N1", f"{RUN} --hosts=2 --memory=64MiB -- srun --export=NONE /usr/bin/env")
     assert "SLURM_PROCID=0" in said
     demand("MOORINGS_NODE=" in said, "the rank is told of no node")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3133")
 def test_a_rank_can_submit_the_next_job(slurm, tmp_path):
     (tmp_path / "next").write_text(f"#!/bin/sh\nexec {RUN} -- srun echo has run\n")
     submit = f"sbatch -N2 --output={tmp_path}/output {tmp_path}/next"

@@ -34,6 +34,8 @@ WAYS_TO_PASS_ON = {
         (["c[08-10,20]-ib,login, gpu[7]"], "c08-ib c09-ib c10-ib c20-ib login gpu7"),
         (["r[1-2]n[1,3]"], "r1n1 r1n3 r2n1 r2n3"),
         (["c[1-2] slots=4  # c3, c4", "", "c2:4", "a", "a"], "c1 c2 a"),
+        (["a b:2\tc[1-2]", "d slots = 4 max_slots=8", "e 4 all.q@e UNDEFINED"], "a b c1 c2 d e"),
+        (["10.0.0.1 10.0.0.2"], "10.0.0.1 10.0.0.2"),
     ],
 )
 def test_a_list_gives_each_host_once(lines, names):

@@ -7,11 +7,10 @@ from pathlib import Path
 import pytest
 
 import moorings
-from support import WrongAnswer, command, demand
+from support import command, demand
 from support.open_bugs import must_not_raise
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3132")
 @pytest.mark.parametrize("hosts", ["ebb flood neap", "ebb\nflood\nneap", "ebb,flood neap"])
 def test_a_host_list_with_blanks_is_read_whole_or_refused(tmp_path, hosts):
     (mpirun := tmp_path / "mpirun").write_text(f"""#!/bin/sh
@@ -27,7 +26,6 @@ def test_a_host_list_with_blanks_is_read_whole_or_refused(tmp_path, hosts):
         assert "hosts" in done.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3135")
 def test_why_escapes_a_workers_name(cluster, connect):
     with contextlib.suppress(moorings.Refused):
         handle = connect(cluster.nodes[0], "rank-0\x1b[2J\nopen ticket").put(bytes(100_000))
@@ -35,7 +33,6 @@ def test_why_escapes_a_workers_name(cluster, connect):
         demand("\x1b" not in said and "\nopen ticket" not in said, repr(said))
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3136")
 def test_a_cluster_starts_though_tmpdir_is_long_only_in_bytes(start, connect, monkeypatch):
     with tempfile.TemporaryDirectory(dir="/tmp") as parent:
         (folder := Path(parent, "расчёты_модели_океана_для_северной_атлантики")).mkdir()

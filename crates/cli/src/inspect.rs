@@ -19,7 +19,7 @@ use tabwriter::TabWriter;
 
 use crate::words::{
     IN_DOUBT, age, backups, broken_pair, holder_count, host_order, keeper, kind_of_holder,
-    loader_of, log_warnings, name_or_id, repairs, size, slow_hosts, voters,
+    loader_of, log_warnings, name_or_id, printable, repairs, size, slow_hosts, voters,
 };
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
@@ -78,7 +78,7 @@ impl Target {
         let mut out = TabWriter::new(Vec::new());
         match self.json {
             true => writeln!(out, "{answer}")?,
-            false => show(&mut out, serde_json::from_str(answer)?)?,
+            false => show(&mut out, serde_json::from_value(printable(answer.parse()?))?)?,
         }
         match io::stdout().write_all(&out.into_inner()?) {
             // A reader such as `head` has seen enough.
@@ -221,7 +221,7 @@ pub fn workers(target: &Target) -> Result<()> {
     target.print(Operation::Workers, |out, roll: Roll| {
         writeln!(out, "WORKER\tNAME\tHOST\tADDRESS\tPID\tSTATE")?;
         for Member { id, name, host, address, pid, silent_s } in roll.workers {
-            let name = name.unwrap_or_default().escape_debug().to_string();
+            let name = name.unwrap_or_default();
             let state =
                 silent_s.map_or("up".into(), |seconds| format!("silent for {}", age(seconds)));
             writeln!(out, "{id}\t{name}\t{host}\t{address}\t{pid}\t{state}")?;

@@ -94,6 +94,18 @@ pub fn name_or_id(worker: &SilentWorker) -> &str {
     worker.name.as_ref().unwrap_or(&worker.id)
 }
 
+/// Escapes the control characters in every text of an answer, since users chose many of those.
+pub fn printable(answer: serde_json::Value) -> serde_json::Value {
+    use serde_json::Value;
+    let escape = |it: char| if it.is_control() { it.escape_debug().to_string() } else { it.into() };
+    match answer {
+        Value::String(text) => Value::String(text.chars().map(escape).collect()),
+        Value::Array(items) => items.into_iter().map(printable).collect(),
+        Value::Object(fields) => fields.into_iter().map(|(key, it)| (key, printable(it))).collect(),
+        other => other,
+    }
+}
+
 /// A key that sorts the host `n9` before `n10`.
 pub fn host_order(id: &str) -> (usize, &str) {
     (id.len(), id)

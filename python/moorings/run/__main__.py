@@ -103,7 +103,8 @@ def cluster(options: argparse.Namespace) -> Iterator[Nodes]:
         settings = node_settings(options, hosts)
         with LocalCluster(hosts, **settings) as local, announcing_deaths(local, say):
             sockets = [node.address for node in local.nodes]
-            variables = {"MOORINGS_NODE": sockets[0], "MOORINGS_NODES": os.pathsep.join(sockets)}
+            variables = launchers.variables_for_ranks(sockets[0], options.command)
+            variables["MOORINGS_NODES"] = os.pathsep.join(sockets)
             assert local.arbiter
             yield Nodes(
                 variables,

@@ -8,14 +8,17 @@ from ..errors import Refused
 
 MOST_HOSTS = 100_000
 COMMA_BETWEEN_HOSTS = re.compile(r",(?![^\[]*\])")
+# What may follow a host: `slots=4`, or Grid Engine's count and queue.
+ABOUT_A_HOST = re.compile(r"\s+(\S+\s*=|\d+(\s|$)).*")
 BRACKETS = re.compile(r"\[(\d{1,18}(?:-\d{1,18})?(?:,\d{1,18}(?:-\d{1,18})?)*)\]")
 
 
 def host_names(lines: Iterable[str]) -> list[str]:
-    """Each host once, from lines such as `a,b`, `a:4`, `c[01-16,20]` and `a slots=4  # comment`."""
+    """Each host once, from lines such as `a,b c`, `a:4`, `c[01-16,20]` and `a slots=4 # note`."""
     texts = (line.partition("#")[0] for line in lines)
-    entries = (entry.split() for text in texts for entry in COMMA_BETWEEN_HOSTS.split(text))
-    patterns = dict.fromkeys(words[0].partition(":")[0] for words in entries if words)
+    entries = (entry.strip() for text in texts for entry in COMMA_BETWEEN_HOSTS.split(text))
+    words = (word for entry in entries for word in ABOUT_A_HOST.sub("", entry).split())
+    patterns = dict.fromkeys(word.partition(":")[0] for word in words)
     names = list(itertools.islice((n for it in patterns for n in expand(it)), MOST_HOSTS + 1))
     if not names:
         raise Refused("the list of hosts is empty")

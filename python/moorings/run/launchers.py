@@ -50,18 +50,28 @@ class Launcher(NamedTuple):
 def choose(options: argparse.Namespace) -> Launcher | None:
     """None if everything is to run on this machine."""
     if options.host_list is not None:
-        return mpirun(options.launcher, [options.host_list])
+        return mpirun(options.launcher, options.host_list.splitlines())
     if options.hostfile is not None:
         text = path_as_typed(options.hostfile).read_text("utf-8-sig", "replace")
         return mpirun(options.launcher, text.splitlines())
     if options.hosts is None and "SLURM_JOB_NUM_NODES" in os.environ:
-        if int(os.environ.get("SLURM_STEP_NUM_TASKS", 1)) > 1:
+        if is_one_of_several_tasks():
             raise Refused(
                 "each of srun's tasks would get its own cluster; "
                 "write `moorings run -- srun ...` and not `srun moorings run ...`"
             )
         return srun(options.launcher)
     return None
+
+
+def is_one_of_several_tasks() -> bool:
+    """A job that a rank submits inherits the variables of that rank's step, so Slurm is asked."""
+    if (tasks := int(os.environ.get("SLURM_STEP_NUM_TASKS", 1))) <= 1:
+        return False
+    step = f"{os.environ.get('SLURM_JOB_ID')}.{os.environ.get('SLURM_STEP_ID')}"
+    return {"State=RUNNING", f"Tasks={tasks}"} <= {
+        *output("scontrol", "show", "step", step).split()
+    }
 
 
 def srun(program: str | None) -> Launcher:

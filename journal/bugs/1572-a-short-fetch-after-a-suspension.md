@@ -6,6 +6,6 @@
 
 **Cause.** A worker that was paused for 30 s has no lease until its node has judged the pause. The node waits up to a second for a peer that does not answer, and that counts towards the call's `timeout`.
 
-**Still open.** It is untried to leave that wait out of a `timeout`. That must not let a call hang while its node stays stopped. The fix of bug 800 stays, since that bug was a wrong answer.
+**Given up.** Leaving that wait out of a `timeout` would break the promise that a call keeps to it, since the process is running meanwhile. We did not build it. The fix of bug 800 stays, since that bug was a wrong answer.
 
 **Test.** `test_a_short_fetch_does_not_wait_for_a_host_that_is_still_suspended`, in `tests/faults/test_suspension.py`, is expected to fail.

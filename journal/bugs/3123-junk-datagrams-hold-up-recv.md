@@ -6,6 +6,6 @@
 
 **Cause.** `crates/client/src/session/arrivals.rs` reads until the socket is empty or 256 valid datagrams have come. Junk does not count, and it looks at no clock.
 
-**Still open.** No fix has been tried. The suggested rule: each kind of wait has one budget in a call, which nothing restarts, and its error names what it waited for.
+**Fix.** One look at the socket makes at most 256 reads, whatever they bring. Every message also has a copy through the nodes, so nothing depends on the rest.
 
-**Test.** `test_junk_datagrams_do_not_keep_recv_from_a_message_that_waits`, in `tests/faults/test_limits_of_waits.py`, is expected to fail. On busy cores the junk may come too slowly, so it is not strict.
+**Test.** `test_junk_datagrams_do_not_keep_recv_from_a_message_that_waits`, in `tests/faults/test_limits_of_waits.py`. On busy cores the junk may come too slowly to show the bug.

@@ -6,6 +6,6 @@
 
 **Cause.** The load waits as `Waiting::View`, and is made again in each new view. `Calls::wait` in `crates/daemon/src/workers/calls.rs` gives it a new deadline each time.
 
-**Still open.** No fix has been tried. The suggested rule: each kind of wait has one budget in a call, which nothing restarts, and its error names what it waited for.
+**Fix.** A call that waits for other hosts keeps its first deadline when it is made again in a new view.
 
-**Test.** `test_a_new_view_does_not_restart_the_wait_of_a_load`, in `tests/faults/test_limits_of_waits.py`, is expected to fail. If the load ends early, as when the log knew of the group, it says that the bug was not reached.
+**Test.** `test_a_new_view_does_not_restart_the_wait_of_a_load`, in `tests/faults/test_limits_of_waits.py`. In a run where the log knew of the group, the load ends early, and the old code passes too.

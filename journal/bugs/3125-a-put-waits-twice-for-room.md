@@ -6,6 +6,8 @@
 
 **Cause.** `restart_if_held_back`, in `crates/daemon/src/workers/call_handler.rs`, starts the later put's 20 s afresh for as long as the sent put lacks room.
 
-**Still open.** No fix has been tried. The suggested rule: each kind of wait has one budget in a call, which nothing restarts, and its error names what it waited for.
+**Fix.** The restart is gone. It was there so that a put which stood aside gets a try of its own once the earlier one has failed, so a put that is still held back is spared for 2 s past its deadline.
 
-**Test.** `test_a_put_behind_one_that_was_sent_waits_20_s_for_room`, in `tests/faults/test_limits_of_waits.py`, is expected to fail.
+**Cost.** Such a put then gets one try, and not 20 s more.
+
+**Test.** `test_a_put_behind_one_that_was_sent_waits_20_s_for_room`, in `tests/faults/test_limits_of_waits.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `identify` makes its first look with no deadline, so that the default timeout of 0 can find a name.
 
-**Open.**
+**Fix.** With a `timeout`, each look ends 3 s after it, and `watch` raises `Timeout`. With the default of 0 it waits for the log as before, since that only says not to wait for a taker. Bounding that too would fail every plain `watch` during an election.
 
-**Test.** `test_watch_by_name_keeps_to_its_timeout_with_no_leader`, in `tests/faults/test_watching_with_no_leader.py`, is expected to fail.
+**Test.** `test_watch_by_name_keeps_to_its_timeout_with_no_leader`, in `tests/faults/test_watching_with_no_leader.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `Porter::await_leader` waits its 10 s on a clock that counts the suspension, and not by `awake_time`.
 
-**Open.**
+**Fix.** It goes by `awake_time`, like the node's other waits.
 
-**Test.** `test_a_take_over_outlasts_a_suspension`, in `tests/faults/test_take_overs_in_a_suspension.py`, is expected to fail.
+**Test.** `test_a_take_over_outlasts_a_suspension`, in `tests/faults/test_take_overs_in_a_suspension.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** The token is demanded only beyond loopback.
 
-**Still open.** It is untried to demand it there too.
+**Given up.** Demanding it there would break every scraper and tunnel that follows the released manual. No promise says that the page is private on loopback, it is off by default, and it shows no value.
 
 **Test.** `test_another_user_cannot_read_the_page_on_loopback`, in `tests/operations/test_other_users.py`, is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** Only the owner of the socket's own directory is checked.
 
-**Still open.** It is untried to check the whole path.
+**Given up.** A refusal would stop nodes that run today under a shared scratch directory, to prevent only that they might later be hidden. No value can be read or changed that way.
 
 **Test.** `test_a_node_does_not_listen_where_anyone_can_move_its_directory`, in `tests/operations/test_other_users.py`, is expected to fail.

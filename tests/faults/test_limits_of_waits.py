@@ -1,6 +1,5 @@
 """A wait ends when the reference says, with an error that names its cause."""
 
-import concurrent.futures
 import contextlib
 import socket
 import subprocess
@@ -37,8 +36,6 @@ def test_a_drain_with_no_room_is_undone_once_its_command_has_gone(start, connect
     worker.put(b"tide", timeout=10)
 
 
-# Not strict: the junk must come faster than it is read, which takes cores that are idle.
-@pytest.mark.xfail(strict=False, reason="bug 3123")
 def test_junk_datagrams_do_not_keep_recv_from_a_message_that_waits(start, connect):
     junk = """
         import socket, struct, sys, time
@@ -81,7 +78,6 @@ def doors(node):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3124")
 @isolated
 def test_a_new_view_does_not_restart_the_wait_of_a_load(start, connect, tmp_path):
     cluster = start(7, memory="64MiB", expel_after=15)
@@ -96,15 +92,11 @@ def test_a_new_view_does_not_restart_the_wait_of_a_load(start, connect, tmp_path
     ticket = maker.dumps(maker.put(bytes(100_000), timeout=15), timeout=5)
     owner.kill(), backup.kill()
     load = begin(reader.loads, ticket)
-    if concurrent.futures.wait([load], 15 + 15 - SLACK_SECONDS).done:
-        assert isinstance(load.exception(), moorings.Unavailable | moorings.ValueLost)
-        pytest.xfail("bug 3124 was not reached: the log had recorded that group")
-    demand_soon(load.done, 2 * SLACK_SECONDS, "the load has overrun its 30 s")
+    demand_soon(load.done, 15 + 15 + SLACK_SECONDS, "the load has overrun its 30 s")
     assert isinstance(load.exception(), moorings.Unavailable | moorings.ValueLost)
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3125")
 def test_a_put_behind_one_that_was_sent_waits_20_s_for_room(start, connect):
     worker, other = map(connect, start(2, memory="32MiB").nodes)
     all_the_room = other.create(31 * MB, "u1")

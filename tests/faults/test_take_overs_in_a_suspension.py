@@ -3,13 +3,10 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 import moorings
 from support.faults import paused
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.Unavailable, reason="bug 3209")
 def test_a_take_over_outlasts_a_suspension(start):
     cluster = start(2)
     address = cluster.nodes[0].address

@@ -3,14 +3,11 @@
 import contextlib
 import time
 
-import pytest
-
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 from support.faults import paused
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3206")
 def test_watch_by_name_keeps_to_its_timeout_with_no_leader(start, connect):
     cluster = start(2, expel_after=8)
     watcher = connect(cluster.nodes[0])

@@ -12,6 +12,8 @@ use serde::Deserialize;
 use crate::{Error, ErrorKind, Result, To, Wait, Worker, error::nonsense, session::Step, task};
 
 const PATIENCE_FOR_LATE_HOSTS: Duration = Duration::from_secs(45);
+/// For the log to say who has a name, once the wait for someone to take it is over.
+const LAST_LOOK: Duration = Duration::from_secs(3);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// Shared, because a call that can't be made drops its completion, and that must still be told.
@@ -60,7 +62,12 @@ impl Worker {
     /// Whom to watch: an id, alive or not, or whoever has a name. If nobody has, it waits for one as
     /// long as `patience` allows, and then fails with [`ErrorKind::PeerGone`].
     pub fn identify(&self, to: To, patience: Wait) -> Result<WorkerId> {
-        let look = || self.present_holder(to, patience.without_deadline());
+        // No patience at all is the default, which still wants to know who has the name.
+        let limit = match patience.has_run_out() {
+            true => patience.without_deadline(),
+            false => patience.extended_by(LAST_LOOK),
+        };
+        let look = || self.present_holder(to, limit);
         match look() {
             Err(vacancy) if vacancy.kind == ErrorKind::PeerGone && !patience.has_run_out() => {
                 self.resolve(to, patience).or_else(|error| match error.kind {

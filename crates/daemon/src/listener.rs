@@ -20,7 +20,7 @@ use std::{
 
 use moorings_ipc::{Failure, FailureKind, Hello, Purpose, VERSION, Welcome, frame};
 use moorings_protocol::Settings;
-use moorings_shm::{Doorbell, Store, awake_time, socket};
+use moorings_shm::{Doorbell, READ_AWAKE_TIME_EVERY, Store, awake_time, socket};
 use serde::Serialize;
 use tracing::warn;
 
@@ -183,10 +183,21 @@ impl Porter {
         self.inbox.send(Input::Read(reply));
         // With a leader, it is this node's own loop that is behind, and that costs only time.
         let slack = || if self.log.standing().has_leader() { 3 * LOG_WAIT } else { Duration::ZERO };
-        answered.recv_timeout(LOG_WAIT).or_else(|_| answered.recv_timeout(slack())).map_err(|_| {
-            let message = "could not take the name over in time, and changed nothing; try again";
-            self.log.standing().explain(Failure::new(FailureKind::Unavailable, message))
-        })
+        let is_answered_within = |limit: Duration| {
+            let deadline = awake_time() + limit;
+            loop {
+                let left = deadline.saturating_sub(awake_time());
+                match answered.recv_timeout(left.min(READ_AWAKE_TIME_EVERY)) {
+                    Err(mpsc::RecvTimeoutError::Timeout) if !left.is_zero() => {}
+                    outcome => return outcome.is_ok(),
+                }
+            }
+        };
+        if is_answered_within(LOG_WAIT) || is_answered_within(slack()) {
+            return Ok(());
+        }
+        let message = "could not take the name over in time, and changed nothing; try again";
+        Err(self.log.standing().explain(Failure::new(FailureKind::Unavailable, message)))
     }
 
     fn admit(

@@ -102,7 +102,11 @@ impl Arrivals {
             self.next_busy_read = now + BUSY_INTERVAL;
             session.doorway.set_readable();
         }
-        while self.fresh.len() < MOST_FRESH && session.doorway.take_readable() {
+        // Junk adds nothing to `fresh`, and may come faster than it is read.
+        for _ in 0..MOST_FRESH {
+            if self.fresh.len() >= MOST_FRESH || !session.doorway.take_readable() {
+                break;
+            }
             self.read(session);
         }
         if !ring.is_stalled() {

@@ -23,6 +23,8 @@ use crate::{
 /// A new call for room first has the older ones tried, until this many have been refused.
 const MOST_REFUSALS: usize = 32;
 
+const RESPITE: Duration = Duration::from_secs(2);
+
 /// All that a call can need, borrowed for one step. The lender then acts on the protocol's events.
 pub struct CallHandler<'a> {
     pub host: &'a mut Host,
@@ -236,13 +238,12 @@ impl CallHandler<'_> {
         }
     }
 
-    /// For the chores, which give every call the same time, and so keep the order of the line.
-    pub fn restart_if_held_back(&mut self, key: CallKey) {
-        if let Some(Waiting::Room { kind, .. }) = self.calls.waiting(key)
-            && is_held_back(self.host, key.0, *kind)
-            && let Some(Waiting::Room { len, then, purpose, kind, .. }) = self.calls.close(key)
-        {
-            self.wait(key, Waiting::Room { len, since: self.now, then, purpose, kind });
+    /// How long past its deadline the chores spare a call. A put that is held back outlasts the
+    /// earlier one that it waits for, so that it gets a try of its own.
+    pub fn respite(&mut self, key: CallKey) -> Duration {
+        match self.calls.waiting(key) {
+            Some(Waiting::Room { kind, .. }) if is_held_back(self.host, key.0, *kind) => RESPITE,
+            _ => Duration::ZERO,
         }
     }
 
@@ -361,8 +362,16 @@ impl CallHandler<'_> {
     }
 
     fn wait_for_view(&mut self, key: CallKey, waiting: Waiting) {
+        let deadline = self.calls.deadline_across_views(key).copied();
         self.wait(key, waiting);
+        self.keep_deadline(key, deadline);
         self.host.catch_up();
+    }
+
+    fn keep_deadline(&mut self, key: CallKey, earlier: Option<Time>) {
+        if let Some((deadline, earlier)) = self.calls.deadline_across_views(key).zip(earlier) {
+            *deadline = earlier;
+        }
     }
 
     fn call_again(&mut self, key: CallKey) {
@@ -372,6 +381,7 @@ impl CallHandler<'_> {
             let (blob, room_by) = (blob.clone(), self.now + ROOM_WAIT);
             return self.save(key, blob, room_by);
         }
+        let deadline = self.calls.deadline_across_views(key).copied();
         if let Some(
             Waiting::View { call, .. }
             | Waiting::Joiner { call, .. }
@@ -381,6 +391,7 @@ impl CallHandler<'_> {
         {
             self.answer(key, Err(failures::dropped_meanwhile()));
         }
+        self.keep_deadline(key, deadline);
     }
 
     pub fn answer(&mut self, key @ (worker, id): CallKey, answer: Result<Outcome, Failure>) {

@@ -300,6 +300,17 @@ impl Calls {
         self.count += 1;
     }
 
+    pub fn deadline(&self, (worker, id): CallKey) -> Option<Time> {
+        Some(self.by_worker.get(&worker)?.by_id.get(&id)?.deadline)
+    }
+
+    /// The deadline of a call that waits for other hosts, and is made again in each new view.
+    pub fn deadline_across_views(&mut self, (worker, id): CallKey) -> Option<&mut Time> {
+        let call = self.by_worker.get_mut(&worker)?.by_id.get_mut(&id)?;
+        matches!(call.waiting, Waiting::View { .. } | Waiting::Joiner { .. } | Waiting::Peers(_))
+            .then_some(&mut call.deadline)
+    }
+
     /// Notes how many bytes a fetch has no room for, if any. Says whether it has waited long enough.
     pub fn note_no_room(&mut self, (worker, id): CallKey, len: Option<u64>, now: Time) -> bool {
         let call = self.by_worker.get_mut(&worker).and_then(|calls| calls.by_id.get_mut(&id));

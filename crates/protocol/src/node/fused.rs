@@ -26,7 +26,6 @@ impl Node {
 
     /// Whether the driver must keep this worker's new puts waiting, because one that it has sent lacks
     /// room on a backup. They would take that room as it came free, and keep it behind that message.
-    /// Their own time to find room has yet to begin.
     pub fn holds_back_puts_of(&self, worker: WorkerId) -> bool {
         self.puts.has_some_aside(worker.index) || self.has_refused_pledge(worker.index)
     }

@@ -22,6 +22,7 @@ It needs no agreement. Each node refuses to be an heir before it asks for one, s
 - **A stopping newcomer confirms no inventory.** Otherwise it could replace the last keeper after it had decided to go. One that had confirmed waits for the view that settles it.
 - **It keeps its vote and takes newcomers in until it is done.** With two hosts, the second is told to stop before the first's successor has joined.
 - **The limit is 60 s with no progress, and not in all.** A fixed limit would lose values that were being copied. Full hosts take turns as a newcomer for ever, so a turn counts only once it has got further than that host's earlier ones. To count only the first was [bug 3347](bugs/3347-a-stop-gives-up-while-it-advances.md). A turn that [began in time](bugs/3392-a-hopeless-stop-goes-on.md) may finish.
+- **Whatever it waits for counts as progress when it moves:** [unchecked bytes](bugs/3393-a-stop-gives-up-in-a-slow-copy.md) of a copy, and [its workers' messages](bugs/3383-a-stop-gives-up-on-mail-that-is-flowing.md). It waits for those to [a silent host](bugs/3282-a-stop-drops-mail-for-a-paused-host.md) too, until that is expelled.
 - **SIGQUIT stops at once.** A second SIGTERM could not mean that: a launcher and a service manager may each send one.
 
 ## Checks
@@ -32,12 +33,11 @@ Its hosts are idle: stops are not yet among the faults of the simulator's main t
 ## What it costs
 
 - SIGTERM to every node of a cluster that has names or open tickets now takes 60 s, and exits with 1. SIGQUIT is as quick as SIGTERM was. The launchers kill their own clusters, as before.
-- `LocalCluster(join=)` takes those 60 s to close if the cluster that it joined has ended first, unless [this process stopped that](bugs/3344-a-cell-waits-for-a-handover.md), with [its only voter](bugs/3391-a-cluster-outlives-its-founder.md), an arbiter.
+- `LocalCluster(join=)` takes those 60 s to close if the cluster that it joined has ended first, unless [this process stopped that](bugs/3344-a-cell-waits-for-a-handover.md), with [most of its voters](bugs/3391-a-cluster-outlives-its-founder.md).
 - Two messages, `AskHeir` and `Heir`.
 
 ## What is left
 
-- A stop waits for its workers' messages too, but not for those to a host that does not answer. They end with it, as any message may that was not flushed ([bug 3282](bugs/3282-a-stop-drops-mail-for-a-paused-host.md)).
 - Room is used as a drain uses it, so a stop can fail though the hosts that stay have enough in all. A group moves whole, onto one host (bug 3341), and last copies don't come before second ones (bug 3342).
 - One heir is enough, so a value has one copy until it is repaired, as after any stop.
 - A keeper that lacks one value of a group is no heir, even if the stopping node lacks it too. That stop may wait and fail without need.

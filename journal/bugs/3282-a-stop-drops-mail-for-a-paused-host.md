@@ -6,6 +6,6 @@
 
 **Cause.** `Host::has_mail_to_deliver` leaves out the peers that it doubts, so that a dead host holds up no stop.
 
-**Open.** The stop could wait until such a peer answers or is expelled.
+**Fix.** A stop waits for its mail to every member, until that has it or is expelled. So mail for a host that has just died holds a stop up for about 30 s.
 
 **Test.** `tests/operations/test_stops_with_paused_receivers.py`.

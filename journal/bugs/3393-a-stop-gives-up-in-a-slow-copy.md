@@ -6,6 +6,9 @@
 
 **Cause.** A pull counts only checked bytes as progress, and values of 1 MiB seem to count only once whole. Four arrive side by side, so progress shows every 9 s, which is over the 7 s of `LONGEST_LULL`. The pause begins a second turn, which counts only after over twice as many pulls as the first. This is inferred from the code and from the test, which passes with one value of 36 MiB.
 
-**Open.** We tried counting unchecked bytes too, whenever a pull has more than it has ever had. The first case then lost nothing in four tries, but the test still failed in ten of eleven. So the cause above is not the whole of it, and we left that change out.
+**A first attempt** counted unchecked bytes too, whenever a pull has more than it has ever had. The first case then lost nothing in four tries, but the test still failed in ten of eleven, so it was left out.
+
+**Fix.** A trace of the heir's answers showed the rest. A repair spends its first 1.5 s in a bundle, which reported no progress at all, so the first news came after 2.04 s.
+And the test's cut to 2 s of patience applied to time that had already passed. Now the first attempt is back, a bundle reports its bytes, and a shorter patience counts from when it is given.
 
 **Test.** `tests/operations/test_progress_of_handovers.py`. It shortens the stop's patience, and so needs no pause.

@@ -201,12 +201,12 @@ def close_together(clusters: list[LocalCluster]) -> None:
 
 
 def founder_at(join: str) -> Founder | None:
-    """Of the cluster at those addresses, if this process has started it with an arbiter."""
+    """Of the cluster at those addresses, if this process has founded it."""
     for cluster in list(_clusters):
         listens = {node.listen for node in filter(None, [cluster.arbiter, *cluster.nodes])}
         stop = cluster._supervisor.stop
-        if stop.alive and cluster.arbiter and listens & set(join.split(",")):
-            return Founder(stop, cluster.arbiter.id)
+        if stop.alive and not cluster._has_joined and listens & set(join.split(",")):
+            return Founder(stop, cluster._supervisor.ids)
     return None
 
 

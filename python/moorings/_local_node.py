@@ -41,19 +41,20 @@ NOT_HANDED_OVER = (
 
 
 class Founder(NamedTuple):
-    """The LocalCluster of this process whose arbiter founded a cluster."""
+    """The LocalCluster of this process that founded a cluster."""
 
     stop: weakref.finalize[Any, Any]
-    arbiter: str
+    ids: set[str]
 
     def has_ended_cluster(self, members: Path) -> bool:
-        """Whether it has stopped with the only vote, as a node with its socket in `members` says.
+        """Whether it has stopped with most votes, as a node with its socket in `members` says.
 
-        If the vote has moved, as by `moorings recover`, the cluster goes on without its founder.
+        If the votes have moved, as by `moorings recover`, the cluster goes on without its founder.
         """
         for address in [] if self.stop.alive else members.glob("*.sock"):
             with contextlib.suppress(Error):
-                return list(json.loads(_native.status(str(address), 5))["voters"]) == [self.arbiter]
+                voters = json.loads(_native.status(str(address), 5))["voters"]
+                return len(self.ids.intersection(voters)) * 2 > len(voters)
         return False
 
 
@@ -84,6 +85,8 @@ class Supervisor:
         ending = (os.getpid(), self._requests, process, directory, founder)
         self.stop: weakref.finalize[Any, Any] = weakref.finalize(self, _stop, *ending)
         """Returns whether it stopped the nodes."""
+        self.ids: set[str] = set()
+        """Those with which its nodes and its arbiter have joined."""
 
     @property
     def has_lost_values(self) -> bool:
@@ -229,6 +232,7 @@ class LocalNode:
             )
         self.id, self.listen, self.pid = str(joined["node"]), joined["listen"], joined["pid"]
         self.page, self._secret_file = joined["page"], Path(joined["secret_file"])
+        self._supervisor.ids.add(self.id)
 
     def _explain(self, what: str) -> str:
         return f"the node on {self.host} {what}. It said:\n{self._log_tail()}"

@@ -3,13 +3,11 @@
 import pytest
 
 import moorings
-from support import WrongAnswer
 from support.open_bugs import begin, demand_soon
 
 
 @pytest.mark.slow
 @pytest.mark.filterwarnings("ignore:these hosts have stopped")
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3408")
 def test_added_hosts_close_soon_once_all_voters_are_closed(start):
     first = start(3, voters=3, copies=1)
     added = start(1, join=first.join, secret_file=first.secret_file, copies=1)

@@ -6,13 +6,12 @@ import time
 import pytest
 
 import moorings
-from support import MOORINGS, WrongAnswer, demand
+from support import MOORINGS, demand
 from support.network import bytes_on_loopback, isolated, shell
 
 pytestmark = pytest.mark.slow
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3393")
 @isolated
 def test_a_stop_sees_the_bytes_of_values_that_are_still_arriving(start, tmp_path):
     cluster = start(1, memory="64MiB", copies=1)
@@ -37,5 +36,29 @@ def test_a_stop_sees_the_bytes_of_values_that_are_still_arriving(start, tmp_path
             time.sleep(9)
             assert bytes_on_loopback() - before > 1 << 18
             demand(leaver.poll() is None, "it gave up while bytes flowed")
+        finally:
+            leaver.kill()
+
+
+@isolated
+def test_a_stop_sees_the_bytes_of_one_long_message(start, connect, tmp_path):
+    cluster = start(1, memory="64MiB", copies=1)
+    address, receiver = f"{cluster.directory}/leaver", connect(cluster.nodes[0])
+    words = [MOORINGS, "node", "--listen=127.0.0.1:0", f"--join={cluster.join}", "--copies=1"]
+    words += [f"--socket={address}", f"--secret-file={cluster.secret_file}", "--memory=64MiB"]
+    words += ["--exit-with-stdin"]
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as leaver:
+        try:
+            assert leaver.stdout.readline()
+            shell("""
+                ip link set lo mtu 1500
+                tc qdisc add dev lo root tbf rate 48mbit burst 64k latency 20ms
+            """)
+            with moorings.connect(address) as sender:
+                sender.send(receiver.id, bytes(40 << 20))
+                sender.stats()
+                # It has 2 s of patience, and the message takes 7 s.
+                leaver.stdin.close()
+                assert receiver.recv(timeout=40).body == bytes(40 << 20)
         finally:
             leaver.kill()

@@ -7,7 +7,6 @@ import time
 import pytest
 
 import moorings
-from support import WrongAnswer
 from support.faults import paused
 from support.open_bugs import must_not_raise
 
@@ -15,7 +14,6 @@ DATA = bytes(1 << 20)
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3282")
 def test_a_stop_delivers_its_mail_to_a_host_that_was_paused(start, connect):
     leaving, sleeper, _ = start(3, memory="64MiB").nodes
     sender, receiver = connect(leaving), connect(sleeper)

@@ -6,11 +6,8 @@ import time
 
 import pytest
 
-import moorings
-
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=moorings.Timeout, reason="bug 3383")
 def test_a_stop_waits_while_its_mail_is_being_taken(start, connect):
     cluster = start(2, memory="512MiB")
     sender, small = connect(leaving := cluster.nodes[0]), cluster.add_node(memory="16MiB")

@@ -283,15 +283,26 @@ fn stop_when_asked(stopper: Stopper, exit_with_stdin: bool) -> Result<()> {
     }
     // A batch system sends the last two to all of a job, to warn it. They must end nothing.
     let mut signals = Signals::new([SIGINT, SIGTERM, SIGQUIT, SIGUSR1, SIGUSR2])?;
+    if !ignores_hang_ups() {
+        signals.add_signal(SIGHUP)?;
+    }
     let watch = move || {
         signals.forever().for_each(|signal| match signal {
-            SIGINT | SIGTERM => stopper.stop(STOP_PATIENCE),
+            SIGHUP | SIGINT | SIGTERM => stopper.stop(STOP_PATIENCE),
             SIGQUIT => stopper.stop(Duration::ZERO),
             _ => {}
         })
     };
     thread::Builder::new().spawn(watch).context(NO_THREAD)?;
     Ok(())
+}
+
+/// As under `nohup`.
+fn ignores_hang_ups() -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    let mask = mask.and_then(|mask| u128::from_str_radix(mask.trim(), 16).ok());
+    mask.is_some_and(|mask| mask >> (SIGHUP - 1) & 1 == 1)
 }
 
 impl Options {

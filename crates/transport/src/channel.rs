@@ -288,6 +288,11 @@ impl Channel {
         Ok(true)
     }
 
+    /// How much has come of the piece that is arriving.
+    pub fn unchecked_bytes(&self) -> usize {
+        self.piece_len
+    }
+
     pub fn has_room_to_queue(&self) -> bool {
         self.queued.len() < RUN_BYTES
     }

@@ -294,6 +294,11 @@ impl Transport {
         self.shared.crew(Lane::Long).has_work()
     }
 
+    /// How much other hosts have pulled from this one.
+    pub fn sent_bytes(&self) -> u64 {
+        self.shared.sent_bytes.load(Ordering::Relaxed)
+    }
+
     pub fn local_addr(&self) -> SocketAddr {
         self.shared.local_addr
     }

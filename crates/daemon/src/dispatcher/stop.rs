@@ -1,7 +1,7 @@
 //! From the order to stop to the last turn. A node ends its workers, hands over its last copies and mail, gives up its
 //! vote and says goodbye, in that order: until the copies are safe it must keep the log going, and let hosts join.
 
-use std::{io, time::Duration};
+use std::{io, mem::replace, time::Duration};
 
 use moorings_protocol::{LastCopies, Time};
 use tracing::warn;
@@ -11,7 +11,7 @@ use crate::control::RESIGN_WITHIN;
 
 /// How long a node that is stopping tries to leave the cluster properly.
 const LEAVE_WITHIN: Duration = Duration::from_secs(1);
-/// How much longer it waits for a copy that began in time, but has got no further than an earlier one.
+/// How much longer it waits for one message's bytes, or a copy that began in time but has got no further than an earlier one.
 const FINISH_COPY_WITHIN: Duration = Duration::from_secs(600);
 const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
 
@@ -23,6 +23,30 @@ pub(super) struct Handover {
     /// A copy is in time if it begins within `patience` of this: the last advance, or fault that broke one off.
     tries_from: Time,
     explain_at: Option<Time>,
+    mail: usize,
+    /// How much had been pulled from this node, and when that last grew.
+    sent: (u64, Time),
+}
+
+impl Handover {
+    /// Takes what is left to hand over, and says whether to go on waiting for it.
+    fn may_wait(&mut self, now: Time, copies: LastCopies, mail: usize, sent_bytes: u64) -> bool {
+        if mail < replace(&mut self.mail, mail) || copies.has_advanced {
+            (self.advanced_at, self.tries_from) = (now, now);
+        } else if copies.is_interrupted {
+            self.tries_from = now;
+        }
+        if sent_bytes != self.sent.0 {
+            self.sent = (sent_bytes, now);
+        }
+        // While copies are left, bytes also go to full hosts that throw them away.
+        let is_under_way = match copies.values {
+            0 => now < self.sent.1 + self.patience,
+            _ => copies.copying_since.is_some_and(|at| at <= self.tries_from + self.patience),
+        };
+        let extra = if is_under_way { FINISH_COPY_WITHIN } else { Duration::ZERO };
+        !self.patience.is_zero() && now < self.advanced_at + self.patience + extra
+    }
 }
 
 impl Dispatcher {
@@ -39,7 +63,9 @@ impl Dispatcher {
 
     pub(super) fn begin_to_stop(&mut self, patience: Duration) {
         if let Some(handover) = &mut self.handover {
-            handover.patience = handover.patience.min(patience);
+            if patience < handover.patience {
+                (handover.patience, handover.advanced_at) = (patience, self.now);
+            }
         } else if self.is_stopping() {
         } else if patience.is_zero() {
             self.resign();
@@ -50,6 +76,8 @@ impl Dispatcher {
                 advanced_at: self.now,
                 tries_from: self.now,
                 explain_at,
+                mail: 0,
+                sent: (self.transport.sent_bytes(), self.now),
             });
         }
         // Even a node that goes at once must be nobody's heir.
@@ -58,28 +86,16 @@ impl Dispatcher {
 
     pub(super) fn hand_over(&mut self) {
         let Some(handover) = &mut self.handover else { return };
-        let mut patience = handover.patience;
-        let left = match self.host.hand_over() {
-            Ok(()) if self.host.has_mail_to_deliver() => {
-                "messages that its workers had sent".into()
-            }
-            Ok(()) => return self.resign(),
-            Err(LastCopies { values, has_advanced, copying_since, is_interrupted, .. }) => {
-                if has_advanced || is_interrupted {
-                    handover.tries_from = self.now;
-                }
-                let is_in_time = |began| began <= handover.tries_from + patience;
-                if copying_since.is_some_and(is_in_time) && !patience.is_zero() {
-                    patience += FINISH_COPY_WITHIN;
-                }
-                if has_advanced {
-                    handover.advanced_at = self.now;
-                }
-                format!("what may be the last copies of up to {values} values")
-            }
+        let copies = self.host.hand_over().err().unwrap_or_default();
+        let mail = self.host.undelivered_mail();
+        let left = match (copies.values, mail) {
+            (0, 0) => return self.resign(),
+            (0, _) => "messages that its workers had sent".into(),
+            (values, _) => format!("what may be the last copies of up to {values} values"),
         };
+        let may_wait = handover.may_wait(self.now, copies, mail, self.transport.sent_bytes());
         let standing = self.log.standing();
-        if handover.advanced_at + patience <= self.now || standing.has_halted() {
+        if !may_wait || standing.has_halted() {
             let why = standing.trouble();
             self.failure = Some(io::Error::other(format!(
                 "this node has stopped with {left}: {}",

@@ -115,16 +115,21 @@ impl Host {
                 self.probe(peer);
                 has_delivered = false;
             }
-            has_delivered &= self.node.as_ref().is_some_and(|n| !n.owes_bytes(peer, handoffs));
+            has_delivered &= self.node.as_ref().is_some_and(|n| n.bodies_owed(peer, handoffs) == 0);
         }
         has_delivered
     }
 
-    /// Whether any mail has yet to reach a peer that answers. Ask until none has.
-    pub fn has_mail_to_deliver(&mut self) -> bool {
-        let mut sent = self.sent_mail();
-        sent.0.retain(|(peer, ..)| !self.reach.doubts().contains(peer));
-        self.node.as_ref().is_some_and(|node| node.holds_mail_back()) || !self.has_delivered(&sent)
+    /// About how many messages and long bodies have yet to reach a member, silent or not. Ask until none has.
+    pub fn undelivered_mail(&mut self) -> usize {
+        let sent = self.sent_mail();
+        let is_awaited = !self.has_delivered(&sent);
+        let Some(node) = &self.node else { return 0 };
+        let left = |&(peer, (parcel, _), handoffs): &(NodeId, Place, u64)| {
+            parcel.saturating_sub(self.acknowledged_by(peer)) as usize
+                + node.bodies_owed(peer, handoffs)
+        };
+        usize::from(is_awaited || node.holds_mail_back()) + sent.0.iter().map(left).sum::<usize>()
     }
 
     /// The next peer that has new [`Self::unwritten`] bytes.

@@ -147,9 +147,9 @@ impl Node {
         self.holdings.handoffs_to(peer)
     }
 
-    /// Whether a peer may still need this host's bytes for one of the first `count` of those.
-    pub(crate) fn owes_bytes(&self, peer: NodeId, count: u64) -> bool {
-        self.holdings.uncovered_among(peer, count).any(|handle| handle.is_body)
+    /// For how many of the first `count` of those a peer may still need this host's bytes.
+    pub(crate) fn bodies_owed(&self, peer: NodeId, count: u64) -> usize {
+        self.holdings.uncovered_among(peer, count).filter(|handle| handle.is_body).count()
     }
 
     /// The nodes to ask for a listed value that is not on this host.

@@ -174,6 +174,7 @@ async fn receive(
         if incoming.is_stalled {
             return Err(io::ErrorKind::TimedOut.into());
         }
+        lock(&pull.progress).has_advanced |= incoming.unfinished_bytes() > 0;
     }
     pull.order.finish(stripes);
     Ok(incoming.connection)

@@ -46,6 +46,11 @@ impl Incoming {
         }
     }
 
+    /// How much has come beyond what is finished of the blob.
+    pub fn unfinished_bytes(&self) -> usize {
+        self.arrived + self.connection.channel.unchecked_bytes()
+    }
+
     /// Reads a little, and says whether the blob is now whole. Nothing is lost if this is cancelled.
     pub async fn read(&mut self, blob: &mut Filling) -> io::Result<bool> {
         let channel = &mut self.connection.channel;

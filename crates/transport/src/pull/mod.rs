@@ -73,10 +73,10 @@ struct Progress {
 }
 
 impl Progress {
-    fn note(&mut self, heard_at: Instant, new_bytes: usize) {
+    fn note(&mut self, heard_at: Instant, new_bytes: usize, is_further: bool) {
         self.heard_at = heard_at;
         self.lap_bytes += new_bytes;
-        self.has_advanced |= new_bytes > 0;
+        self.has_advanced |= new_bytes > 0 || is_further;
         if self.lap_bytes >= LAP_BYTES {
             (self.lap_began, self.lap_bytes) = (heard_at, 0);
         }
@@ -248,6 +248,7 @@ impl Order {
             },
             len: stripe.unfinished().len() as u64,
             checked: 0,
+            furthest: 0,
             progress,
             sources,
             tried: Vec::new(),
@@ -282,6 +283,8 @@ struct Race {
     whole_len: u64,
     /// The stripe is right up to here. Every open request starts here.
     checked: usize,
+    /// The most that it has had, checked or not. To get the same unsound bytes again is no advance.
+    furthest: usize,
     progress: Arc<Mutex<Progress>>,
     sources: Vec<Peer>,
     /// Only the first request joins a line.
@@ -540,8 +543,13 @@ impl Race {
     }
 
     async fn on_progress(&mut self, checked: &Prefix) {
-        let Some(&Incoming { source, heard_at, .. }) = self.incoming.as_ref() else { return };
-        lock(&self.progress).note(heard_at, checked.as_slice().len() - self.checked);
+        let Some(reply @ &Incoming { source, heard_at, .. }) = self.incoming.as_ref() else {
+            return;
+        };
+        let reached = checked.as_slice().len() + reply.unfinished_bytes();
+        let is_further = reached > self.furthest;
+        self.furthest = self.furthest.max(reached);
+        lock(&self.progress).note(heard_at, checked.as_slice().len() - self.checked, is_further);
         self.be_patient_with(source);
         self.replies.clear();
         self.awaited.clear();

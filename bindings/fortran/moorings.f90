@@ -104,7 +104,7 @@ contains
     character(:, c_char), allocatable, target :: address_text, name_text
     type(c_ptr) :: address_start, name_start
 
-    call refuse_static_locals()
+    call refuse_unfit_flags()
     call to_c(address, address_text, address_start)
     call to_c(name, name_text, name_start)
     if (present(replace)) then
@@ -231,10 +231,13 @@ contains
 
     call to_c(sender, sender_text, sender_start)
     call pack_tag(tag, tag_text, c_tag, status)
-    lent%sender%text = c_null_char
     if (status == moorings_ok) status = c_recv(worker, sender_start, c_tag, seconds(timeout), lent)
     call report(status, stat)
-    call unpack_message(lent, message)
+    if (status == moorings_ok) then
+      call unpack_message(lent, message)
+    else
+      call empty_message(message, keeps_sender=present(sender), keeps_tag=present(tag))
+    end if
   end subroutine
 
   !> Returns once everything sent so far has reached its receiver's host.
@@ -351,11 +354,17 @@ contains
     integer, intent(out), optional :: stat
     type(message_t) :: lent
     real(c_double) :: patience
+    integer(c_int) :: status
 
     patience = 0
     if (present(timeout)) patience = timeout
-    call report(c_lookup(worker, trim(name) // c_null_char, patience, lent), stat)
-    call unpack_message(lent, message)
+    status = c_lookup(worker, trim(name) // c_null_char, patience, lent)
+    call report(status, stat)
+    if (status == moorings_ok .or. .not. allocated(message%text)) then
+      call unpack_message(lent, message)
+    else
+      call empty_message(message, keeps_text=message%text == name)
+    end if
   end subroutine
 
   !> Removes a name, if it is published, so that it keeps nothing alive.
@@ -732,6 +741,34 @@ contains
       message%handles(:) = handles
     end if
     call c_unpin(lent%pin)
+  end subroutine
+
+  !> After a call has failed. What may be its arguments is kept, so that it can be repeated.
+  subroutine empty_message(message, keeps_sender, keeps_tag, keeps_text)
+    type(moorings_message), intent(inout) :: message
+    logical, intent(in), optional :: keeps_sender, keeps_tag, keeps_text
+
+    if (.not. (is_set(keeps_sender) .and. allocated(message%sender))) message%sender = ""
+    if (.not. is_set(keeps_text)) message%text = ""
+    if (allocated(message%handles)) deallocate(message%handles)
+    allocate(message%handles(0))
+    if (is_set(keeps_tag)) return
+    if (allocated(message%tag)) deallocate(message%tag)
+    if (allocated(message%tag_text)) deallocate(message%tag_text)
+  end subroutine
+
+  !> A model's flags reach this module too, and some change what its source means.
+  subroutine refuse_unfit_flags()
+    use, intrinsic :: iso_fortran_env, only: compiler_options
+    character(*), parameter :: flags = compiler_options()
+    type(tag_t) :: tag
+
+    call refuse_static_locals()
+    if (mod(c_sizeof(tag), c_sizeof(tag%number)) /= 0) error stop "moorings: compile its modules, &
+      &and the files that use them, without -fpack-derived"
+    if (index(flags, "-fno-realloc-lhs", back=.true.) > index(flags, "-frealloc-lhs", back=.true.)) &
+      error stop "moorings: compile its modules by themselves, without &
+      &-fno-realloc-lhs; your own files may keep the flag"
   end subroutine
 
   !> With `-fno-automatic`, gfortran also loses the length of each text that a function returns. So

@@ -108,7 +108,9 @@ contains
     end if
     call MPI_Bcast(nbytes, 1, MPI_COUNT, root, team%comm)
     if (nbytes == 0) then
-      call set_empty(message)
+      ! The root's may be its arguments, which a repeat needs.
+      if (team%rank /= root .or. .not. (allocated(message%handles) .and. allocated(message%text))) &
+        call set_empty(message)
       if (team%rank /= root) call moorings_refuse("the root could not send; see its error", stat)
       return
     end if

@@ -6,6 +6,7 @@
 
 **Cause.** `bindings/fortran/moorings.f90` replaces `message` even when the call fails. That deallocates `message%tag`, which the next call takes for an absent argument.
 
-**Still open.** It is untried to leave `message` as it was when the call fails.
+**Fix.** A call that fails keeps the parts of `message` that may be its arguments: the sender and tag of a `recv` that chose by them, the text of a `lookup` by that name, and the root's message in a broadcast. The rest is emptied as before.
+To leave all of `message` was rejected on paper: a loop that drops `message%handles` after every try would drop handles that it had kept.
 
-**Test.** `test_a_recv_that_is_repeated_after_a_timeout_keeps_its_tag`, in `tests/integrations/test_fortran_polling.py`, is expected to fail.
+**Test.** `test_a_recv_that_is_repeated_after_a_timeout_keeps_its_tag`, in `tests/integrations/test_fortran_polling.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** gfortran packs `bind(c)` types too. `layout_t`, `tag_t`, `terms_t` and `box_t` rely on implicit padding, so the library reads their fields at other offsets.
 
-**Fix.** Open.
+**Fix.** `moorings_connect` looks at the size of one such type, and stops with a message that names the flag. Explicit padding would not do: `-Wpadded` shows that the compiler's own hidden fields are padded too.
 
-**Test.** `test_packed_types_work_or_are_refused` in `tests/integrations/test_fortran_packed_types.py`, which is expected to fail.
+**Test.** `test_packed_types_work_or_are_refused` in `tests/integrations/test_fortran_packed_types.py`.

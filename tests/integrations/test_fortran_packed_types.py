@@ -3,9 +3,8 @@
 import subprocess
 
 import numpy as np
-import pytest
 
-from support import WrongAnswer, demand
+from support import demand
 
 SOURCE = """
 program main
@@ -23,7 +22,6 @@ end program
 """
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3215")
 def test_packed_types_work_or_are_refused(tools, cluster, a, tmp_path):
     (source := tmp_path / "main.f90").write_text(SOURCE)
     program = tools.compile_fortran(source, tmp_path, flags=["-fpack-derived", "-O0", "-Wno-error"])

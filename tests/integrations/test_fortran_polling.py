@@ -1,12 +1,9 @@
 """A Fortran call that has timed out has done nothing, and can be repeated as it stands."""
 
-import pytest
-
-from support import WrongAnswer, demand
+from support import demand
 from support.toolchain import PROGRAMS
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3080")
 def test_a_recv_that_is_repeated_after_a_timeout_keeps_its_tag(tools, cluster, a, tmp_path):
     program = tools.compile_fortran(PROGRAMS / "poll.f90", tmp_path)
     with tools.start(program, node=cluster.nodes[1]) as model:

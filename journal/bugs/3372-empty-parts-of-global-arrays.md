@@ -6,6 +6,6 @@
 
 **Cause.** These reads make a new array, and one that is made empty has no strides that tell its order.
 
-**Fix.** Open.
+**Fix.** An empty array that a read makes is given the strides of its order. So is the result of a plan's run.
 
 **Test.** `test_empty_reads_keep_fortran_order` in `tests/integrations/test_empty_reads_for_fortran.py`.

@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
+import sys
 from typing import TYPE_CHECKING, Any
 
 from . import _foreign, _native, _slabs, _values
 from .errors import BadIndex, Refused
 
 if TYPE_CHECKING:
-    from collections.abc import Callable, Iterable
+    from collections.abc import Callable, Iterable, Sequence
 
     from numpy.typing import NDArray
 
@@ -38,13 +39,27 @@ def check_out(out: Any, shape: tuple[int, ...], dtype: Any) -> None:
         raise Refused(f"`out` has dtype {out.dtype}, and what is to fill it has {dtype}")
 
 
+def new_array(shape: Sequence[int], dtype: Any, order: Any) -> NDArray[Any]:
+    """Like `numpy.empty`, but its strides tell its order even if it has no elements."""
+    import numpy
+
+    array = numpy.empty(shape, dtype, order)
+    if array.size:
+        return array
+    fastest_first = slice(None, None, 1 if order == "F" else -1)
+    strides = [array.itemsize]
+    for length in shape[fastest_first][:-1]:
+        strides.append(min(strides[-1] * max(length, 2), sys.maxsize))
+    return numpy.ndarray(shape, dtype, bytearray(), strides=strides[fastest_first])
+
+
 def place_for(selection: _slabs.Selection, dtype: Any, order: Any, out: Any) -> NDArray[Any]:
     """A new array, or a view of `out`, that has every axis of the selection, and ascends."""
     import numpy
 
     counts, then = [*map(len, selection.ranges)], selection.then
     if out is None:
-        return numpy.empty(counts, dtype, order)
+        return new_array(counts, dtype, order)
     then = then if ... in then else (*then, ...)
     check_out(out, numpy.ndarray(counts, "u1", b"0", 0, [0] * len(counts))[then].shape, dtype)
     if hasattr(out, "_mask"):

@@ -7,7 +7,7 @@ import operator
 import signal
 from typing import TYPE_CHECKING, Any, TypeAlias
 
-from . import _global_array, _native, _parts, _values
+from . import _global_array, _native, _parts, _pickling, _values
 from ._fill_values import X87_BYTES, X87_FRACTION_BITS
 from ._global_array import GlobalArray, lengths
 from ._worker import _site
@@ -166,6 +166,8 @@ class _Routes:
             _parts.check_out(out, self.shape, dtype)
         elif self.shape is not None and tile is not None:
             out = numpy.empty_like(tile, shape=self.shape)
+            if _pickling.in_fortran_order(tile):  # NumPy can't tell that of one row, or of none.
+                out = _parts.new_array(self.shape, dtype, "F")
         into = None if out is None else _global_array.plain(out, "`out`")[self._ascending]
         fill = None if out is None else _global_array.element(self._fill_value, dtype)
         code = str(dtype) if dtype.kind == "V" else dtype.str

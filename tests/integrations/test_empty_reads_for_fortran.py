@@ -1,14 +1,12 @@
 """Bug 3372: empty reads of a global array and of fetch_parts lose Fortran's order."""
 
 import numpy as np
-import pytest
 
 import moorings
 from integrations.test_empty_parts_for_fortran import SOURCE
-from support import WrongAnswer, demand
+from support import demand
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3372")
 def test_empty_reads_keep_fortran_order(tools, cluster, a, tmp_path):
     (source := tmp_path / "main.f90").write_text(SOURCE)
     program, count = tools.compile_fortran(source, tmp_path, flags=["-O0"]), 0

@@ -6,6 +6,9 @@
 
 **Cause.** `Nests::mend` in nest.rs takes arrived contents only if they were mended more times than the known ones. Each publisher counts from its own nest, so both say once.
 
-**Fix.** Open.
+**Fix.** No count can say which copy is still there. So a worker holds every copy that a mending has brought it. Before it uses the container, it asks its node who keeps them, and turns from one that no member keeps to one that some do.
+To let the latest arrival win was rejected on paper: a stale message would then replace a sound copy with a lost one.
+
+**Cost.** Two sound copies both stay until the container is dropped. Each use of such a container asks the node once for each rival. A copy that is lost to damage, while its keepers live, is not turned from.
 
 **Test.** `test_a_lookup_gives_the_second_publishers_copy_of_a_lost_value` in `tests/faults/test_containers_mended_twice.py`.

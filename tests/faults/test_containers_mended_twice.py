@@ -7,10 +7,9 @@ import time
 from pathlib import Path
 
 import numpy as np
-import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 
 def keepers_of_the_field(cluster):
@@ -63,7 +62,6 @@ def scene(control=False):
     return None
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3370")
 def test_a_lookup_gives_the_second_publishers_copy_of_a_lost_value():
     wrong = scene()
     demand(not wrong, wrong)

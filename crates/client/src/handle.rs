@@ -370,6 +370,7 @@ impl Worker {
     pub(crate) fn admit(&self, handles: &[&Handle], wait: Wait) -> Result<()> {
         handles.iter().try_for_each(|handle| handle.check(self))?;
         handles.iter().try_for_each(|handle| handle.check_is_saved())?;
-        self.session().await_lease(wait)
+        self.session().await_lease(wait)?;
+        self.prefer_kept_copies(handles, wait)
     }
 }

@@ -9,11 +9,12 @@
 //!
 //! A publisher saves a lost inner value again if its host has the bytes. That *mends* the container in
 //! what it publishes, and a worker that holds the container already takes the mended contents too.
+//! Copies that different mendings have saved are *rivals*. Any of them may be lost in turn, so all are held.
 //!
 //! Entries are counted, and each refers only to older ones. So there are no cycles, and an entry
 //! goes with its last user. Nothing here recurses, because a nest can be of any depth.
 
-use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, hash_map::Entry};
 
 use moorings_types::{Handle, ValueId};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -26,6 +27,8 @@ pub(crate) struct Nests {
     /// By the id that the container was put under, which outlasts its being saved again.
     containers: FxHashMap<ValueId, Contents>,
     inner: FxHashMap<ValueId, Inner>,
+    /// By container: a place among its values, and another copy of the value there, in [`Mended::earlier`].
+    rivals: FxHashMap<ValueId, BTreeSet<(usize, ValueId)>>,
 }
 
 struct Contents {
@@ -70,6 +73,14 @@ impl Inner {
     fn as_container(&self) -> Option<ValueId> {
         self.is_container.then(|| self.label().first_id(self.held.value))
     }
+}
+
+/// Two copies of one inner value.
+pub(crate) struct Rivalry {
+    container: ValueId,
+    place: usize,
+    pub used: ValueId,
+    pub rival: ValueId,
 }
 
 /// The handles that stand for lost inner values, by the ids of those.
@@ -247,14 +258,53 @@ impl Nests {
             (inner.label().first_id(*value), inner.is_container)
         };
         let are_same = known.values.iter().map(identity).eq(values.iter().map(identity));
-        if times <= known.times_mended() || !are_same {
+        if !are_same {
             return;
         }
-        values.iter().for_each(|value| self.inner_mut(*value).users += 1);
         let contents = self.containers.get_mut(&container).expect("the caller is a user");
         let mended = contents.mended.get_or_insert_default();
-        mended.times = times;
-        mended.earlier.extend(std::mem::replace(&mut contents.values, values));
+        let mut used = Vec::new();
+        let places = contents.values.iter().zip(&values).enumerate();
+        for (place, (known, arrived)) in places.filter(|(_, (a, b))| mended.times > 0 && a != b) {
+            let rivals = self.rivals.entry(container).or_default();
+            used.extend([*known, *arrived].into_iter().filter(|it| rivals.insert((place, *it))));
+        }
+        mended.earlier.extend(&used);
+        if times > mended.times {
+            mended.times = times;
+            used.extend(&values);
+            mended.earlier.extend(std::mem::replace(&mut contents.values, values));
+        }
+        used.into_iter().for_each(|value| self.inner_mut(value).users += 1);
+    }
+
+    /// The copies that are in use in these containers' nests, each with a rival.
+    pub fn rivals_in(&self, outer: impl Iterator<Item = ValueId>) -> Vec<Rivalry> {
+        if self.rivals.is_empty() {
+            return Vec::new();
+        }
+        let all = self.innermost_first(outer.filter(|it| self.containers.contains_key(it)));
+        let of = |container| {
+            let values = &self.containers[&container].values;
+            let rivals = self.rivals.get(&container).into_iter().flatten();
+            rivals.map(move |&(place, rival)| Rivalry {
+                container,
+                place,
+                used: values[place],
+                rival,
+            })
+        };
+        all.into_iter().flat_map(of).filter(|it| it.used != it.rival).collect()
+    }
+
+    /// Uses the rival from now on. Both stay held.
+    pub fn prefer(&mut self, Rivalry { container, place, rival, .. }: Rivalry) {
+        if self.rivals.get(&container).is_some_and(|all| all.contains(&(place, rival))) {
+            let contents = self.containers.get_mut(&container).expect("its rivals go with it");
+            let used = std::mem::replace(&mut contents.values[place], rival);
+            self.inner_mut(rival).users += 1;
+            self.inner_mut(used).users -= 1;
+        }
     }
 
     fn insert_contents(
@@ -333,6 +383,7 @@ impl Nests {
             contents.get_mut().users -= 1;
             if contents.get().users == 0 {
                 let contents = contents.remove();
+                self.rivals.remove(&container);
                 values.extend(contents.values);
                 values.extend(contents.mended.into_iter().flat_map(|mended| mended.earlier));
                 containers.extend(contents.within);
@@ -468,6 +519,20 @@ mod tests {
             back.sort_unstable();
             assert!(back == [0, 1, 1, 2, 10, 12] && is_empty(&nests));
         }
+    }
+
+    #[test]
+    fn rivals_are_held_once_and_go_with_their_container() {
+        let (sender, mut nests) = (ladder(2), Nests::default());
+        for copy in [10, 20, 20, 10] {
+            let again = SavedAgain::from_iter([(value(0), handle(copy))]);
+            receive(&mut nests, 2, &sender.pack([value(2)].into_iter(), &again)).unwrap();
+        }
+        assert_eq!(ids(&pack(&nests, 2).held), [1, 10]);
+        nests.rivals_in([value(2)].into_iter()).into_iter().for_each(|it| nests.prefer(it));
+        assert_eq!(ids(&pack(&nests, 2).held), [1, 20]);
+        assert_eq!([(); 4].map(|()| release(&mut nests, 2)).concat(), [1, 10, 20]);
+        assert!(is_empty(&nests) && nests.rivals.is_empty());
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use moorings_ipc::{Call, MAX_CARRIED_BYTES, Request};
+use moorings_ipc::{Call, MAX_CARRIED_BYTES, Outcome, Request};
 use moorings_types::ValueId;
 use rustc_hash::FxHashMap;
 
@@ -84,6 +84,25 @@ impl Worker {
         let before = Vec::from_iter(all.iter().map(|handle| handle.stored_as()));
         self.put_again(all.iter_mut().map(|handle| &mut **handle), wait)?;
         Ok(all.iter().map(|handle| handle.stored_as()).ne(before))
+    }
+
+    /// Where these handles' nests have rival copies of a value, turns from one that no member keeps to one that some do.
+    pub(crate) fn prefer_kept_copies(&self, handles: &[&Handle], wait: Wait) -> Result<()> {
+        let containers = handles.iter().filter(|it| it.is_container()).map(|it| it.first_id());
+        if containers.clone().next().is_none() {
+            return Ok(());
+        }
+        let session = self.session();
+        let is_kept = |value| -> Result<bool> {
+            let keepers = session.call(Call::Keepers(value), "the node", wait)?;
+            Ok(matches!(keepers, Outcome::Nodes(all) if !all.is_empty()))
+        };
+        for rivalry in session.with_outbox(|outbox| outbox.nests.rivals_in(containers)) {
+            if !is_kept(rivalry.used)? && is_kept(rivalry.rival)? {
+                session.with_outbox(|outbox| outbox.nests.prefer(rivalry));
+            }
+        }
+        Ok(())
     }
 
     fn put_again<'a>(

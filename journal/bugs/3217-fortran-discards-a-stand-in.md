@@ -8,6 +8,8 @@
 
 **Fix.** The encoder loads a stand-in, and writes its handle.
 
-**Still open** for a list or tuple that is met twice. Python's reader must get one object for both, and the plain format can't say so. No fix has been tried.
+A list or tuple that is met again is written as a new token, `Again`, with its number. Python gives one object for both. C gives its handles again, each a handle of its own, up to 4,194,304 repeats in a body.
 
-**Test.** `test_fortran_reads_a_handle_that_was_unpickled_during_a_pause` in `tests/integrations/test_stand_ins_for_fortran.py`. Beside it, `test_fortran_reads_a_list_of_handles_that_appears_twice` is expected to fail.
+**Cost.** One more token in plain bodies, and so in saves. No older token has changed. Encoding and decoding keep a reference to each list and tuple. That was not timed.
+
+**Test.** `test_fortran_reads_a_handle_that_was_unpickled_during_a_pause` in `tests/integrations/test_stand_ins_for_fortran.py`, and the tests after it.

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import moorings
-from support import WrongAnswer, demand, eventually
+from support import demand, eventually
 from support.faults import keepers, paused
 
 SOURCE = """
@@ -62,8 +62,30 @@ def test_fortran_reads_a_handle_that_was_unpickled_during_a_pause(second_field, 
     assert said == "12"
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3217")
 def test_fortran_reads_a_list_of_handles_that_appears_twice(second_field, cluster, a):
     fields = [a.put(np.full(1000, 12.0))]
     said = second_field(a, cluster.nodes[1], (fields, fields))
     demand(said == "12", said)
+
+
+def test_fortran_finds_a_repeated_list_among_others(second_field, cluster, a):
+    none, fields, other = [(), []], ([(), a.put(np.full(1000, 12.0))],), [a.put(np.zeros(1000))]
+    assert second_field(a, cluster.nodes[1], (["x"], none, fields, none, fields, other)) == "12"
+
+
+def test_lists_that_repeat_each_other_without_bound_are_refused(second_field, cluster, a):
+    nest = [a.put(np.zeros(1000))]
+    for _ in range(20):
+        nest = [nest] * 10
+    assert "only Python" in second_field(a, cluster.nodes[1], nest)
+
+
+def test_python_gets_one_object_for_a_list_that_appears_twice(a, b):
+    fields, ring = [a.put(b"sst")], []
+    ring.append([ring])
+    a.send(b, [(), [[], fields], {"again": fields}, (pair := (1, fields)), pair, ()])
+    a.send(b, [ring, ring])
+    _, (_, first), named, pair, same, empty = b.recv(timeout=60).body
+    assert first is named["again"] is pair[1] and pair is same and (first, empty) == (fields, ())
+    ring, same = b.recv(timeout=60).body
+    assert ring is same is ring[0][0]

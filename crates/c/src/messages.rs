@@ -308,9 +308,10 @@ pub(crate) fn unpack_tagged(
 ) -> Result<moorings_message> {
     // A short body lies within `encoded` itself, and must stay where it is when the pin takes that.
     let encoded = Box::new(encoded);
-    let Some(bytes) = body::decode(&encoded) else {
+    let Some(body::Decoded { bytes, handles: order }) = body::decode(&encoded) else {
         return Err(only_for_python("was discarded"));
     };
+    let handles = body::repeat_handles(handles, &order)?;
     let handles: Vec<_> = handles.into_iter().map(moorings_handle::new).collect();
     let body = moorings_body {
         data: bytes.as_ptr().cast(),

@@ -37,6 +37,8 @@ pub enum Token<'a> {
     /// A global array with this [tiling](crate::arrays::Tiling), for every language. A `List` of its tiles'
     /// handles follows.
     Global(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// A tuple or list that has come before, for every language. They are numbered from 0 as they end.
+    Again(usize),
 }
 
 impl<'a> Token<'a> {
@@ -60,7 +62,7 @@ mod tests {
 
     #[test]
     fn tokens_keep_the_bytes_that_other_programs_were_built_with() {
-        let cases: [(Token, &[u8]); 16] = [
+        let cases: [(Token, &[u8]); 17] = [
             (None, &[0]),
             (False, &[1]),
             (True, &[2]),
@@ -77,6 +79,7 @@ mod tests {
             (Fields, &[13]),
             (Call(b"a", 2), &[14, 1, b'a', 2]),
             (Global(b"a"), &[15, 1, b'a']),
+            (Again(2), &[16, 2]),
         ];
         for (token, mut bytes) in cases {
             let mut written = Vec::new();

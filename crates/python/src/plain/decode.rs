@@ -24,7 +24,7 @@ pub fn decode<'py>(
     bytes: &[u8],
     handles: &[Bound<'py, Handle>],
 ) -> PyResult<Bound<'py, PyAny>> {
-    Decoder { py, bytes, handles: handles.iter() }.object(0)
+    Decoder { py, bytes, handles: handles.iter(), sequences: Items::new() }.object(0)
 }
 
 /// Whether decoding it may call code that is written in Python.
@@ -38,6 +38,8 @@ struct Decoder<'a, 'py> {
     py: Python<'py>,
     bytes: &'a [u8],
     handles: slice::Iter<'a, Bound<'py, Handle>>,
+    /// The tuples and lists that have ended.
+    sequences: Items<'py>,
 }
 
 impl<'py> Decoder<'_, 'py> {
@@ -52,8 +54,15 @@ impl<'py> Decoder<'_, 'py> {
             Token::Float(float) => PyFloat::new(py, float).into_any(),
             Token::Str(text) => PyString::from_bytes(py, text)?.into_any(),
             Token::Bytes(bytes) => PyBytes::new(py, bytes).into_any(),
-            Token::Tuple(len) => PyTuple::new(py, self.items(len, depth)?)?.into_any(),
-            Token::List(len) => PyList::new(py, self.items(len, depth)?)?.into_any(),
+            Token::Tuple(len) => {
+                let tuple = PyTuple::new(py, self.items(len, depth)?)?;
+                self.ended(tuple.into_any())
+            }
+            Token::List(len) => {
+                let list = PyList::new(py, self.items(len, depth)?)?;
+                self.ended(list.into_any())
+            }
+            Token::Again(number) => self.sequences.get(number).ok_or_else(malformed)?.clone(),
             Token::Dict(len) => {
                 let dict = PyDict::new(py);
                 for _ in 0..len {
@@ -76,6 +85,11 @@ impl<'py> Decoder<'_, 'py> {
             }
             Token::Fields => return Err(malformed()),
         })
+    }
+
+    fn ended(&mut self, sequence: Bound<'py, PyAny>) -> Bound<'py, PyAny> {
+        self.sequences.push(sequence.clone());
+        sequence
     }
 
     fn items(&mut self, len: usize, depth: usize) -> PyResult<Items<'py>> {

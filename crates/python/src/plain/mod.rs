@@ -2,8 +2,8 @@
 //! `bytes`, `tuple`, `list`, `dict`, handles, NumPy's numbers, enumerations, dates, sets, and
 //! instances of classes that leave their pickling to Python, such as dataclasses and named tuples.
 //!
-//! What arrives is what pickle would give. Anything else, or anything that is reached twice and so
-//! has an identity to keep, is left to pickle. See `journal/python-classes.md`.
+//! What arrives is what pickle would give. Anything else is left to pickle. So is anything but a tuple or a list
+//! that is reached twice, and so has an identity to keep. See `journal/python-classes.md`.
 
 mod decode;
 mod encode;

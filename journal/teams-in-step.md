@@ -59,5 +59,4 @@ The audit's `spill-full` held in two runs of two, where it used to fail and not 
 
 - A signal that lands after the return, which the program takes for an interrupted call.
 - A program that skips a step after a `Timeout`, when its next tile has the same bytes, or when the first was interrupted before it had become an array.
-- A spare team, if the others give up their first call before that rank has begun its own.
-- A spare team that is kept, if another rank goes on to its next team while a thread of it still waits in the first: see [bug 3361](bugs/3361-two-teams-are-taken-for-one.md).
+- A spare team, if the others give up their first call before that rank has begun its own: see [a team's identity](team-identity.md).

@@ -8,6 +8,8 @@ The fix of bug 3361 (57e81a6f) caused this refusal: cf8c3f30 gives both arrays r
 
 **Cause.** The timeout notes a doubt, and `find_doubted` in session/teams.rs then ends every later team, though by then both ranks have made the same number.
 
-**Fix.** Open.
+**Fix.** In part. The second team is no longer refused or ended. Its call waits until the late rank has come to the first team, and then both give the right arrays.
 
-**Test.** `test_a_timeout_in_one_team_leaves_the_next_team_working` in `tests/api/test_second_teams_after_timeouts.py`, an expected failure.
+**Given up** for a program whose late rank comes to the first team only after the second's call has returned, as the finder's does. That call now times out, and can be repeated. To let it return would mix the steps of a kept spare, whose ranks have made the very same calls by then. See [a team's identity](../team-identity.md).
+
+**Test.** `test_a_second_team_goes_on_once_the_late_rank_has_come_to_the_first` in `tests/api/test_second_teams_after_timeouts.py`. Beside it, `test_a_timeout_in_one_team_leaves_the_next_team_working` is expected to fail.

@@ -36,3 +36,32 @@ def scene(a, b, control=False):
 def test_a_timeout_in_one_team_leaves_the_next_team_working(a, b):
     wrong = scene(a, b)
     demand(not wrong, wrong)
+
+
+def test_a_second_team_goes_on_once_the_late_rank_has_come_to_the_first(a, b):
+    ids = [a.id, b.id]
+    first = [moorings.Team(it, ids) for it in (a, b)]
+    with ThreadPoolExecutor(3) as pool:
+        salt = pool.submit(put, moorings.Team(a, ids), 35, 60)
+        wait([salt], 0.5)
+        assert isinstance(put(first[1], 15, 2), moorings.Timeout)
+        early = put(second := moorings.Team(b, ids), 35, 0.5)
+        assert list(pool.map(put, first, [15, 15], [60, 60])) == [[15, 15], None]
+        if early is not None:
+            assert isinstance(early, moorings.Timeout) and put(second, 35, 60) is None
+    assert salt.result() == [35, 35]
+
+
+@pytest.mark.parametrize("end, error", [("closes", "PeerGone"), ("lets go", "Refused")])
+def test_the_wait_for_a_team_in_doubt_ends_if_it_can_no_longer_be_used(a, b, end, error):
+    ids = [a.id, b.id]
+    ahead = [moorings.Team(b, ids) for _ in range(2)]
+    assert isinstance(put(ahead[1], 1, 0.2), moorings.Timeout)
+    b.send(a, "behind its news")
+    a.recv(timeout=60)
+    assert isinstance(put(moorings.Team(a, ids), 1, 0.2), moorings.Timeout)
+    assert "more teams" in str(put(second := moorings.Team(a, ids), 2, 0.5))
+    with ThreadPoolExecutor(1) as pool:
+        wait([waiting := pool.submit(put, second, 2, 60)], 0.2)
+        b.close() if end == "closes" else ahead.pop(0)
+    assert type(waiting.result()).__name__ == error

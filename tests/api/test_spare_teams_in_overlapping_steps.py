@@ -2,10 +2,8 @@
 
 from concurrent.futures import ThreadPoolExecutor, wait
 
-import pytest
-
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 
 def put(team, day, timeout=10):
@@ -30,7 +28,6 @@ def scene(a, b, control=False):
     return ([2, 1] in got or [1, 2] in got) and f"they got {got}"
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3417")
 def test_a_kept_spare_team_mixes_no_steps_that_overlap(a, b):
     wrong = scene(a, b)
     demand(not wrong, wrong)

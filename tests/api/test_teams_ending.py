@@ -218,7 +218,6 @@ def test_a_flush_succeeds_after_letting_go_of_a_team_whose_other_rank_has_left(a
     a.flush()
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.PeerGone, reason="bug 3293")
 def test_news_that_crosses_a_ranks_leaving_fails_no_flush(start, connect):
     here, there, _ = start(3).nodes
     a, b, witness = map(connect, (here, there, there))
@@ -230,6 +229,23 @@ def test_news_that_crosses_a_ranks_leaving_fails_no_flush(start, connect):
         pytest.raises(moorings.PeerGone, witness.recv, sender=b.id, timeout=SECONDS)
         teams.clear()
     a.flush()
+
+
+def test_news_does_not_hide_the_loss_of_a_message_before_it(start, connect):
+    here, there, _ = start(3).nodes
+    a, b, witness = map(connect, (here, there, there))
+    teams = teams_of(a, b)
+    all_to_all(teams)
+    b.flush()
+    a.send(b.id, "in time")
+    a.flush()
+    with paused(here.pid):
+        b.close()
+        pytest.raises(moorings.PeerGone, witness.recv, sender=b.id, timeout=SECONDS)
+        a.send(b.id, "too late", timeout=SECONDS)
+        teams.clear()
+    time.sleep(0.3)  # For both to come back.
+    pytest.raises(moorings.PeerGone, a.flush)
 
 
 def test_a_teams_message_does_not_keep_recv_from_waiting_for_a_names_next_holder(a, b):

@@ -8,6 +8,7 @@ use std::{
     mem,
     ops::Range,
     sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
+    time::Duration,
 };
 
 use moorings_types::WorkerId;
@@ -15,13 +16,17 @@ use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::calls::Series;
 use crate::{
-    Error, ErrorKind, Tag, Worker,
+    Error, ErrorKind, Result, Tag, Wait, Worker,
     error::refused,
     session::{Filter, Leaving, News},
+    task,
 };
 
 /// So that news of an end always fits in one short message.
 const MOST_CHARS_OF_A_CAUSE: usize = 1000;
+
+/// No bell rings for news.
+const LOOK_AT_DOUBTS_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy)]
 pub(super) enum Kind {
@@ -108,8 +113,31 @@ impl Ranks {
         self.state().finished[kind as usize] += 1;
     }
 
-    pub fn note_unfinished(&self) {
-        self.worker.session().inbox().teams.of(self.workers).note_unfinished(self.count);
+    /// Waits while an earlier team is in doubt, since this one's number may mean another step on another rank.
+    pub fn await_earlier_teams(&self, wait: Wait) -> Result<()> {
+        let (session, mut timer) = (self.worker.session(), wait.start());
+        let find_doubted = || session.inbox().teams.of(self.workers).find_doubted(self.count);
+        while let Some(other) = find_doubted().and_then(|id| self.rank_of(id)) {
+            task::sleep(timer.next_sleep(&self.doubt_of(other))?.min(LOOK_AT_DOUBTS_EVERY))?;
+            self.worker.check()?;
+            session.sort_mail(&mut session.inbox(), u64::MAX);
+            if find_doubted().is_some() && !wait.has_run_out() {
+                self.worker.keep_track_of(self.ids[other], wait)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn doubt_of(&self, other: usize) -> String {
+        format!(
+            "rank {other}, which had made more teams of these workers than rank {}, \
+             to use an earlier one (if that is a spare, connect a new team)",
+            self.rank
+        )
+    }
+
+    fn rank_of(&self, worker: WorkerId) -> Option<usize> {
+        self.ids.iter().position(|id| *id == worker)
     }
 
     /// Why a call of this kind can't go on, if it has yet to hear from the `awaited` ranks under this tag.
@@ -125,33 +153,33 @@ impl Ranks {
             let filter = Filter { sender: Some(self.ids[*rank]), tag: Some(tag.clone()) };
             inbox.aside.oldest(&filter).is_some()
         };
-        let silent = Vec::from_iter(awaited.iter().copied().filter(|rank| !has_spoken(rank)));
+        let mut silent = Vec::from_iter(awaited.iter().copied().filter(|rank| !has_spoken(rank)));
         let teams = inbox.teams.of(self.workers);
-        if let Some((ahead, counts)) = teams.find_ahead(self.count) {
-            let (other, own) = (self.ids.iter().position(|id| *id == ahead)?, self.rank);
-            let why = format!(
-                "rank {other} has made more teams of these workers than rank {own}; \
-                 make a new one on every rank"
-            );
-            return Some((refused(why), counts));
-        }
+        teams.note_doubts(self.count);
+        let spare = teams.find_spare(self.count).and_then(|(ahead, counts)| {
+            let (other, own) = (self.rank_of(ahead)?, self.rank);
+            let remedy = match counts.end > self.count + 1 {
+                true => "make a new one on every rank",
+                false => "connect a new team",
+            };
+            let why = format!("rank {other} has made more teams of these workers than rank {own}");
+            Some((refused(format!("{why}; {remedy}")), counts))
+        });
         let stopping = teams.leavers(self.count).filter(|(id, it)| {
             finished >= it.allowed[kind as usize] || silent.iter().any(|&n| self.ids[n] == *id)
         });
+        let ends =
+            spare.into_iter().chain(stopping.map(|(_, it)| (it.why.clone(), it.counts.clone())));
+        let doubted = teams.find_doubted(self.count).and_then(|id| self.rank_of(id));
         // One that sets the counts right comes first.
-        let doubted = teams.find_doubted(self.count);
-        if let Some((_, it)) = stopping.min_by_key(|(_, it)| u64::MAX - it.counts.end)
-            && (doubted.is_none() || it.counts.end > self.count + 1)
-        {
-            return Some((it.why.clone(), it.counts.clone()));
+        if let Some((mut why, counts)) = ends.min_by_key(|(_, counts)| u64::MAX - counts.end) {
+            if let Some(other) = doubted.filter(|_| why.kind == ErrorKind::PeerGone) {
+                why.message =
+                    format!("this team ended while it waited for {}", self.doubt_of(other));
+            }
+            return Some((why, counts));
         }
-        if let Some(doubted) = doubted {
-            let (other, own) = (self.ids.iter().position(|id| *id == doubted)?, self.rank);
-            return Some(self.alone(refused(format!(
-                "rank {other} had made more teams of these workers than rank {own}, and has not \
-                 used one in which that rank waited; if it is a spare, connect a new team"
-            ))));
-        }
+        silent.extend(doubted);
         let gone = silent.into_iter().find(|&rank| inbox.await_sender(self.ids[rank], session))?;
         Some(self.alone(has_gone(gone)))
     }

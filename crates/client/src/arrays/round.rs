@@ -108,17 +108,16 @@ impl Line<'_> {
         let must_stop = || wait.check_interrupted("").is_err() || find_end().is_some();
         let check = || {
             let Some(end) = find_end() else { return Ok(()) };
-            ranks.note_unfinished();
             ranks.end(end.clone());
             Err(end.0)
         };
         check()?;
         let wait = wait.unless(&must_stop);
-        match advance(&mut Line { ranks, round, wait, began, series, awaited }) {
+        let line = &mut Line { ranks, round, wait, began, series, awaited };
+        match ranks.await_earlier_teams(wait).and_then(|()| advance(line)) {
             // A rank that has failed and then left has said why.
             Err(error) if may_pass(&error) || error.kind == ErrorKind::PeerGone => {
                 check()?;
-                ranks.note_unfinished();
                 Err(error)
             }
             outcome => outcome,

@@ -59,11 +59,6 @@ impl Departures {
         self.last.insert(to, Last { number, run: self.run });
     }
 
-    /// Whether it has been sent anything since it was last known to have gone.
-    pub fn has(&self, receiver: WorkerId) -> bool {
-        self.last.contains_key(&receiver)
-    }
-
     pub fn forget(&mut self, receiver: WorkerId) {
         self.floor = self.floor.max(self.last.remove(&receiver).map_or(0, |last| last.number));
     }

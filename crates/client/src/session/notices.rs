@@ -11,6 +11,7 @@ use super::{
     Peers, Session, Undo,
     allowance::Share,
     orphans::{self, Orphan},
+    unflushed::Beginning,
 };
 
 use crate::{ErrorKind, Result};
@@ -36,6 +37,8 @@ pub(crate) struct Notices {
     pub completed: VecDeque<(Completion, Result<Outcome>)>,
     /// For each live peer, the calls in the background that end when it goes. The node knows nothing of them.
     pub watches: FxHashMap<WorkerId, Vec<CallId>>,
+    /// The flushes of one receiver that go ahead of a team's news. Nobody waits for them.
+    pub confirming: FxHashMap<CallId, (WorkerId, Beginning)>,
     pub peers: Peers,
     pub log_trouble: Option<String>,
 }
@@ -55,6 +58,7 @@ impl Notices {
             in_background: FxHashMap::default(),
             completed: VecDeque::new(),
             watches: FxHashMap::default(),
+            confirming: FxHashMap::default(),
             peers: Peers::default(),
             log_trouble: None,
         }
@@ -104,6 +108,12 @@ impl Notices {
     fn note_answer(&mut self, call: CallId, answer: Result<Outcome>, session: &Session) {
         self.overdue.remove(&call);
         self.shares.remove(&call);
+        if let Some((to, flush)) = self.confirming.remove(&call) {
+            if answer.is_ok() && !self.peers.bounced.contains(&to) {
+                session.with_outbox(|outbox| outbox.unflushed.confirm_one(to, flush));
+            }
+            return;
+        }
         if let Some(orphan) = self.withdrawing.remove(&call)
             && answer.as_ref().is_err_and(|error| error.kind == ErrorKind::Unavailable)
         {

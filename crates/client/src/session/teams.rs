@@ -1,12 +1,18 @@
 //! What a worker knows of its teams: how many it has made, and which of them other ranks have ended.
 //!
 //! A team is known by its workers, and by how many teams of those workers came before it. News of a team may come
-//! before this worker has made it, so it is kept here. Invariant: sending news never waits and never fails for
-//! want of time or room, and it arrives behind all that its sender had sent before.
+//! before this worker has made it, so it is kept here.
+//!
+//! A team is *in doubt* if this worker, in a call of it, hears that one who has made more teams has passed it over.
+//! That one is late for it, or has a spare. Until it says which, by using the team or letting go of it, no later team
+//! goes ahead here. Nothing else settles a doubt, and time least of all.
+//!
+//! Invariant: sending news never waits and never fails for want of time or room, and it arrives behind all that its
+//! sender had sent before.
 
 use std::{collections::BTreeMap, ops::Range};
 
-use moorings_ipc::Request;
+use moorings_ipc::{Call, Request};
 use moorings_types::{Handles, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -59,8 +65,15 @@ pub(crate) struct Counts {
     unused: u64,
     live: FxHashSet<u64>,
     news: Vec<(WorkerId, News)>,
-    /// Teams in which this worker stopped waiting, each with a worker whose spare it may be.
-    doubts: FxHashSet<(WorkerId, u64)>,
+    /// By the team's count, and the worker that has passed it over.
+    doubts: BTreeMap<(u64, WorkerId), Passed>,
+}
+
+/// What is known of a team that another worker has passed over.
+#[derive(Clone, Copy, PartialEq)]
+enum Passed {
+    Held,
+    Spare,
 }
 
 impl Teams {
@@ -95,21 +108,30 @@ impl Teams {
             ended.for_each(|(_, ranks)| _ = ranks.remove(&sender));
         }
         let teams = self.of(workers);
-        match news {
+        match &news {
             News::Used(count) => {
-                teams.doubts.remove(&(sender, count));
-                teams.news.retain(|(from, news)| {
-                *from != sender
-                    || !matches!(news, News::PassedOver { counts, .. } if counts.contains(&count))
-            });
+                teams.doubts.remove(&(*count, sender));
+                teams.news.retain(|(from, news)| *from != sender || !news.passes_over(*count));
             }
-            _ if news.matters(teams.made, &teams.live) => teams.news.push((sender, news)),
+            News::PassedOver { is_held: false, .. } => {
+                let settled = teams.doubts.iter_mut();
+                let settled =
+                    settled.filter(|((it, by), _)| *by == sender && news.passes_over(*it));
+                settled.for_each(|(_, passed)| *passed = Passed::Spare);
+            }
             _ => {}
+        }
+        if news.matters(teams.made, &teams.live) {
+            teams.news.push((sender, news));
         }
     }
 }
 
 impl News {
+    fn passes_over(&self, count: u64) -> bool {
+        matches!(self, Self::PassedOver { counts, .. } if counts.contains(&count))
+    }
+
     fn matters(&self, made: u64, live: &FxHashSet<u64>) -> bool {
         let (Self::Left(Leaving { counts, .. }) | Self::PassedOver { counts, .. }) = self else {
             return false;
@@ -143,34 +165,38 @@ impl Counts {
         (count < self.unused).then_some(news)
     }
 
-    /// The workers that have made more teams than this one and use a later one, and whether each may yet use this.
-    fn ahead(&self, count: u64) -> impl Iterator<Item = (WorkerId, bool)> {
-        self.news.iter().filter_map(move |(sender, news)| match news {
-            News::PassedOver { counts, made, is_held }
-                if counts.contains(&count) && *made > self.made && self.unused <= counts.end =>
+    /// For a call of this team, whenever it looks at the news.
+    pub fn note_doubts(&mut self, count: u64) {
+        for (sender, news) in &self.news {
+            if let News::PassedOver { counts, made, is_held } = news
+                && counts.contains(&count)
+                && *made > self.made
+                && self.unused <= counts.end
             {
-                Some((*sender, *is_held))
+                let passed = self.doubts.entry((count, *sender)).or_insert(Passed::Held);
+                if !is_held {
+                    *passed = Passed::Spare;
+                }
             }
-            _ => None,
-        })
+        }
     }
 
-    /// A worker for which this team was surely a spare. With it come the teams that must end, so that all ranks
-    /// count alike again.
-    pub fn find_ahead(&self, count: u64) -> Option<(WorkerId, Range<u64>)> {
-        let (sender, _) = self.ahead(count).find(|(_, is_held)| !is_held)?;
-        Some((sender, count..(count + 1).next_multiple_of(FRESH_COUNTS)))
+    /// A worker that had a spare among the teams up to this one. With it come the teams that must end.
+    pub fn find_spare(&self, count: u64) -> Option<(WorkerId, Range<u64>)> {
+        let mut doubts = self.doubts.iter().take_while(|((it, _), _)| *it <= count);
+        let (&(spare, worker), _) = doubts.find(|(_, passed)| **passed == Passed::Spare)?;
+        // Once this worker has gone on to the other's team, they may be at different steps. Then counts stay apart.
+        let is_behind = self.news.iter().any(|(_, news)| {
+            news.passes_over(count)
+                && matches!(news, News::PassedOver { made, .. } if *made > self.made)
+        });
+        let all = if spare == count && is_behind { FRESH_COUNTS } else { 1 };
+        Some((worker, count..(count + 1).next_multiple_of(all)))
     }
 
-    /// The program may now take its next step in its next team, where a rank with a spare has this step.
-    pub fn note_unfinished(&mut self, count: u64) {
-        let doubts = Vec::from_iter(self.ahead(count).map(|(sender, _)| (sender, count)));
-        self.doubts.extend(doubts);
-    }
-
-    /// A worker that may have a spare among the teams before this one.
+    /// A worker that has yet to say whether a team before this one is a spare.
     pub fn find_doubted(&self, count: u64) -> Option<WorkerId> {
-        self.doubts.iter().find(|(_, earlier)| *earlier < count).map(|(worker, _)| *worker)
+        self.doubts.keys().next().filter(|(earlier, _)| *earlier < count).map(|(_, worker)| *worker)
     }
 
     pub fn leavers(&self, count: u64) -> impl Iterator<Item = (WorkerId, &Leaving)> {
@@ -186,11 +212,14 @@ impl Session {
     pub fn send_news(&self, to: impl Iterator<Item = WorkerId>, workers: u64, news: &News) {
         let news = postcard::to_stdvec(&(workers, news)).expect("it is plain data");
         for to in to.filter(|to| *to != self.welcome.worker) {
+            let mut notices = self.notices();
             // If this worker has ended, its going is the news.
             _ = self.request(|outbox| {
-                // It has gone, and a flush would take the news's return for that of an earlier message.
-                if outbox.unflushed.has(to) && !outbox.departures.has(to) {
-                    return Ok(());
+                // The node does not say which message has come back, so those before the news are confirmed first.
+                if outbox.unflushed.has(to) {
+                    let call = self.new_call_id();
+                    outbox.push(&Request::Call(call, Call::Flush(vec![to])), true)?;
+                    notices.confirming.insert(call, (to, outbox.unflushed.now()));
                 }
                 let (number, mut body) = (outbox.departures.next_number(to), Vec::new());
                 let (layout, tag) = (Layout::default(), Some(&NEWS));

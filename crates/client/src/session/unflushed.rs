@@ -81,10 +81,20 @@ impl Unflushed {
         }
     }
 
+    pub fn now(&self) -> Beginning {
+        Beginning { messages: self.messages, findings: self.findings }
+    }
+
     /// Also gives the receivers to ask after.
     pub fn begin_flush(&self) -> (Beginning, Vec<WorkerId>) {
-        let beginning = Beginning { messages: self.messages, findings: self.findings };
-        (beginning, self.senders.keys().copied().collect())
+        (self.now(), self.senders.keys().copied().collect())
+    }
+
+    /// For a flush of one receiver that has found no loss.
+    pub fn confirm_one(&mut self, receiver: WorkerId, flush: Beginning) {
+        if self.senders.get(&receiver).is_some_and(|last| last.number() <= flush.messages) {
+            self.senders.remove(&receiver);
+        }
     }
 
     /// For a flush that has failed: gives up on the receivers of its messages that have gone.

@@ -1,0 +1,42 @@
+# A team's identity
+
+## The problem
+
+`Team(worker, ids)` has no name and waits for nobody. So ranks can match their teams only by counting. A rank that makes one too many, a *spare*, joins its step n to the others' step n + 1 ([bug 3057](bugs/3057-a-spare-team.md)). Two fixes guessed which teams were spares: one from a team's being passed over, and one from a timeout. The first caused bug 3361, and the second bug 3419, and it missed bug 3417.
+
+## The rule
+
+The n-th team that each rank makes of some workers is one team. If a rank, in a call of a team, hears that one who has made more has passed that team over, the team is *in doubt*. **No later team goes ahead on that rank until the other has settled the doubt by what it does.**
+
+| the other rank | then |
+| --- | --- |
+| uses the team | It was late. All goes on. |
+| lets go of it unused | It was a spare. The calls are refused. If this rank has made no more teams meanwhile, all count afresh. Otherwise they may be at different steps, so later teams are refused too. |
+| goes | `PeerGone`. |
+
+A timeout no longer means anything to a team's identity.
+
+## What no rule can do
+
+Moorings sees which teams are made, used and let go of. It can't see which step a tile is of. Each program on the left makes the same calls, at the same times, as the correct one beside it.
+
+| with a spare | correct | so |
+| --- | --- | --- |
+| [3416](bugs/3416-a-kept-spare-team-leaves-every-rank-waiting.md): rank 1 keeps team 0 unused, and calls in team 1. Rank 0 calls in team 0. | [3361](bugs/3361-two-teams-are-taken-for-one.md): rank 1's thread for team 0 is late. | To refuse the first after any time refuses the second, if its thread is later still. Both wait. |
+| [3417](bugs/3417-a-kept-spare-team-mixes-steps-that-overlap.md): rank 0 then calls in team 1 too, with its next step. | [3419](bugs/3419-a-timeout-in-one-team-has-a-sound-second-team-refused.md): it does so with the right field. | To answer the second at once mixes the first's steps. Both wait, and the second goes on when its late rank comes. |
+| [3418](bugs/3418-a-late-rank-with-a-spare-team-mixes-steps.md): rank 0 gives team 0 up before rank 1 begins. Both call in team 1. | All ranks make a new team, since rank 1 was too late for the last. | To hold up the first holds up that recovery for good. Both are answered. |
+
+## Options
+
+Only the chosen one was built.
+
+| option | why not |
+| --- | --- |
+| Count, and check nothing | It never harms a correct program. But any spare would mix steps in silence again. |
+| Match teams by first use, and refuse if their counts differ | It mends 3416 to 3418, and refuses all three correct programs above. |
+| `Team()` waits for all ranks | It would hang programs that make every rank's team in one thread, and block an event loop. |
+| A name for each team | It is exact, but no existing program gives one. `step=` already does as much. |
+
+## Cost
+
+One correct program that used to end now waits: a rank calls in the second team and only then in the first, while another begins the first in a thread before it has made the second. It has to make both teams first. A call that waits for a doubt looks every 20 ms.

@@ -25,7 +25,7 @@ A tester found six faults within half an hour, bugs 3323 to 3328. The change its
 and two branches of one run were merged. The last came from judging kinship by names alone.
 
 Those fixes brought bugs 3376 to 3381, 3385 and 3386. Three came from taking "of the same run" to mean "later" or "of the same names", so those rules now ask for a named ancestor or a shared prefix.
-Version 2 can't say which of two distant saves is later, nor what a damaged one held. So 3384 and a part of 3327 are open.
+Version 2 can't say which of two distant saves is later, nor what a damaged one held. That left 3384 and a part of 3327, and led to [version 3](histories-of-saves.md), which replaces these rules.
 
 ## Costs
 

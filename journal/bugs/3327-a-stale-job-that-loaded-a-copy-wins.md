@@ -6,6 +6,6 @@
 
 **Cause.** `Family::recall` in `crates/client/src/saves/lineage.rs` knows a directory by its path, and on a first visit marks every save as seen, even a later one of the run that this cluster continues.
 
-**Open** in part. The first fix took every save of the cluster's run for a rival, and so refused a run's own archive (bug 3376). Now a save is a rival if its manifest names an ancestor that the cluster loaded. A manifest lists only those that were still there, so the stale job still wins once the successor has saved often enough: twice with `save`. The successor's save stays, and a line on standard error says so. A whole fix needs a count of generations in the manifest.
+**Fix.** The first fix took every save of the cluster's run for a rival, and so refused a run's own archive (bug 3376). The second asked for an ancestor in the rival's manifest, which listed only those that were still there, so the stale job won after two saves. Now a manifest lists them all, and says in which directory it was made. See [A save carries its history](../histories-of-saves.md).
 
-**Test.** `test_a_cluster_that_loaded_a_copy_does_not_take_the_run_back` in `tests/api/test_copied_saves.py`, and `test_a_cluster_that_loaded_a_copy_does_not_take_back_two_saves` for what is open.
+**Test.** Both tests in `tests/api/test_copied_saves.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `Family::succession` lets a save with no prefix excuse every unreadable one, whoever made it.
 
-**Open.** No fix was built. The rule of bug 3377 would serve, excusing only a save that the cluster made or loaded. But then a run that starts afresh beside a damaged save would have every save confirmed and every load refused. Telling the two apart needs a save's prefix somewhere outside its manifest.
+**Fix.** A save has an outline beside its manifest, so a load knows that it needs the damaged one, and is refused. No save excuses another by its prefix alone any more. See [A save carries its history](../histories-of-saves.md).
 
 **Test.** `test_a_whole_save_does_not_excuse_damage_to_another_runs_prefix` in `tests/api/test_whole_saves_beside_damage.py`.

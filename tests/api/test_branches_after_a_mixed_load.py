@@ -5,7 +5,7 @@ import contextlib
 import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 
 @pytest.fixture
@@ -14,7 +14,6 @@ def job(start, connect):
     return lambda: connect(start(1, copies=1, memory="64MiB").nodes[0])
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3405")
 def test_two_branches_of_a_save_loaded_in_part_are_not_mixed(job, tmp_path):
     whole, ocean, successor, stale = job(), job(), job(), job()
     whole.publish("ocean/state", 10)

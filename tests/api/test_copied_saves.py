@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 
 @pytest.fixture
@@ -19,7 +19,6 @@ def test_a_cluster_that_loaded_a_copy_does_not_take_the_run_back(job, tmp_path):
     overtake(job, tmp_path, days=[40])
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3327")
 def test_a_cluster_that_loaded_a_copy_does_not_take_back_two_saves(job, tmp_path):
     overtake(job, tmp_path, days=[30, 40])
 

@@ -7,7 +7,7 @@ import shutil
 import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 
 @pytest.fixture
@@ -16,7 +16,6 @@ def job(start, connect):
     return lambda: connect(start(1, copies=1, memory="64MiB").nodes[0])
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3404")
 def test_a_save_does_not_excuse_another_that_took_its_parents_path(job, tmp_path):
     ocean, air = job(), job()
     ocean.publish("ocean/day", 10)

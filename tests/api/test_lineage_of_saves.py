@@ -136,9 +136,10 @@ def test_damage_to_an_earlier_prefixes_manifest_fails_the_load(job, folder):
         worker.load(folder)
 
 
-def test_a_directory_of_version_1_carries_on(job, folder):
+@pytest.mark.parametrize("sample", [sample_save.VERSION_1, sample_save.VERSION_2], ids="12")
+def test_a_directory_of_an_old_version_carries_on(job, folder, sample):
     for name in "save-000006", "save-000007":
-        shutil.copytree(sample_save.VERSION_1, folder / name)
+        shutil.copytree(sample, folder / name)
     (first := job()).load(folder)
     first.save(folder)
     assert entries(folder) == ["save-000008"]

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support import WrongAnswer, demand
+from support import demand
 
 
 @pytest.fixture
@@ -11,7 +11,6 @@ def job(start, connect):
     return lambda: connect(start(1, copies=1, memory="64MiB").nodes[0])
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3401")
 def test_an_archive_does_not_bring_back_a_removed_name(job, tmp_path):
     first, second, archive = job(), job(), tmp_path / "archive"
     first.publish("sst/day-10", 10)

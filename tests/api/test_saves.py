@@ -67,6 +67,23 @@ def test_the_committed_save_of_version_2_is_as_specified():
     assert [list(it) for it in lineage["supersedes"]] == [["number", "id", "prefix", "is_ancestor"]]
 
 
+def test_the_committed_save_of_version_3_opens(a, b):
+    a.load(sample_save.VERSION_3)
+    sample_save.check(b)
+    sample_save.check_without_other_libraries(b)
+
+
+@pytest.mark.parametrize("file", ["manifest.json", "outline.json"])
+def test_the_committed_save_of_version_3_is_as_specified(file):
+    line, rest = (sample_save.VERSION_3 / file).read_bytes().split(b"\n", 1)
+    assert line == b'{"format": "moorings-save", "version": 3, "crc32": %d,' % zlib.crc32(rest)
+    lineage = json.loads(line + rest)["lineage"]
+    keys = "cluster time_us prefix directory unneeded ancestors passed_over names"
+    assert " ".join(lineage) == keys
+    assert lineage["ancestors"][lineage["cluster"]] == {"": lineage["time_us"]}
+    assert lineage["unneeded"] == [1]
+
+
 def test_numpy_alone_reads_the_arrays_and_each_host_has_written_a_share(a, b, c, folder):
     arrays = sample_save.arrays() + [noise(n) for n in (300_000, 4 * MB, 9 * MB + 1, 21 * MB)]
     arrays += [noise(6 * MB) for _ in range(6)]
@@ -248,8 +265,8 @@ DAMAGE = {
     "a linked folder": (lambda _, long, short: link_out(long.parent), "not a plain file"),
     "a path outside": (lambda save, *_: lead_out(save), "outside the save"),
     "a newer format": (
-        lambda save, *_: replace(save / "manifest.json", b'"version": 2', b'"version": 3'),
-        "version 3 of the format, which is newer",
+        lambda save, *_: replace(save / "manifest.json", b'"version": 3', b'"version": 4'),
+        "version 4 of the format, which is newer",
     ),
 }
 

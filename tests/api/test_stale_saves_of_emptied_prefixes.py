@@ -5,7 +5,7 @@ import contextlib
 import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 
 @pytest.fixture
@@ -14,7 +14,6 @@ def job(start, connect):
     return lambda: connect(start(1, copies=1, memory="64MiB").nodes[0])
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3402")
 def test_a_stale_save_does_not_refill_an_emptied_prefix(job, tmp_path):
     successor, stale = job(), job()
     successor.publish("day", 10)

@@ -6,7 +6,7 @@ import os
 import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 
 @pytest.fixture
@@ -15,7 +15,6 @@ def job(start, connect):
     return lambda: connect(start(1, copies=1, memory="64MiB").nodes[0])
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3384")
 def test_a_whole_save_does_not_excuse_damage_to_another_runs_prefix(job, tmp_path):
     air, ocean = job(), job()
     air.publish("air/day", 10)

@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 import moorings
-from support import MOORINGS, WrongAnswer, demand
+from support import MOORINGS, demand
 
 
 @pytest.fixture
@@ -14,7 +14,6 @@ def job(start, connect):
     return lambda: connect(start(1, copies=1, memory="64MiB").nodes[0])
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3403")
 def test_a_job_that_changes_nothing_saves_if_its_save_is_damaged(job, tmp_path):
     (worker := job()).publish("sst", worker.put(bytes(100_000)))
     worker.save(folder := tmp_path / "saves")

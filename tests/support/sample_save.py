@@ -2,6 +2,7 @@
 
 Never write one of those again. For a new form or version, add one with
 `moorings run --hosts 2 python sample_save.py DIR PYTHON`, where PYTHON has PyTorch and JAX.
+If no form is new, load the last one and save it twice, as was done for version 3.
 """
 
 import datetime
@@ -17,6 +18,7 @@ import moorings
 
 VERSION_1 = Path(__file__).parents[1] / "saves" / "version-1"
 VERSION_2 = VERSION_1.with_name("version-2")
+VERSION_3 = VERSION_1.with_name("version-3")
 PLAIN = {"none": None, "truth": (True, False), 7: [-(2**63), 0.25, "sjø", b"\0\xff"]}
 BEYOND_PLAIN = [np.float32(1.5), datetime.date(1999, 12, 31), {1, 2}, range(3), slice(1, None)]
 

@@ -327,9 +327,9 @@ pub enum PublishedCall {
     /// A publish, as by `Change` with every handle required. The worker makes `count` of these, and
     /// they take effect together or not at all. That is only while `by`, if given, has its name.
     OneOfSet { name: String, handles: Vec<Handle>, count: usize, by: Option<WorkerId> },
-    /// Gives `Marks`: those `among` these that the table has, after a read. If it `sets` them, the log
-    /// is asked to add the others, which a later call will show.
-    Marks { among: Vec<u64>, sets: bool },
+    /// Gives `Marks`: those of the table whose keys have one of these `starts`, after a read. The log
+    /// is asked for the `raises`, which a later call will show.
+    Marks { starts: Vec<String>, raises: Vec<(String, u64)> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -387,7 +387,7 @@ pub enum Outcome {
     Names(Vec<String>),
     Nodes(Vec<NodeId>),
     Editions(Vec<(String, (TicketId, Handle))>),
-    Marks(Vec<u64>),
+    Marks(Vec<(String, u64)>),
 }
 
 /// The worker that had a name when the table was read.

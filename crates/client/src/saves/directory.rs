@@ -255,7 +255,8 @@ fn has_only_a_saves_files(save: &Path) -> io::Result<bool> {
     let is_number = |text: &str| text.parse::<u64>().is_ok();
     let is_value = |name: &String| matches!(name.split_once('.'), Some((place, "npy" | "masked.npy" | "bin")) if is_number(place));
     for name in names(save)? {
-        let is_own = [manifest::FILE, manifest::OBJECTS_FILE].contains(&&*name)
+        let is_own = [manifest::FILE, manifest::OUTLINE_FILE, manifest::OBJECTS_FILE]
+            .contains(&&*name)
             || name.strip_prefix('n').is_some_and(is_number)
                 && names(&save.join(&name))?.iter().all(is_value);
         if !is_own {

@@ -195,6 +195,16 @@ impl<'a> Opened<'a> {
         self.check(sum).map(|()| (Some(room), saving))
     }
 
+    pub fn check_every_byte(&self) -> Result<()> {
+        let (len, mut sum) = (self.stored.nbytes + u64::from(self.stored.offset), Hasher::new());
+        let mut step = Vec::new();
+        for at in (0..len).step_by(STEP_BYTES) {
+            step.resize((len - at).min(STEP_BYTES as u64) as usize, 0);
+            self.read_at(at, &mut step, &mut sum)?;
+        }
+        self.check(sum)
+    }
+
     fn read_at(&self, start: u64, place: &mut [u8], sum: &mut Hasher) -> Result<()> {
         for (at, step) in (start..).step_by(STEP_BYTES).zip(place.chunks_mut(STEP_BYTES)) {
             self.file

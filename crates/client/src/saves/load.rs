@@ -1,6 +1,6 @@
 //! One load, as its employer sees it.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use moorings_types::WorkerId;
 
@@ -8,10 +8,11 @@ use super::{
     CALLS_AT_ONCE, Saved, UNTIL_CLOSED,
     crew::{Crew, IfStuck, Item},
     directory::{Listing, Lock},
+    family::Family,
     files, in_parallel,
-    lineage::{Family, Found, Selection},
+    lineage::Found,
     manifest::{FAILS_CHECKSUM, MOST_NAMES, Name, OBJECTS_FILE, damaged},
-    marks::{self, Mark},
+    marks, memory,
     progress::note_step,
     remark,
     scribe::Task,
@@ -28,8 +29,9 @@ pub(super) enum Readers {
 }
 
 pub(super) fn load(employer: &Worker, directory: &Path, readers: Readers) -> Result<Saved> {
-    let (family, visit, _locks) = open(employer, directory)?;
-    let Selection { parts, marks, remarks } = family.select()?;
+    let Source { family, home, visit, _locks } = open(employer, directory)?;
+    let selection = family.select()?;
+    let parts = &selection.parts;
     if parts.iter().flat_map(|(_, taken)| taken).filter(|it| **it).count() > MOST_NAMES
         && readers != Readers::NoneYet
     {
@@ -42,7 +44,7 @@ pub(super) fn load(employer: &Worker, directory: &Path, readers: Readers) -> Res
     let mut loaded = Saved { path: path.into(), names: Vec::new(), values: 0, nbytes: 0 };
     let (mut bodies, mut held_values) = (Vec::new(), Vec::new());
     let mut crew = Crew::hire(employer)?;
-    for (save, taken) in &parts {
+    for (save, taken) in parts {
         let objects = files::read(&save.path, OBJECTS_FILE)?;
         let names = with_payloads(save, &objects)?.into_iter().zip(taken);
         let names = Vec::from_iter(names.filter_map(|(name, is_taken)| is_taken.then_some(name)));
@@ -62,43 +64,58 @@ pub(super) fn load(employer: &Worker, directory: &Path, readers: Readers) -> Res
     for set in names.chunks(MOST_NAMES) {
         employer.publish_together(set.into(), by, UNTIL_CLOSED)?;
     }
-    marks::remember(employer, &[visit, marks].concat())?;
-    remarks.iter().for_each(|it| remark(it));
+    memory::remember_load(employer, &selection, &home)?;
+    marks::remember(employer, &visit)?;
+    selection.remarks.iter().for_each(|it| remark(it));
     loaded.names.sort();
     loaded.values = held_values.len();
     loaded.nbytes += held_values.iter().map(Handle::nbytes).sum::<u64>();
     Ok(loaded)
 }
 
-/// The directory's saves, or the directory itself if it is one. None is removed while its lock is kept.
-fn open(employer: &Worker, directory: &Path) -> Result<(Family, Vec<Mark>, Vec<Lock>)> {
+struct Source {
+    family: Family,
+    /// The directory that they are in.
+    home: PathBuf,
+    visit: Vec<(marks::Mark, u64)>,
+    /// No save is removed while its lock is kept.
+    _locks: Vec<Lock>,
+}
+
+/// The directory's saves, or the directory itself if it is one.
+fn open(employer: &Worker, directory: &Path) -> Result<Source> {
     loop {
         let listing = Listing::of(directory)?;
         if let Some(error) = listing.emptiness(directory) {
-            marks::remember(employer, &[Mark::visited(directory)])?;
+            marks::remember(employer, &memory::visit(&Family::default(), directory))?;
             return Err(error);
         }
         if listing.saves.is_empty() {
-            let locks = Vec::from_iter(Lock::to_read(directory));
+            let _locks = Vec::from_iter(Lock::to_read(directory));
             // Whoever picks one save has passed over the others on purpose.
             let real = directory.canonicalize().unwrap_or_else(|_| directory.into());
             let parent = real.parent().unwrap_or(&real);
-            let visit = Family::read(&Listing::of(parent).unwrap_or_default().saves).visit(parent);
-            return Ok((Family::read(&[(0, directory.into())]), visit, locks));
+            let others = Family::read(&Listing::of(parent).unwrap_or_default().saves);
+            let (family, visit) =
+                (Family::read(&[(0, directory.into())]), memory::visit(&others, parent));
+            return Ok(Source { family, home: parent.into(), visit, _locks });
         }
-        let locks = listing.saves.iter().filter_map(|(_, save)| Lock::to_read(save)).collect();
+        let _locks = listing.saves.iter().filter_map(|(_, save)| Lock::to_read(save)).collect();
         let family = Family::read(&listing.saves);
         if Listing::of(directory)?.saves == listing.saves {
             for (_, path) in &listing.aside {
                 remark(&format!("{} is not loaded, since a rival was saved first", path.display()));
             }
-            let visit = family.visit(directory);
-            return Ok((family, visit, locks));
+            let visit = memory::visit(&family, directory);
+            return Ok(Source { family, home: directory.into(), visit, _locks });
         }
     }
 }
 
-fn with_payloads<'a>(save: &'a Found, objects: &'a [u8]) -> Result<Vec<(&'a Name, &'a [u8])>> {
+pub(super) fn with_payloads<'a>(
+    save: &'a Found,
+    objects: &'a [u8],
+) -> Result<Vec<(&'a Name, &'a [u8])>> {
     let mut rest = objects;
     let names = save.manifest.names.iter().map(|it| Some((it, rest.split_off(..it.nbytes)?)));
     (names.collect::<Option<Vec<_>>>())

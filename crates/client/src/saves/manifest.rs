@@ -11,14 +11,16 @@ use std::{
 use moorings_ipc::check_published_name;
 use serde::{Deserialize, Serialize};
 
-use super::Saved;
+use super::{Saved, lineage::Lineage};
 use crate::{Description, Error, Order, Result, error::refused};
 
 pub(super) const FILE: &str = "manifest.json";
+/// A manifest with no values. It says what the save held, should the manifest be damaged.
+pub(super) const OUTLINE_FILE: &str = "outline.json";
 /// The names' objects, end to end.
 pub(super) const OBJECTS_FILE: &str = "names.bin";
 
-const VERSION: u64 = 2;
+const VERSION: u64 = 3;
 /// How the manifest of every version begins.
 const START: &str = r#"{"format": "moorings-save", "version": "#;
 
@@ -28,7 +30,7 @@ pub(super) const MOST_NAMES: usize = 50_000;
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Manifest {
     /// Version 1 has none.
-    pub lineage: Option<Lineage>,
+    pub lineage: Option<AnyLineage>,
     pub names_crc32: u32,
     /// Sorted.
     pub names: Vec<Name>,
@@ -56,9 +58,15 @@ pub(super) struct Value {
     pub handles: Vec<usize>,
 }
 
-/// Where a save comes from.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Lineage {
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub(super) enum AnyLineage {
+    Version3(Lineage),
+    Version2(LineageOfVersion2),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct LineageOfVersion2 {
     pub id: String,
     /// The one that made it.
     pub cluster: String,
@@ -154,15 +162,28 @@ impl Manifest {
         }
         let manifest: Self = serde_json::from_slice(bytes)
             .map_err(|why| damaged(save, FILE, &format!("is malformed ({why})")))?;
-        if version != 1 + u64::from(manifest.lineage.is_some()) {
+        if version != manifest.version_and_prefix().0 {
             return Err(damaged(save, FILE, "is not of the version that it gives"));
         }
         manifest.flaw().map_or(Ok(manifest), |flaw| Err(damaged(save, FILE, flaw)))
     }
 
+    pub fn outline(&self) -> Self {
+        let name = |it: &Name| Name { name: it.name.clone(), handles: Vec::new(), ..*it };
+        let (lineage, names) = (self.lineage.clone(), self.names.iter().map(name).collect());
+        Self { lineage, names, values: Vec::new(), ..*self }
+    }
+
+    fn version_and_prefix(&self) -> (u64, &str) {
+        match &self.lineage {
+            None => (1, ""),
+            Some(AnyLineage::Version2(it)) => (2, &it.prefix),
+            Some(AnyLineage::Version3(it)) => (3, &it.prefix),
+        }
+    }
+
     fn flaw(&self) -> Option<&'static str> {
-        let Self { names, values, lineage, .. } = self;
-        let prefix = lineage.as_ref().map_or("", |it| &it.prefix);
+        let (Self { names, values, .. }, (_, prefix)) = (self, self.version_and_prefix());
         let are_before = |handles: &[usize], end| handles.iter().all(|place| *place < end);
         let is_inside = |file: &str| {
             Path::new(file).components().all(|part| matches!(part, Component::Normal(_)))
@@ -225,7 +246,7 @@ mod tests {
         assert_eq!(value.meta(), meta);
         let name = Name { name: "../\"sst\"".into(), nbytes: 2, handles: vec![0, 0] };
         Manifest {
-            lineage: Some(Lineage::default()),
+            lineage: Some(AnyLineage::Version3(Lineage::default())),
             names_crc32: 1,
             names: vec![name],
             values: vec![value],

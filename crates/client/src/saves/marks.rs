@@ -1,93 +1,145 @@
-//! What a cluster remembers of saves. It is in the log, since any worker on any host may save next.
+//! What a cluster notes in its log about saves, since any worker on any host may save next.
+//!
+//! A mark has a number, which only rises, so it is safe to set again and in any order.
 
 use std::{
-    os::unix::ffi::OsStrExt,
-    path::{Path, PathBuf},
+    os::unix::{ffi::OsStrExt, fs::MetadataExt},
+    path::Path,
     thread,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use aws_lc_rs::digest::{SHA256, digest};
 use moorings_ipc::{Call, Outcome, PublishedCall};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::UNTIL_CLOSED;
-use crate::{Result, Worker, error::nonsense};
+use crate::{Result, Worker, error::nonsense, published::Edition};
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(5);
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct Mark(u64);
+/// In one entry of the log.
+const MOST_AT_ONCE: usize = 2_000;
+
+/// A directory is given by [`fingerprint_of`].
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Mark {
+    History(Fact),
+    /// Its number is when the cluster first loaded or saved.
+    Began,
+    /// It has loaded from this directory, found no save there, or saved to it.
+    Visited {
+        directory: String,
+    },
+    /// This save was there at the time.
+    Seen {
+        directory: String,
+        cluster: String,
+        time_us: u64,
+    },
+    /// It has made or loaded the save in this folder, all of which was under the prefix. That needs
+    /// none of its files, and does not pass to another save that takes its path.
+    Had {
+        inode: u64,
+        born: Option<Duration>,
+        prefix: String,
+    },
+    /// The fingerprint of the very editions that it published as its job began.
+    BeganWith(String),
+    /// The fingerprint of a prefix and its editions. Its number is when the cluster last saved those.
+    Saved(String),
+}
+
+/// These are all recalled at once.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Fact {
+    Ancestor {
+        cluster: String,
+        prefix: String,
+    },
+    PassedOver {
+        cluster: String,
+        prefix: String,
+    },
+    Name(String),
+    /// It has loaded or made a save of that cluster's, which was in this directory.
+    Source {
+        cluster: String,
+        directory: String,
+    },
+}
+
+/// How the key of every [`Fact`] starts.
+const FACTS: &str = r#"{"History":"#;
 
 impl Mark {
-    /// It has loaded from this directory, found no save there, or saved to it.
-    pub fn visited(directory: &Path) -> Self {
-        Self::of("visited", real(directory).as_os_str().as_bytes())
+    pub fn had(save: &Path, prefix: &str) -> Option<Self> {
+        let folder = save.metadata().ok()?;
+        let born = folder.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        Some(Self::Had { inode: folder.ino(), born, prefix: prefix.into() })
     }
 
-    /// The save with this id was there at the time.
-    pub fn seen(id: &str) -> Self {
-        Self::of("seen", id.as_bytes())
-    }
-
-    pub fn loaded(id: &str) -> Self {
-        Self::of("loaded", id.as_bytes())
-    }
-
-    /// It has loaded those of the save's names that no other run's save hid.
-    pub fn loaded_in_part(id: &str) -> Self {
-        Self::of("part of", id.as_bytes())
-    }
-
-    /// It has made or loaded the save at this path, which was of this prefix. That needs no manifest.
-    pub fn had(save: &Path, prefix: &str) -> Self {
-        Self::of("had", &[real(save).as_os_str().as_bytes(), prefix.as_bytes()].join(&0))
-    }
-
-    /// It has loaded some save of this run.
-    pub fn continues(run: &str) -> Self {
-        Self::of("continues", run.as_bytes())
-    }
-
-    /// These are the very editions that it published as its job began.
     pub fn began_with_these_names(employer: &Worker) -> Result<Self> {
         let editions = employer.editions("", Duration::ZERO, UNTIL_CLOSED)?;
-        Ok(Self::of("began with", &postcard::to_stdvec(&editions).expect("they are plain data")))
+        let bytes = postcard::to_stdvec(&editions).expect("they are plain data");
+        Ok(Self::BeganWith(fingerprint(&bytes)))
     }
 
-    fn of(kind: &str, what: &[u8]) -> Self {
-        Self(fingerprint(&[kind.as_bytes(), what].concat()))
+    pub fn saved(prefix: &str, editions: &[(String, Edition)]) -> Self {
+        let bytes = postcard::to_stdvec(&(prefix, editions)).expect("they are plain data");
+        Self::Saved(fingerprint(&bytes))
+    }
+
+    fn key(&self) -> String {
+        serde_json::to_string(self).expect("a mark is plain data")
     }
 }
 
-/// Without links, even if it is made only later.
-fn real(path: &Path) -> PathBuf {
+/// Of its path without links, even if it is made only later.
+pub(super) fn fingerprint_of(directory: &Path) -> String {
     let resolve = |known: &Path| {
-        let rest = path.strip_prefix(known).ok()?;
+        let rest = directory.strip_prefix(known).ok()?;
         Some(rest.iter().fold(known.canonicalize().ok()?, |path, part| path.join(part)))
     };
-    path.ancestors().find_map(resolve).unwrap_or_else(|| path.into())
+    let real = directory.ancestors().find_map(resolve).unwrap_or_else(|| directory.into());
+    fingerprint(real.as_os_str().as_bytes())
 }
 
-pub(super) fn fingerprint(bytes: &[u8]) -> u64 {
-    u64::from_be_bytes(*digest(&SHA256, bytes).as_ref().first_chunk().expect("it has 32 bytes"))
+pub(super) fn fingerprint(bytes: &[u8]) -> String {
+    hex::encode(&digest(&SHA256, bytes).as_ref()[..8])
 }
 
-/// Those of them that the cluster has.
-pub(super) fn recall(employer: &Worker, among: &[Mark]) -> Result<FxHashSet<Mark>> {
-    Ok(ask(employer, among, false)?.into_iter().map(Mark).collect())
+/// Those of them that the cluster has, and every [`Fact`].
+pub(super) fn recall(employer: &Worker, among: &[Mark]) -> Result<FxHashMap<Mark, u64>> {
+    let starts = among.iter().map(Mark::key).chain([FACTS.into()]).collect();
+    let parse = |(key, number): (String, u64)| Some((serde_json::from_str(&key).ok()?, number));
+    let marks = ask(employer, starts, Vec::new())?.into_iter().map(parse);
+    marks.collect::<Option<_>>().ok_or_else(|| nonsense("what the log has about saves"))
 }
 
-pub(super) fn remember(employer: &Worker, marks: &[Mark]) -> Result<()> {
-    while ask(employer, marks, true)?.len() < marks.len() {
-        thread::sleep(LOOK_AGAIN_AFTER);
+pub(super) fn remember(employer: &Worker, marks: &[(Mark, u64)]) -> Result<()> {
+    for some in marks.chunks(MOST_AT_ONCE) {
+        let mut unset = Vec::from_iter(some.iter().map(|(mark, number)| (mark.key(), *number)));
+        loop {
+            let keys = unset.iter().map(|(key, _)| key.clone()).collect();
+            let set = FxHashMap::from_iter(ask(employer, keys, unset.clone())?);
+            unset.retain(|(key, number)| set.get(key) < Some(number));
+            if unset.is_empty() {
+                break;
+            }
+            thread::sleep(LOOK_AGAIN_AFTER);
+        }
     }
     Ok(())
 }
 
-fn ask(employer: &Worker, marks: &[Mark], sets: bool) -> Result<Vec<u64>> {
-    let among = marks.iter().map(|it| it.0).collect();
-    let call = Call::Published(PublishedCall::Marks { among, sets });
+fn ask(
+    employer: &Worker,
+    starts: Vec<String>,
+    raises: Vec<(String, u64)>,
+) -> Result<Vec<(String, u64)>> {
+    let call = Call::Published(PublishedCall::Marks { starts, raises });
     employer.check()?;
     match employer.session().call(call, "the log", UNTIL_CLOSED)? {
         Outcome::Marks(marks) => Ok(marks),

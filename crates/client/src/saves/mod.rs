@@ -6,11 +6,14 @@
 
 mod crew;
 mod directory;
+mod family;
 mod files;
+mod history;
 mod lineage;
 mod load;
 mod manifest;
 mod marks;
+mod memory;
 mod npy;
 mod progress;
 mod save;
@@ -104,7 +107,7 @@ impl Worker {
                 Err(error) if error.kind == ErrorKind::NotFound => None,
                 loaded => Some(loaded?),
             };
-            marks::remember(it, &[marks::Mark::began_with_these_names(it)?])?;
+            marks::remember(it, &[(marks::Mark::began_with_these_names(it)?, 0)])?;
             save::rehearse(it, &directory, loaded.as_ref().map_or(0, |it| it.nbytes))?;
             Ok(loaded)
         })

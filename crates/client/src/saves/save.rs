@@ -3,7 +3,7 @@
 use std::{path::Path, time::Duration};
 
 use moorings_types::{TicketId, ValueId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     CALLS_AT_ONCE, Checkpoint, UNTIL_CLOSED,
@@ -12,10 +12,13 @@ use super::{
         IfBusy, Listing, Unfinished, bytes_in, check_is_for_saves, is_removable, retire,
         with_scratch,
     },
+    family::{Family, Succession},
     files, in_parallel,
-    lineage::{Family, Succession},
-    manifest::{self, Lineage, MOST_NAMES, Manifest, Name},
+    lineage::Lineage,
+    load,
+    manifest::{self, AnyLineage, MOST_NAMES, Manifest, Name},
     marks::{self, Mark},
+    memory::{self, Memory},
     progress::note_step,
     remark,
     scribe::Task,
@@ -49,20 +52,20 @@ pub(super) fn save(
     let unfinished = Unfinished::begin(directory, if_busy)?;
     let family = Family::read(&unfinished.earlier.saves);
     // Likewise, or the names from before a load could pass for its descendants.
-    let marks = family.recall(employer, directory, prefix)?;
-    let objects = hold_names(employer, prefix, is_checkpoint)?;
+    let mut memory = Memory::recall(employer, &family, directory, prefix)?;
+    let (saved, objects) = hold_names(employer, prefix, is_checkpoint)?;
+    memory.date(employer, &saved)?;
     let names = Vec::from_iter(objects.iter().map(|(name, _)| &**name));
-    let Succession { lineage, rival, parents, grandparents, has_parent_with_names, remarks } =
-        family.succession(employer, &marks, prefix, &names);
+    let Succession { lineage, rival, parents, grandparents, covers_names, remarks } =
+        family.succession(&memory, &names);
     // A copy of what it loaded would be the rival of a job that has done some work.
     let is_unchanged = || -> Result<bool> {
-        Ok(family.made_by(employer, "").is_empty()
-            && !marks::recall(employer, &[Mark::began_with_these_names(employer)?])?.is_empty()
-            && family
-                .loadable_names()
-                .is_some_and(|saved| rival.is_some() || names.iter().all(|it| saved.contains(it))))
+        let now = Mark::began_with_these_names(employer)?;
+        Ok(family.own_ancestors_of(&lineage).is_empty()
+            && marks::recall(employer, std::slice::from_ref(&now))?.contains_key(&now)
+            && would_load(employer, &family, if rival.is_some() { &[] } else { &names }))
     };
-    if is_checkpoint && (names.is_empty() && !has_parent_with_names || is_unchanged()?) {
+    if is_checkpoint && (names.is_empty() && !covers_names && rival.is_none() || is_unchanged()?) {
         return Ok(Checkpoint::Needless);
     }
     if names.is_empty() && !is_checkpoint && family.may_have_names() {
@@ -72,10 +75,12 @@ pub(super) fn save(
             directory.display()
         )));
     }
+    memory::remember_save(employer, &lineage, saved, &unfinished.path)?;
     if let Some(rival) = rival {
+        let replaced = Family::read(&unfinished.earlier.aside).own_ancestors_of(&lineage);
         write(employer, &unfinished.path, objects, lineage)?;
         let path = unfinished.set_aside()?;
-        retire(&Family::read(&unfinished.earlier.aside).made_by(employer, prefix));
+        retire(&replaced);
         return Ok(Checkpoint::SetAside(refused(format!(
             "another cluster has saved these names meanwhile, as {}, and that is what will be loaded. \
              This cluster's are kept in {}; to go on from them, load that path and save again",
@@ -90,12 +95,28 @@ pub(super) fn save(
         retire(&parents);
     }
     drop(unfinished);
-    if !prefix.is_empty() {
-        // The save is whole without this.
-        _ = marks::remember(employer, &[Mark::had(&path, prefix)]);
-    }
     remarks.iter().for_each(|it| remark(it));
     Ok(Checkpoint::Saved(manifest.summary(&path)))
+}
+
+/// Whether a load would give at least these names. The hosts check every byte of the saves that it needs.
+fn would_load(employer: &Worker, family: &Family, names: &[&str]) -> bool {
+    let Ok(selection) = family.select() else { return false };
+    let check = || {
+        let mut crew = Crew::hire(employer)?;
+        selection.parts.iter().try_for_each(|(save, _)| {
+            load::with_payloads(save, &files::read(&save.path, manifest::OBJECTS_FILE)?)?;
+            let values = &save.manifest.values;
+            let items = values.iter().map(|it| Item { nbytes: it.stored.nbytes, group: None });
+            let task = |places: &[usize]| {
+                let files = places.iter().map(|&at| values[at].stored.clone()).collect();
+                Ok((Task::Check { save: save.path.clone().into(), files }, Vec::new()))
+            };
+            crew.run(IfStuck::MoveShare(&[]), &Vec::from_iter(items), task).map(drop)
+        })
+    };
+    let saved = FxHashSet::from_iter(selection.names().map(|(_, name)| name));
+    names.iter().all(|it| saved.contains(it)) && check().is_ok()
 }
 
 fn write(
@@ -112,7 +133,9 @@ fn write(
     }
     let values = values.write(employer, path)?;
     let names_crc32 = files::write_synced(&path.join(manifest::OBJECTS_FILE), &payloads)?;
-    let manifest = Manifest { lineage: Some(lineage), names_crc32, names, values };
+    let manifest =
+        Manifest { lineage: Some(AnyLineage::Version3(lineage)), names_crc32, names, values };
+    files::write_synced(&path.join(manifest::OUTLINE_FILE), &manifest.outline().to_bytes())?;
     files::write_synced(&path.join(manifest::FILE), &manifest.to_bytes())?;
     employer.check().map(|()| manifest)
 }
@@ -121,7 +144,7 @@ fn write(
 pub(super) fn rehearse(employer: &Worker, directory: &Path, nbytes: u64) -> Result<()> {
     let listing = Listing::of(directory)?;
     let family = Family::read(&listing.saves);
-    let next = family.succession(employer, &family.recall(employer, directory, "")?, "", &[]);
+    let next = family.succession(&Memory::recall(employer, &family, directory, "")?, &[]);
     let spare = next.grandparents.iter().filter(|it| is_removable(it)).chain(&listing.partial);
     let spare_bytes: u64 = spare.map(|it| bytes_in(it)).sum();
     // Some disks give no size.
@@ -151,7 +174,7 @@ fn hold_names(
     employer: &Worker,
     prefix: &str,
     is_checkpoint: bool,
-) -> Result<Vec<(String, Object)>> {
+) -> Result<(Mark, Vec<(String, Object)>)> {
     let (began, mut outrun_for) = (awake_time(), Duration::ZERO);
     let mut known = FxHashMap::<TicketId, Result<Object>>::default();
     loop {
@@ -181,11 +204,9 @@ fn hold_names(
         })?);
         if known.values().all(Result::is_ok) {
             let object = |(name, (ticket, _))| Some((name, known.remove(&ticket)?.ok()?));
-            return Ok(editions
-                .into_iter()
-                .map(object)
-                .collect::<Option<_>>()
-                .expect("all are held"));
+            let saved = Mark::saved(prefix, &editions);
+            let objects = editions.into_iter().map(object).collect::<Option<_>>();
+            return Ok((saved, objects.expect("all are held")));
         }
         outrun_for = awake_time() - began;
         if outrun_for > CATCH_UP_WITHIN {

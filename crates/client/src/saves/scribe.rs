@@ -29,6 +29,8 @@ pub(super) enum Task {
     Write { save: OsString, values: Vec<(usize, u64)> },
     /// Each value's file and `meta`. Their handles come with the report.
     Read { save: OsString, values: Vec<(Stored, Vec<u8>)> },
+    /// Files to read only for their checksums.
+    Check { save: OsString, files: Vec<Stored> },
 }
 
 /// The files that were written and synced. An empty message is no report, but a greeting or a sign of progress.
@@ -86,6 +88,9 @@ fn take_a_task(scribe: &Worker, employer: WorkerId) -> Result<()> {
         Task::Write { save, values } => write(scribe, save.as_ref(), &values, &message.handles),
         Task::Read { save, values } => (values.chunks(files_at_once()))
             .try_for_each(|some| read(scribe, save.as_ref(), some).map(|it| handles.extend(it)))
+            .map(|()| Vec::new()),
+        Task::Check { save, files } => (files.iter())
+            .try_for_each(|it| Opened::new(save.as_ref(), it)?.check_every_byte())
             .map(|()| Vec::new()),
     };
     let body = postcard::to_stdvec(&(number, report)).expect("a report is plain data");

@@ -60,7 +60,7 @@ pub enum Waiting {
         read: Option<ReadId>,
     },
     Marks {
-        among: Vec<u64>,
+        starts: Vec<String>,
         read: Option<ReadId>,
     },
     /// For a name to be published.

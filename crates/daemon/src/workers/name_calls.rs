@@ -87,13 +87,12 @@ impl CallHandler<'_> {
                 self.names.publications.note_outrun(self.host, EVERY_NAME, outrun_for, self.now);
                 Waiting::List { prefix, with_editions: true, read: Some(self.read()) }
             }
-            PublishedCall::Marks { among, sets } => {
+            PublishedCall::Marks { starts, raises } => {
                 let table = self.host.table().ok_or(Misuse)?;
-                if sets && !among.iter().all(|it| table.published.has_mark(*it)) {
-                    self.host
-                        .submit(table::Op::Published(table::published::Op::Mark(among.clone())));
+                if raises.iter().any(|(key, number)| table.published.mark(key) < Some(*number)) {
+                    self.host.submit(table::Op::Published(table::published::Op::Mark(raises)));
                 }
-                Waiting::Marks { among, read: Some(self.read()) }
+                Waiting::Marks { starts, read: Some(self.read()) }
             }
             PublishedCall::Await { name } => Waiting::Appearance { name },
         };
@@ -135,9 +134,9 @@ impl CallHandler<'_> {
             Some(Waiting::List { prefix, read: None, .. }) => Ok(Outcome::Names(
                 table.published.editions(prefix).map(|(name, _)| name.into()).collect(),
             )),
-            Some(Waiting::Marks { among, read: None }) => Ok(Outcome::Marks(
-                among.iter().copied().filter(|it| table.published.has_mark(*it)).collect(),
-            )),
+            Some(Waiting::Marks { starts, read: None }) => {
+                Ok(Outcome::Marks(starts.iter().flat_map(|it| table.published.marks(it)).collect()))
+            }
             Some(Waiting::Appearance { name }) if table.published.edition(name).is_some() => {
                 Ok(Outcome::Nothing)
             }

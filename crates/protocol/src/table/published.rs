@@ -26,7 +26,7 @@ pub struct Published {
     /// The tickets that anybody may end.
     discards: BTreeMap<TicketId, (String, PublishedTicket)>,
     /// What the cluster remembers of the saves that its names came from. Only clients know their meaning.
-    marks: BTreeSet<u64>,
+    marks: BTreeMap<String, u64>,
 }
 
 /// Enough to end a ticket, and short however many values it holds.
@@ -72,7 +72,8 @@ pub enum Op {
         intents: Vec<(TicketId, Handle)>,
         by: Option<WorkerId>,
     },
-    Mark(Vec<u64>),
+    /// Raises each mark to at least its number.
+    Mark(Vec<(String, u64)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -105,8 +106,16 @@ impl Published {
         onward.take_while(move |(name, _)| name.starts_with(prefix))
     }
 
-    pub fn has_mark(&self, mark: u64) -> bool {
-        self.marks.contains(&mark)
+    pub fn mark(&self, key: &str) -> Option<u64> {
+        self.marks.get(key).copied()
+    }
+
+    /// Those whose keys start so.
+    pub fn marks(&self, start: &str) -> impl Iterator<Item = (String, u64)> {
+        let onward = self.marks.range(start.to_owned()..);
+        onward
+            .take_while(move |(key, _)| key.starts_with(start))
+            .map(|(key, it)| (key.clone(), *it))
     }
 
     pub fn intents(&self) -> impl Iterator<Item = TicketId> {
@@ -175,7 +184,10 @@ impl Published {
                 OpResult::Noted
             }
             Op::Mark(marks) => {
-                self.marks.extend(marks);
+                for (key, number) in marks {
+                    let known = self.marks.entry(key.clone()).or_default();
+                    *known = (*known).max(*number);
+                }
                 OpResult::Noted
             }
             Op::Linger { name, time } => {

@@ -1,0 +1,170 @@
+//! What a cluster remembers of its saves and loads, as [marks](super::marks) in its log.
+
+use std::{
+    path::Path,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use rustc_hash::FxHashMap;
+
+use super::{
+    family::{Family, Selection},
+    history::History,
+    lineage::{Found, Lineage},
+    marks::{self, Fact, Mark, fingerprint_of},
+};
+use crate::{Result, Worker};
+
+/// What bears on one save.
+pub(super) struct Memory {
+    /// The new save's, but for the save itself and for what it does to the directory's saves.
+    pub lineage: Lineage,
+    /// The numbers of the unreadable saves that the cluster made or loaded, and that are under the prefix.
+    pub had: Vec<u64>,
+    /// The clusters whose saves in this directory it has loaded or made, if only as copies.
+    sources: Vec<String>,
+    marks: FxHashMap<Mark, u64>,
+}
+
+impl Memory {
+    /// If the cluster has never been to the directory, it has now.
+    pub fn recall(
+        employer: &Worker,
+        family: &Family,
+        directory: &Path,
+        prefix: &str,
+    ) -> Result<Self> {
+        let (cluster, directory) = (employer.cluster().to_string(), fingerprint_of(directory));
+        let visited = Mark::Visited { directory: directory.clone() };
+        let folders = Vec::from_iter(
+            family.unreadable.iter().filter_map(|it| Some((it.0, Mark::had(&it.1, prefix)?))),
+        );
+        let mut asked = vec![visited.clone(), Mark::Began];
+        asked.extend(family.saves.iter().map(|it| seen(it, &directory)));
+        asked.extend(folders.iter().map(|it| it.1.clone()));
+        let marks = marks::recall(employer, &asked)?;
+
+        let (mut whole, mut sources) = (History::default(), Vec::new());
+        for (mark, &time_us) in &marks {
+            let Mark::History(fact) = mark else { continue };
+            match fact {
+                Fact::Ancestor { cluster, prefix } => {
+                    whole.ancestors.raise(cluster, prefix, time_us);
+                }
+                Fact::PassedOver { cluster, prefix } => {
+                    whole.passed_over.raise(cluster, prefix, time_us);
+                }
+                Fact::Name(name) => _ = whole.names.insert(name.clone()),
+                Fact::Source { cluster, directory: it } => {
+                    sources.extend((*it == directory).then(|| cluster.clone()));
+                }
+            }
+        }
+        // The hosts' clocks may differ, and a recovery may have lost marks.
+        let on_disk = family.saves.iter().flat_map(|it| it.lineage.history.ancestors.iter());
+        let own = whole.ancestors.iter().chain(on_disk).filter(|it| it.0 == cluster);
+        let time_us = own.map(|it| it.2.saturating_add(1)).fold(now_us(), u64::max);
+        let mut history = History::default();
+        history.inherit(&whole, prefix);
+
+        let (prefix, unneeded) = (prefix.into(), Default::default());
+        let lineage = Lineage { cluster, time_us, prefix, directory, unneeded, history };
+        let had = folders.iter().filter(|it| marks.contains_key(&it.1)).map(|it| it.0).collect();
+        let mut memory = Self { lineage, had, sources, marks };
+        if !memory.marks.contains_key(&visited) {
+            let old = family.saves.iter().filter(|it| !memory.may_have_overtaken_it(it));
+            let old = old.map(|it| seen(it, &memory.lineage.directory));
+            let visit = Vec::from_iter(old.chain([visited]).map(|it| (it, 0)));
+            marks::remember(employer, &visit)?;
+            memory.marks.extend(visit);
+        }
+        Ok(memory)
+    }
+
+    /// A save of the very same editions as the one before keeps its time, as a copy would. So a job
+    /// that loads a save also descends from its twin in an archive.
+    pub fn date(&mut self, employer: &Worker, saved: &Mark) -> Result<()> {
+        let Lineage { cluster, prefix, time_us, history, .. } = &mut self.lineage;
+        if let Some(&then) = marks::recall(employer, std::slice::from_ref(saved))?.get(saved)
+            && history.ancestors.prefixes(cluster, then + 1).next().is_none()
+        {
+            *time_us = then;
+        }
+        history.ancestors.raise(cluster, prefix, *time_us);
+        Ok(())
+    }
+
+    /// The cluster may have loaded a copy of this directory, or this may be its run's second one.
+    fn may_have_overtaken_it(&self, save: &Found) -> bool {
+        self.is_of_its_run_here(save)
+            || self.lineage.history.is_related_to(&save.lineage.history)
+                && self.marks.get(&Mark::Began).is_some_and(|it| *it < save.lineage.time_us)
+    }
+
+    /// Whether it and the cluster both come from a save of this directory.
+    pub fn is_of_its_run_here(&self, save: &Found) -> bool {
+        self.sources.iter().any(|cluster| save.lineage.history.comes_from(cluster))
+    }
+
+    pub fn has_seen(&self, save: &Found) -> bool {
+        self.marks.contains_key(&seen(save, &self.lineage.directory))
+    }
+}
+
+/// What says that the cluster has found the directory as it is now.
+pub(super) fn visit(family: &Family, directory: &Path) -> Vec<(Mark, u64)> {
+    let directory = fingerprint_of(directory);
+    let visited = Mark::Visited { directory: directory.clone() };
+    family.saves.iter().map(|it| seen(it, &directory)).chain([visited]).map(|it| (it, 0)).collect()
+}
+
+/// Comes before the save is written in this folder, so that no whole save is unknown to its cluster.
+pub(super) fn remember_save(
+    employer: &Worker,
+    lineage: &Lineage,
+    saved: Mark,
+    folder: &Path,
+) -> Result<()> {
+    let marks = of_save(lineage, folder, &lineage.directory).chain([(saved, lineage.time_us)]);
+    remember(employer, &lineage.history, marks.collect())
+}
+
+/// Comes once the names are published.
+pub(super) fn remember_load(employer: &Worker, loaded: &Selection, directory: &Path) -> Result<()> {
+    let directory = fingerprint_of(directory);
+    let marks = loaded.parts.iter().flat_map(|(it, _)| of_save(&it.lineage, &it.path, &directory));
+    remember(employer, &loaded.history, marks.collect())
+}
+
+fn of_save(lineage: &Lineage, folder: &Path, directory: &str) -> impl Iterator<Item = (Mark, u64)> {
+    let source = |it: &str| Fact::Source { cluster: lineage.cluster.clone(), directory: it.into() };
+    let sources = [directory, &lineage.directory].map(source).map(Mark::History);
+    let had = ["", &lineage.prefix].map(|it| Mark::had(folder, it));
+    had.into_iter().flatten().chain(sources).map(|it| (it, 0))
+}
+
+fn remember(employer: &Worker, history: &History, others: Vec<(Mark, u64)>) -> Result<()> {
+    // Ancestors are last, since only they give a right to remove anything.
+    let mut facts = Vec::from_iter(history.names.iter().map(|it| (Fact::Name(it.clone()), 0)));
+    for (cluster, prefix, time_us) in history.passed_over.iter() {
+        facts.push((Fact::PassedOver { cluster: cluster.into(), prefix: prefix.into() }, time_us));
+    }
+    for (cluster, prefix, time_us) in history.ancestors.iter() {
+        facts.push((Fact::Ancestor { cluster: cluster.into(), prefix: prefix.into() }, time_us));
+    }
+    let known = marks::recall(employer, &[Mark::Began])?;
+    let mut marks = vec![(Mark::Began, known.get(&Mark::Began).copied().unwrap_or_else(now_us))];
+    marks.extend(facts.into_iter().map(|(fact, number)| (Mark::History(fact), number)));
+    marks.extend(others);
+    marks.retain(|(mark, number)| known.get(mark) < Some(number));
+    marks::remember(employer, &marks)
+}
+
+fn seen(save: &Found, directory: &str) -> Mark {
+    let Lineage { cluster, time_us, .. } = &save.lineage;
+    Mark::Seen { directory: directory.into(), cluster: cluster.clone(), time_us: *time_us }
+}
+
+fn now_us() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+}

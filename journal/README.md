@@ -17,6 +17,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Launchers on the log](launchers-on-the-log.md): one arbiter beside the launcher, and faults aimed at a leader.
 - [Rolling restarts](rolling-restarts.md): why the ready line waits for repairs, and asks every member.
 - [Stopping a node](stopping.md): why it first finds an heir for each group, and how a whole cluster still stops at once.
+- [Placing by room](placing-by-room.md): half a store for a host's own workers, and backups that give way to last copies.
 - [Who may have the last copy](who-may-keep.md): why the ready line warns of every silent node.
 - [Hearing of a later generation](later-generations.md): what keeps a returning voter from recovering into a second cluster.
 - [Repairs in few round trips](repairs-in-few-round-trips.md): a wait that was blamed on elections, and bundles of short values.

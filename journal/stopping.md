@@ -38,7 +38,7 @@ Its hosts are idle: stops are not yet among the faults of the simulator's main t
 
 ## What is left
 
-- Room is used as a drain uses it, so a stop can fail though the hosts that stay have enough in all. A group moves whole, onto one host (bug 3341), and last copies don't come before second ones (bug 3342).
+- A group moves whole, onto one host, so the hosts that stay need a little more room than the values take. [Backups give way to it](placing-by-room.md).
 - One heir is enough, so a value has one copy until it is repaired, as after any stop.
 - A keeper that lacks one value of a group is no heir, even if the stopping node lacks it too. That stop may wait and fail without need.
 - `moorings drain` still judges by the view alone: it ends when no group names its host. A drain asked for while the log was paused, before a put in a group that no view had yet, lost nothing in four tries.

@@ -6,6 +6,6 @@
 
 **Cause.** When the second rack's first host joins, each empty group of the first is repaired to span racks, and that host is the only choice. At later joins `spanning`, in `crates/protocol/src/replication/placement.rs`, counts groups and not different backups, so nothing evens it out.
 
-**Still open.** No fix has been tried. The suggested rule: backups are placed by room, so that a cluster which is sized by the guide holds what the guide says. To enlarge the guide's figures is no fix.
+**Fix.** A host whose backups have half of its store says that it is [laden](../placing-by-room.md). Puts then go elsewhere, in a new group if need be. The first choice of backups is as uneven as before.
 
-**Test.** `test_the_guides_example_fits_in_two_racks`, in `tests/operations/test_placing_backups.py`, is expected to fail.
+**Test.** `test_the_guides_example_fits_in_two_racks`, in `tests/operations/test_placing_backups.py`, failed before.

@@ -6,6 +6,6 @@
 
 **Cause.** Each owner's three groups are opened as soon as there are three other members, and are never chosen again (`crates/protocol/src/replication/placement.rs`).
 
-**Still open.** No fix has been tried. The suggested rule: backups are placed by room, so that a cluster which is sized by the guide holds what the guide says. To enlarge the guide's figures is no fix.
+**Fix.** A host whose backups have half of its store says that it is [laden](../placing-by-room.md). Puts then go elsewhere, in a new group if need be. The first choice of backups is as uneven as before.
 
-**Test.** `test_even_puts_fit_in_hosts_that_joined_in_turn`, in `tests/operations/test_placing_backups.py`, is expected to fail.
+**Test.** `test_even_puts_fit_in_hosts_that_joined_in_turn`, in `tests/operations/test_placing_backups.py`, failed before.

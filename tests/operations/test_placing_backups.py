@@ -21,14 +21,12 @@ def put(worker, value, **options):
             return worker.put(value, timeout=5, **options)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3127")
 def test_the_guides_example_fits_in_two_racks(start, connect):
     nodes = start_in_turn(start, [{"rack": rack} for rack in "a" * 8 + "b" * 8], memory=MEMORY)
     handles = [put(worker, STATE) for worker in list(map(connect, nodes)) * RANKS * STATES]
     assert all(len(handle.hosts) == 2 for handle in handles)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3128")
 def test_even_puts_fit_in_hosts_that_joined_in_turn(start, connect):
     count, value = 120, bytes(MB // 4)
     # Its own values, and over half as much again as the mean of the backups.
@@ -37,7 +35,6 @@ def test_even_puts_fit_in_hosts_that_joined_in_turn(start, connect):
     assert all(len(handle.hosts) == 2 for handle in handles)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3129")
 def test_aimed_puts_leave_room_for_the_consumers_own(start, connect):
     analysis, *members = map(connect, start(8, memory=MEMORY).nodes)
     kept = []

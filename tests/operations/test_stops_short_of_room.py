@@ -6,7 +6,7 @@ import signal
 import pytest
 
 import moorings
-from support import WrongAnswer
+from support import eventually
 from support.open_bugs import demand_soon
 
 pytestmark = pytest.mark.slow
@@ -30,7 +30,6 @@ def demand_a_handover(nodes):
             node.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3341")
 def test_a_stop_spreads_its_values_over_smaller_hosts(start):
     cluster = start(2, memory="128MiB")
     old = list(cluster.nodes)
@@ -40,8 +39,16 @@ def test_a_stop_spreads_its_values_over_smaller_hosts(start):
     demand_a_handover(old)
 
 
-# Not strict: the last copies may happen to be moved first.
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3342")
+def test_a_cluster_shrinks_host_by_host_to_room_for_one_copy(start, connect):
+    cluster = start(5, memory="32MiB")
+    publish_mebibytes(cluster.nodes, 10)
+    worker = connect(cluster.nodes[0])
+    for node in cluster.nodes[2:]:
+        os.kill(node.pid, signal.SIGTERM)
+        eventually(lambda node=node: not node.running, 50)
+    assert [len(worker.lookup(name).fetch()) for name in worker.published()] == [1 << 20] * 50
+
+
 def test_last_copies_get_room_before_backups(start):
     cluster = start(9, memory="64MiB")
     publish_mebibytes(cluster.nodes, 11)

@@ -1,14 +1,14 @@
 //! All that a part of a node can see of the rest, and its only way to affect it.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::RangeInclusive,
     sync::Arc,
     time::Duration,
 };
 
 use crate::{
-    CallId, Event, Flaw, Handle, Handles, Holder, Message, NodeId, Opening, Outcome, Purpose,
+    CallId, Event, Flaw, Handle, Handles, Holder, Load, Message, NodeId, Opening, Outcome, Purpose,
     Reason, Settings, TicketId, Time, ValueId, View, WorkerId,
     holder::{Handoff, HoldKind},
     replication::openings::Unrecorded,
@@ -90,6 +90,8 @@ pub(crate) struct Context {
     is_view_wanted: bool,
     slow: BTreeSet<NodeId>,
     shut_off: BTreeSet<NodeId>,
+    /// Of those that have said that theirs is not light.
+    loads: BTreeMap<NodeId, Load>,
     is_drained: bool,
     is_stopping: bool,
 }
@@ -128,6 +130,15 @@ impl Context {
     /// The members that say they can't dial others or be dialled. Their copies don't count.
     pub fn shut_off(&self) -> &BTreeSet<NodeId> {
         &self.shut_off
+    }
+
+    /// Whether the member has said that more backups would take the room of its own workers.
+    pub fn is_laden(&self, member: NodeId) -> bool {
+        self.loads.contains_key(&member)
+    }
+
+    pub fn is_crowded(&self, member: NodeId) -> bool {
+        self.loads.get(&member) == Some(&Load::Crowded)
     }
 
     /// Whether this node's drain has finished, even if it has since heard of a group that names it.
@@ -210,6 +221,7 @@ impl Context {
             is_view_wanted,
             slow,
             shut_off,
+            loads: BTreeMap::new(),
             is_drained: false,
             is_stopping: false,
         }
@@ -232,10 +244,19 @@ impl Context {
         _ = if is_shut_off { self.shut_off.insert(member) } else { self.shut_off.remove(&member) };
     }
 
+    pub fn set_load(&mut self, member: NodeId, load: Load) {
+        _ = if load == Load::Light {
+            self.loads.remove(&member)
+        } else {
+            self.loads.insert(member, load)
+        };
+    }
+
     pub fn replace_view(&mut self, view: Arc<View>) -> Arc<View> {
         assert!(view.number > self.view.number && view.members.contains_key(&self.me));
         self.slow.retain(|peer| view.members.contains_key(peer));
         self.shut_off.retain(|member| view.members.contains_key(member));
+        self.loads.retain(|member, _| view.members.contains_key(member));
         self.unrecorded.install(&view);
         let view = view.with_unrecorded(self.unrecorded.openings());
         self.is_drained =

@@ -75,7 +75,7 @@ pub use settings::{Flaw, Settings};
 pub use table::Objection;
 pub use wire::link::LinkError;
 pub use wire::message::{
-    Content, EntryKey, ListUpdate, Message, Parcel, Sequel, Term, TicketEntry, TicketOp,
+    Content, EntryKey, ListUpdate, Load, Message, Parcel, Sequel, Term, TicketEntry, TicketOp,
     TicketPage, ValuePage,
 };
 

@@ -169,6 +169,11 @@ impl Follower {
         }
     }
 
+    /// The owner has forgotten that it said so.
+    pub fn unsay_no_room(&mut self) {
+        self.has_said_no_room = false;
+    }
+
     pub fn has_confirmed_inventory(&self) -> bool {
         self.progress == Progress::Synced
     }

@@ -29,6 +29,9 @@ impl Keeper {
     }
 
     pub fn on_no_room(&mut self, cx: &mut Context, value: ValueId) {
+        if self.makes_room_for(cx, value.group()) {
+            return;
+        }
         self.owner(value.group()).into_iter().for_each(|owner| owner.inquiries.on_no_room(value));
         self.follower(value.group())
             .into_iter()
@@ -52,6 +55,9 @@ impl Keeper {
             // This owner never heard so, and therefore no fetch has been told.
             Some(Bytes::Lost) => _ = values.set_bytes(value, Bytes::Unreadable),
             Some(_) => {}
+        }
+        if bytes.is_none() {
+            self.note_turnover(cx, size);
         }
         let is_here = bytes == Some(Bytes::Here);
         if !is_here {

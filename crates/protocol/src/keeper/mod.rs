@@ -9,6 +9,8 @@
 //! | [`saves`] | which tickets wait for their values to have enough copies |
 //! | [`inquiries`] | who may still have each value that the owner can't read |
 //! | [`sweeps`] | how far each pass over many values has got |
+//! | [`load`] | who has been told that this host has its share of backups |
+//! | [`last_copies`] | which backups are giving way to a stopping node's values |
 //! | [`repair`] | nothing: it decides what to ask of the view |
 //!
 //! This file routes messages. [`views`], [`owning`], [`following`], [`inventories`], [`tickets`] and
@@ -30,7 +32,9 @@ mod holder_list;
 mod inquiries;
 mod inspect;
 mod inventories;
+mod last_copies;
 mod lists;
+mod load;
 mod open_tickets;
 mod owner;
 mod owning;
@@ -51,7 +55,9 @@ use std::{
 pub(crate) use self::open_tickets::FIRST_TICKET;
 use self::{
     follower::Follower,
+    last_copies::{Pressure, Yielding},
     lists::Lists,
+    load::OwnLoad,
     open_tickets::OpenTickets,
     owner::Owner,
     repair::Attempt,
@@ -74,6 +80,9 @@ pub(crate) struct Keeper {
     tickets: OpenTickets,
     lists: Lists,
     sweeps: Sweeps,
+    load: OwnLoad,
+    /// The members that have asked for an heir.
+    stopping: BTreeSet<NodeId>,
 }
 
 /// This node's copy of one group.
@@ -89,6 +98,10 @@ struct Replica {
     lacking_since: BTreeMap<NodeId, Time>,
     /// Present while this node owns the group, and that has a newcomer.
     attempt: Option<Attempt>,
+    /// See [`last_copies`]. The first is an owner's, and the others last for one epoch.
+    is_pressing: bool,
+    pressure: Option<Pressure>,
+    yielding: Option<Yielding>,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -231,6 +244,23 @@ impl Keeper {
                 self.apply(cx, &op, &values);
                 cx.tell(from, Message::Mirrored(group));
             }
+            (Role::Follower(follower), Message::MakeRoom(_)) => {
+                follower.unsay_no_room();
+                replica.pressure = Some(Pressure::default());
+                self.review_load(cx);
+                cx.want_view();
+            }
+            (_, Message::Yield(_)) => {
+                let is_heir = replica.is_heir(cx, group);
+                cx.tell(from, Message::Inherits { group, is_heir });
+            }
+            (_, Message::Inherits { is_heir, .. })
+                if matches!(replica.yielding, Some(Yielding::Asked(_))) =>
+            {
+                replica.yielding =
+                    Some(if is_heir { Yielding::To(from) } else { Yielding::Refused(cx.now()) });
+                cx.want_view();
+            }
             // Within an epoch both ends agree on their roles, so no working peer sends this.
             _ => {}
         }
@@ -242,8 +272,10 @@ impl Keeper {
 
     fn forget(&mut self, cx: &mut Context, value: ValueId) {
         self.tickets.end_all_of(value);
-        if let Some(replica) = self.replicas.get_mut(&value.group()) {
-            replica.values.remove(&value);
+        if let Some(Stored { size, .. }) =
+            self.replicas.get_mut(&value.group()).and_then(|it| it.values.remove(&value))
+        {
+            self.note_turnover(cx, size);
         }
         cx.signal(Signal::Unkeep(value));
     }

@@ -15,6 +15,7 @@ impl Keeper {
         self.replicas
             .entry(group)
             .and_modify(|replica| _ = replica.values.insert(handle.value, stored));
+        self.note_turnover(cx, handle.size);
     }
 
     /// The value is freed, unless it was saved and the put's worker now holds it.

@@ -7,7 +7,7 @@
 //! can't get some values may take a place that is free, or join beside an absent keeper, so that the
 //! others have their copy. The group then has a keeper too many, until enough have everything.
 //!
-//! Invariant: no step leaves a group short of keepers. One that may be alive loses its place only to
+//! Invariant: no step here leaves a group short of keepers. One that may be alive loses its place only to
 //! a replacement that has everything, however long ticket calls must wait for that. Only a backup that is
 //! being drained does with less: its replacement may lack what it lacks too, and has agreed not to pull.
 //! A newcomer that is shut off, or that an isolated owner has named, joins beside a silent keeper.
@@ -79,12 +79,18 @@ pub(super) struct Situation {
     pub lacks_room: bool,
     /// Its own disk fails to give some value. A follower that has such a disk says that it is full.
     pub has_doubts: bool,
+    /// They are [last copies](super::last_copies), for which even a crowded host makes room.
+    pub is_pressing: bool,
     /// The members that lately had no room for it, and the keepers that still have none, with the time
     /// since each said so.
     pub full: BTreeMap<NodeId, Duration>,
 }
 
 impl Situation {
+    fn is_welcome_at(&self, cx: &Context, node: NodeId) -> bool {
+        self.is_pressing || !cx.is_crowded(node)
+    }
+
     fn has_everything(&self, newcomer: Option<NodeId>) -> bool {
         self.is_newcomer_ready && newcomer.is_some_and(|node| !self.lacking.contains(&node))
     }
@@ -286,7 +292,8 @@ impl<'a> Repair<'a> {
     fn longest_full(&self, group: &Group, situation: &Situation) -> Option<(NodeId, Duration)> {
         let may_join = |node| !self.health.is_isolated && self.is_fit(node) && !group.names(node);
         let full = situation.full.iter().map(|(node, age)| (*node, *age));
-        full.filter(|(node, _)| may_join(*node)).max_by_key(|(_, age)| *age)
+        full.filter(|(node, _)| may_join(*node) && situation.is_welcome_at(self.cx, *node))
+            .max_by_key(|(_, age)| *age)
     }
 
     fn is_fit(&self, node: NodeId) -> bool {
@@ -341,7 +348,10 @@ impl<'a> Repair<'a> {
             return None;
         }
         let (me, fit) = (self.cx.me(), self.fit_keepers(group, situation));
-        let is_allowed = |node| !group.keepers.contains(&node) && is_allowed(node);
+        let cx = self.cx;
+        let is_allowed = |node| {
+            !group.keepers.contains(&node) && situation.is_welcome_at(cx, node) && is_allowed(node)
+        };
         let placement = self.placement();
         match group.aim {
             Some(consumer) => placement.aimed_newcomer((me, consumer), &fit, is_allowed),

@@ -5,6 +5,16 @@ use std::collections::BTreeSet;
 use super::{Bytes, Keeper, Replica, Role};
 use crate::{GroupId, NodeId, Shortage, context::Context, replication::handover::Charge};
 
+impl Replica {
+    pub(super) fn is_heir(&self, cx: &Context, id: GroupId) -> bool {
+        cx.stays()
+            && !self.is_yielding()
+            && cx.view().groups[&id].keepers.contains(&cx.me())
+            && self.values.doubted().is_empty()
+            && self.values.amiss().all(|(_, bytes)| bytes != Bytes::Unreadable)
+    }
+}
+
 impl Keeper {
     /// Whether this node owns a value that it or another keeper is known to lack.
     pub fn has_damage(&self, cx: &Context) -> bool {
@@ -34,13 +44,7 @@ impl Keeper {
 
     /// The groups that another keeper may leave to this node.
     pub fn heir_to(&self, cx: &Context) -> BTreeSet<GroupId> {
-        let is_whole = |(id, replica): &(&GroupId, &Replica)| {
-            cx.stays()
-                && cx.view().groups[*id].keepers.contains(&cx.me())
-                && replica.values.doubted().is_empty()
-                && replica.values.amiss().all(|(_, bytes)| bytes != Bytes::Unreadable)
-        };
-        self.replicas.iter().filter(is_whole).map(|(id, _)| *id).collect()
+        self.replicas.iter().filter(|(id, it)| it.is_heir(cx, **id)).map(|(id, _)| *id).collect()
     }
 
     /// A group's owner speaks for it, unless that is `silent`. It takes no look at any value.

@@ -4,6 +4,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    num::Wrapping,
     ops::Bound,
 };
 
@@ -17,6 +18,8 @@ pub(super) struct Values {
     doubted: BTreeSet<ValueId>,
     /// How many there are of each size. A million different sizes would take 500 GB.
     sizes: BTreeMap<u64, u64>,
+    /// It may wrap round, since a size is only an owner's word.
+    bytes: Wrapping<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -44,6 +47,7 @@ impl Values {
     pub fn insert(&mut self, value: ValueId, stored: Stored) -> Option<Stored> {
         self.note(value, stored.bytes);
         *self.sizes.entry(stored.size).or_default() += 1;
+        self.bytes += stored.size;
         self.all.insert(value, stored).inspect(|old| self.uncount(old.size))
     }
 
@@ -71,10 +75,10 @@ impl Values {
         Self { doubted: BTreeSet::new(), ..self }
     }
 
-    pub fn remove(&mut self, value: &ValueId) {
-        self.all.remove(value).inspect(|old| self.uncount(old.size));
+    pub fn remove(&mut self, value: &ValueId) -> Option<Stored> {
         self.amiss.remove(value);
         self.doubted.remove(value);
+        self.all.remove(value).inspect(|old| self.uncount(old.size))
     }
 
     pub fn pop_first(&mut self) -> Option<ValueId> {
@@ -107,6 +111,11 @@ impl Values {
         self.all.len()
     }
 
+    /// Of all of them, whether or not they are here.
+    pub fn bytes(&self) -> u64 {
+        self.bytes.0
+    }
+
     pub fn is_empty(&self) -> bool {
         self.all.is_empty()
     }
@@ -117,6 +126,7 @@ impl Values {
     }
 
     fn uncount(&mut self, size: u64) {
+        self.bytes -= size;
         if let Entry::Occupied(count) = self.sizes.entry(size).and_modify(|count| *count -= 1)
             && *count.get() == 0
         {

@@ -63,6 +63,8 @@ impl Keeper {
         if cx.has(Flaw::NoBarrier) {
             self.free_all_unheld(cx);
         }
+        self.stopping.retain(|member| cx.is_member(*member));
+        self.review_load(cx);
     }
 
     /// The steps that this node knows to be safe and useful in the present view.
@@ -77,10 +79,13 @@ impl Keeper {
             group.keepers.iter().filter(answers).count() < view.copies
                 && !view.members.keys().any(|n| is_sound(n) && !group.keepers.contains(n))
         };
+        let is_crowded = self.is_crowded();
         let change = |(&id, replica): (&GroupId, &Replica)| {
             let group = &view.groups[&id];
             let repair = if is_stuck(group) { &mut last_resort } else { &mut repair };
-            let step = if let Role::Owner(owner) = &replica.role {
+            let step = if let Some(step) = replica.step_to_give_way(cx, group, health, is_crowded) {
+                Some(step)
+            } else if let Role::Owner(owner) = &replica.role {
                 let full = replica
                     .full_until
                     .iter()
@@ -99,6 +104,7 @@ impl Keeper {
                     leavers: owner.leavers(),
                     has_unreadable_values: owner.inquiries.len() > 0,
                     has_doubts: !replica.values.doubted().is_empty(),
+                    is_pressing: replica.is_pressing,
                     lacks_room: owner.inquiries.lack_room(),
                     full: full.map(|(node, until)| (*node, age(until))).collect(),
                 };
@@ -135,6 +141,9 @@ impl Keeper {
         let replica = self.replicas.get_mut(&id).expect("the caller has made it");
         let is_named_anew = group.newcomer == Some(cx.me()) && replica.epoch < group.newcomer_since;
         (replica.epoch, replica.role) = (group.epoch, role);
+        (replica.pressure, replica.yielding) = (None, None);
+        replica.is_pressing &= owner == cx.me();
+        replica.press_newcomer(cx, id);
         if is_named_anew {
             // If it has copies, it has skipped a view that left it out. They are no better than spares.
             for handle in replica.values.that_are(Bytes::Here) {

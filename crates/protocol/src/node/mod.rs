@@ -291,6 +291,7 @@ impl Node {
 
     pub(crate) fn hand_over(&mut self, health: &Health) -> Result<(), LastCopies> {
         self.begin_to_stop();
+        self.keeper.press_newcomers(&mut self.cx, &health.unheard);
         let charges = self.keeper.charges(&self.cx);
         let verdict = self.handover.poll(&mut self.cx, &health.unheard, &charges);
         self.route_signals();
@@ -432,7 +433,15 @@ impl Node {
             Message::Shortage { round, shortage } => {
                 self.readiness.on_answer(cx, from, round, shortage)
             }
+            Message::Load(load) => {
+                cx.set_load(from, load);
+                cx.want_view();
+                if cx.is_laden(from) {
+                    self.puts.go_round(cx, from, |value| self.keeper.awaited_for(value));
+                }
+            }
             Message::AskHeir => {
+                self.keeper.note_stopping(from);
                 let groups = self.keeper.heir_to(cx);
                 cx.tell(from, Message::Heir { groups, progress: self.repair_progress });
             }

@@ -289,7 +289,6 @@ impl Puts {
         self.backups.shun(peer, until);
     }
 
-    /// Hedges the puts that wait for a peer that has been found slow, if there is a better group.
     pub fn on_trial<'a>(
         &mut self,
         cx: &mut Context,
@@ -297,9 +296,20 @@ impl Puts {
         awaited: impl Fn(ValueId) -> &'a [NodeId],
     ) {
         self.backups.note_trial(peer);
+        if cx.slow().contains(&peer) {
+            self.go_round(cx, peer, awaited);
+        }
+    }
+
+    /// Hedges the puts that wait for this peer, if there is a better group.
+    pub fn go_round<'a>(
+        &mut self,
+        cx: &mut Context,
+        peer: NodeId,
+        awaited: impl Fn(ValueId) -> &'a [NodeId],
+    ) {
         let is_held_up = |_, put: &Put| {
-            cx.slow().contains(&peer)
-                && put.attempts.last().is_some_and(|value| awaited(*value).contains(&peer))
+            put.attempts.last().is_some_and(|value| awaited(*value).contains(&peer))
                 && self.best_group(cx, put).is_some_and(|better| {
                     let (view, latest) = (cx.view(), put.attempts[put.attempts.len() - 1].group());
                     self.faults(cx, &view.groups[&better]) < self.faults(cx, &view.groups[&latest])
@@ -362,22 +372,42 @@ impl Puts {
     }
 
     pub fn wanted_changes(&self, cx: &Context, health: &Health) -> Vec<Change> {
+        let roomy = Vec::from_iter(self.wanted_for_room(cx, health));
         let twins = self.sizes.wanted_twins(cx, health);
-        [self.wanted_groups(cx, health), self.aims.wanted_groups(cx, health), twins].concat()
+        [self.wanted_groups(cx, health), self.aims.wanted_groups(cx, health), twins, roomy].concat()
     }
 
-    /// Whether a put has tried them all, and this node may have another. Only groups whose keepers all
-    /// answer count against that, so the limit never leaves a put with none to try.
+    /// One more, if a put could otherwise go only to a laden backup, or stay in its own rack.
+    fn wanted_for_room(&self, cx: &Context, health: &Health) -> Option<Change> {
+        let view = cx.view();
+        let rank = |keepers: &[NodeId]| {
+            (!view.spans_racks(keepers), keepers.iter().any(|keeper| cx.is_laden(*keeper)))
+        };
+        let open = self.open_groups.iter().map(|id| &view.groups[id]);
+        let best @ (_, is_laden) =
+            open.filter(|it| can_save(cx, it)).map(|it| rank(&it.keepers)).min()?;
+        if !is_laden || !cx.stays() || health.is_isolated || self.has_most_groups(cx, health) {
+            return None;
+        }
+        let mut placement = Placement::of_member(cx, &health.unheard).with_slow(cx.slow());
+        placement.roomy_group(cx.me()).filter(|keepers| rank(keepers) < best).map(Change::Open)
+    }
+
+    /// Whether a put has tried them all, and this node may have another.
     pub fn lacks_a_group(&self, cx: &Context, health: &Health) -> bool {
+        !self.has_most_groups(cx, health)
+            && self.puts.values().any(|put| put.hedge_at.is_none() && !self.is_only_slow(cx, put))
+    }
+
+    /// Only groups whose keepers all answer count, so the limit never leaves a put with none to try.
+    fn has_most_groups(&self, cx: &Context, health: &Health) -> bool {
         let answers = |group: &&Group| {
             can_save(cx, group) && !group.named().any(|node| health.unheard.contains(&node))
         };
         let answering: Vec<_> =
             self.ordinary_groups(cx).filter(answers).map(|group| &group.keepers).collect();
-        let has_enough = BTreeSet::from_iter(&answering).len() >= MOST_GROUPS_PER_NODE
-            || answering.len() >= MOST_GROUPS_PER_NODE + most_twins(cx);
-        !has_enough
-            && self.puts.values().any(|put| put.hedge_at.is_none() && !self.is_only_slow(cx, put))
+        BTreeSet::from_iter(&answering).len() >= MOST_GROUPS_PER_NODE
+            || answering.len() >= MOST_GROUPS_PER_NODE + most_twins(cx)
     }
 
     /// Whether all the backups of some attempt answer, and have room. Another group would then only add to
@@ -505,12 +535,13 @@ impl Puts {
 
     /// The worst first. A group with a newcomer is being repaired, and should be left to finish. Speed
     /// is no reason to keep every copy in one rack.
-    fn faults(&self, cx: &Context, group: &Group) -> [bool; 4] {
+    fn faults(&self, cx: &Context, group: &Group) -> [bool; 5] {
         [
             group.followers().any(|backup| self.backups.is_avoided(backup, cx.now())),
             group.newcomer.is_some(),
             !cx.view().spans_racks(&group.keepers),
             group.followers().any(|backup| cx.slow().contains(&backup)),
+            group.followers().any(|backup| cx.is_laden(backup)),
         ]
     }
 

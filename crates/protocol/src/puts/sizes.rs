@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use super::{aims::most_groups, can_save};
 use crate::{Change, Group, GroupId, Health, NodeId, context::Context};
 
-/// With fewer, the spare room that each must have anyway is as large as a group.
-const FEWEST_MEMBERS: usize = 8;
+/// Even in a small cluster, a stopping node may have to share its values out among smaller or fuller hosts.
+const FEWEST_SHARES: usize = 16;
 
 /// Every node reads the whole view, so a group may always have one in this many of a store's bytes.
 const MOST_SHARES: usize = 64;
@@ -88,8 +88,7 @@ pub(super) fn are_twins(cx: &Context, one: GroupId, other: GroupId) -> bool {
 
 /// Half of what each host must spare for another's loss.
 fn limit(cx: &Context) -> Option<u64> {
-    let (view, capacity) = (cx.view(), cx.settings().capacity);
-    let shares = (2 * view.members.len()).min(MOST_SHARES) as u64;
-    let may_lack_room = view.copies > 1 && capacity < u64::MAX;
-    (may_lack_room && view.members.len() >= FEWEST_MEMBERS).then(|| capacity / shares)
+    let bytes = cx.settings().capacity.min(cx.settings().store_bytes);
+    let shares = (2 * cx.view().members.len()).clamp(FEWEST_SHARES, MOST_SHARES) as u64;
+    (bytes < u64::MAX).then(|| bytes / shares)
 }

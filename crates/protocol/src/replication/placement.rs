@@ -22,6 +22,7 @@ pub(crate) struct Placement<'a> {
     /// The keepers of each member's open groups. Aimed groups count in neither.
     open: BTreeMap<NodeId, Vec<Keepers>>,
     slow: BTreeSet<NodeId>,
+    laden: BTreeSet<NodeId>,
     crowd: Option<Crowd>,
 }
 
@@ -47,7 +48,8 @@ impl<'a> Placement<'a> {
                 .flat_map(Group::named)
                 .collect(),
         });
-        Self { crowd, ..placement }
+        let laden = view.members.keys().copied().filter(|node| cx.is_laden(*node)).collect();
+        Self { crowd, laden, ..placement }
     }
 
     fn new(
@@ -65,7 +67,7 @@ impl<'a> Placement<'a> {
                 open.entry(owner).or_default().push(group.keepers.clone());
             }
         }
-        Self { view, load, open, slow: BTreeSet::new(), crowd: None }
+        Self { view, load, open, slow: BTreeSet::new(), laden: BTreeSet::new(), crowd: None }
     }
 
     /// These become newcomers only if all others are slow too. A copy in another rack can be made later,
@@ -89,7 +91,12 @@ impl<'a> Placement<'a> {
         let chosen = (self.load.keys().copied())
             .filter(|node| !keepers.contains(node) && is_allowed(*node))
             .min_by_key(|&node| {
-                (self.faults(node, keepers), self.uses(owner, node), self.burden(owner, node))
+                (
+                    self.faults(node, keepers),
+                    self.laden.contains(&node),
+                    self.uses(owner, node),
+                    self.burden(owner, node),
+                )
             })?;
         self.note_choice(chosen);
         Some(chosen)
@@ -105,7 +112,9 @@ impl<'a> Placement<'a> {
     ) -> Option<NodeId> {
         (self.load.keys().copied())
             .filter(|node| !keepers.contains(node) && is_allowed(*node))
-            .min_by_key(|&node| (self.faults(node, keepers), scramble(pair, node)))
+            .min_by_key(|&node| {
+                (self.faults(node, keepers), self.laden.contains(&node), scramble(pair, node))
+            })
     }
 
     /// Chooses the keepers of one more group for the owner, unless it has `most` already, or every
@@ -120,6 +129,15 @@ impl<'a> Placement<'a> {
         let is_useful =
             keepers.len() >= self.view.copies && !self.open_groups(owner).iter().any(repeats);
         is_useful.then(|| self.note_group(keepers))
+    }
+
+    /// Chooses the keepers of a group that has no backup which is known to be laden.
+    pub fn roomy_group(&mut self, owner: NodeId) -> Option<Vec<NodeId>> {
+        let (mut keepers, laden) = (vec![owner], self.laden.clone());
+        while keepers.len() < self.view.copies {
+            keepers.push(self.newcomer(owner, &keepers, |node| !laden.contains(&node))?);
+        }
+        Some(keepers)
     }
 
     /// Chooses the keepers of a group for the owner's puts that are aimed at this consumer.

@@ -200,6 +200,27 @@ pub enum Message {
         /// As in [`Shortage`].
         progress: u64,
     },
+
+    /// To the owners of the groups that name the sender, and to whoever has been told before.
+    Load(Load),
+    /// A stopping owner to its newcomer: these are last copies, and no host has had room for them.
+    MakeRoom(GroupId),
+    /// One keeper to another: it wants to leave the group to that one. Answered at once.
+    Yield(GroupId),
+    Inherits {
+        group: GroupId,
+        is_heir: bool,
+    },
+}
+
+/// Whether a host has room for more of other hosts' values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Load {
+    Light,
+    /// More would take the room of its own workers.
+    Laden,
+    /// It is making room for last copies, and takes no other repair.
+    Crowded,
 }
 
 /// A driver's pull of a short value, made on the link.
@@ -225,6 +246,9 @@ impl Message {
             | Self::Synced(group)
             | Self::NoRoomForInventory(group)
             | Self::Crawls(group)
+            | Self::MakeRoom(group)
+            | Self::Yield(group)
+            | Self::Inherits { group, .. }
             | Self::Mirror { group, .. }
             | Self::Mirrored(group) => Some(*group),
             Self::Keep(Handle { value, .. })

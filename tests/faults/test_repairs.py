@@ -171,7 +171,7 @@ def test_values_on_a_hung_disk_do_not_hold_up_the_repair_of_another_group(tmp_pa
         await_repair(reader)
 
 
-def fill_evenly(start, connect, hosts, kept, memory):
+def fill_evenly(start, connect, hosts, kept, memory, each=MB):
     """Each host aims all its puts at the next, which makes the groups as large as they can be."""
     cluster = start(hosts, memory=memory, carry_limit=1)
     workers = [connect(node) for node in cluster.nodes]
@@ -185,9 +185,9 @@ def fill_evenly(start, connect, hosts, kept, memory):
                 return keepers(handle, cluster) == wanted
 
         eventually(has_a_group, REPAIR_SECONDS)
-        for _ in range(kept // 2 // MB):
+        for _ in range(kept // 2 // each):
             while (
-                keepers((saved := Saved.put(worker, MB, to=workers[neighbour])).handle, cluster)
+                keepers((saved := Saved.put(worker, each, to=workers[neighbour])).handle, cluster)
                 != wanted
             ):
                 saved.handle.drop()
@@ -220,7 +220,7 @@ def test_a_hosts_copies_are_repaired_onto_many_hosts_that_have_little_room_each(
 
 
 def test_status_says_when_the_room_adds_up_but_no_host_has_enough_for_a_group(start, connect):
-    cluster, reader, _ = fill_evenly(start, connect, 6, kept=8 * MB, memory=11 * MB)
+    cluster, reader, _ = fill_evenly(start, connect, 6, kept=8 * MB, memory=11 * MB, each=4 * MB)
     assert set(reader.stats()["irreplaceable"]) == {node.id for node in cluster.nodes}
     assert "no room to repair the loss of" in command("status", node=cluster.nodes[0]).stdout
 

@@ -82,11 +82,11 @@ def test_the_copies_on_a_dead_disk_are_made_again_elsewhere(cluster, connect, di
 def test_a_bad_disk_that_nobody_reads_is_replaced(cluster, connect, disk, spiller, a, role, fault):
     putter = spiller if role == "owner" else a
     putter.publish("fields", [putter.put(np.full(MB, n, "u1")) for n in range(2 * MEMORY // MB)])
-    third = cluster.add_node()
-    handles = connect(third).lookup("fields")
+    handles = connect(cluster.add_node()).lookup("fields")
+    assert a.stats()["spilled_bytes"]
     disk.fails_reads = lambda: fault == "fails"
     disk.delay_s = lambda: inf if fault == "hangs" else 0
-    eventually(lambda: all({*it.hosts} == {cluster.nodes[0].id, third.id} for it in handles), 30)
+    eventually(lambda: a.stats()["spilled_bytes"] == 0, 30)
     cluster.nodes[0].kill()
     demand_all(enumerate(handles))
 
@@ -94,7 +94,7 @@ def test_a_bad_disk_that_nobody_reads_is_replaced(cluster, connect, disk, spille
 @pytest.mark.slow
 def test_copies_do_not_count_during_an_outage_of_their_disk(a, disk, fields):
     disk.fails_reads = lambda: True
-    eventually(lambda: a.stats()["under_replicated"] >= MEMORY // MB, 20)
+    eventually(lambda: a.stats()["under_replicated"] >= a.stats()["spilled_bytes"] // MB > 0, 20)
     disk.fails_reads = lambda: False
     eventually(lambda: a.stats()["under_replicated"] == 0, 20)
     demand_all(enumerate(fields))

@@ -31,6 +31,8 @@ from support.faults import Saved, fill, keepers, paused
 from support.network import isolated, shell
 
 MEMORY = 16 * MB
+# Large enough for a few values to share a group.
+ROOMY = 128 * MB
 
 
 @pytest.fixture
@@ -45,13 +47,13 @@ def spilling(start, directory):
     )
 
 
-def start_on_faulty_disk(stack, tmp_path, directory, index, *flags):
+def start_on_faulty_disk(stack, tmp_path, directory, index, *flags, memory=MEMORY):
     """Gives a worker, the disk that its node has, and that node's process. Start 0 first."""
     faulty, socket = disk.Disk(directory), tmp_path / f"{index}"
     words = [MOORINGS, "node", "--listen=127.0.0.1:0", f"--socket={socket}"]
     if index == 0:
         (tmp_path / "join").write_text(stack.enter_context(arbiter(tmp_path, *flags)).listen)
-    words += [f"--join={(tmp_path / 'join').read_text()}", f"--memory={MEMORY}"]
+    words += [f"--join={(tmp_path / 'join').read_text()}", f"--memory={memory}"]
     words += [f"--spill-directory={directory}", *flags]
     threading.Thread(target=faulty.serve, daemon=True).start()
     node = subprocess.Popen(words, stdout=subprocess.PIPE, preexec_fn=faulty.enter)
@@ -78,10 +80,10 @@ def counts_of(node, worker):
     return worker.stats()["hosts"][node.id]
 
 
-def push_to_disk(*workers):
+def push_to_disk(*workers, memory=MEMORY):
     """Asks for all of each host's memory, and gives it back."""
     for worker in workers:
-        worker.create(MEMORY - MB // 2, "u1")
+        worker.create(memory - MB // 2, "u1")
 
 
 def test_three_times_the_memory_is_kept_and_read_back_from_every_host(spilling, connect, directory):
@@ -502,13 +504,13 @@ def test_a_copy_that_never_reads_again_is_mended_from_the_other(on_faulty_disks,
 def test_a_last_copy_that_never_reads_keeps_no_other_value_from_its_backup(tmp_path, directory):
     with contextlib.ExitStack() as stack:
         hosts = (
-            start_on_faulty_disk(stack, tmp_path, directory, index, "--expel-after=4")
+            start_on_faulty_disk(stack, tmp_path, directory, index, "--expel-after=4", memory=ROOMY)
             for index in range(3)
         )
         (a, faulty, first), (b, _, second) = next(hosts), next(hosts)
         eventually(lambda: len(a.stats()["hosts"]) == 2)
         doomed = a.put(noise(2 * MB))
-        push_to_disk(a)
+        push_to_disk(a, memory=ROOMY)
         sound = Saved.put(a, MB)
         faulty.is_bad_block = lambda offset: offset == 0
         c, _, _ = next(hosts)
@@ -530,12 +532,15 @@ def test_a_last_keepers_bad_disk_keeps_no_other_value_from_its_backup(
     tmp_path, directory, fault, end
 ):
     with contextlib.ExitStack() as stack:
-        hosts = (start_on_faulty_disk(stack, tmp_path, directory, index) for index in range(3))
+        hosts = (
+            start_on_faulty_disk(stack, tmp_path, directory, index, memory=ROOMY)
+            for index in range(3)
+        )
         (a, faulty, first), (b, _, second) = next(hosts), next(hosts)
         eventually(lambda: len(a.stats()["hosts"]) == 2)
         # They are more than a repair pulls at once.
         spilled = [Saved.put(a, 2 * MB) for _ in range(3)]
-        push_to_disk(a)
+        push_to_disk(a, memory=ROOMY)
         sound = Saved.put(a, MB)
         faulty.fails_reads = lambda: fault == "fails"
         faulty.delay_s = lambda: inf if fault == "hangs" else 0
@@ -562,11 +567,14 @@ def test_a_last_keepers_bad_disk_keeps_no_other_value_from_its_backup(
 
 def test_status_counts_a_value_of_which_a_keeper_has_only_the_record(tmp_path, directory):
     with contextlib.ExitStack() as stack:
-        hosts = (start_on_faulty_disk(stack, tmp_path, directory, index) for index in range(3))
+        hosts = (
+            start_on_faulty_disk(stack, tmp_path, directory, index, memory=ROOMY)
+            for index in range(3)
+        )
         (a, faulty, first), (b, _, second) = next(hosts), next(hosts)
         eventually(lambda: len(a.stats()["hosts"]) == 2)
         spilled = Saved.put(a, 2 * MB)
-        push_to_disk(a)
+        push_to_disk(a, memory=ROOMY)
         sound = Saved.put(a, MB)
         faulty.fails_reads = lambda: True
         c, _, _ = next(hosts)
@@ -646,13 +654,13 @@ def test_a_bad_disk_beside_an_absent_keeper_keeps_no_other_value_from_its_backup
 ):
     with contextlib.ExitStack() as stack:
         hosts = (
-            start_on_faulty_disk(stack, tmp_path, directory, index, "--expel-after=4")
+            start_on_faulty_disk(stack, tmp_path, directory, index, "--expel-after=4", memory=ROOMY)
             for index in range(3)
         )
         (a, faulty, first), (b, _, second) = next(hosts), next(hosts)
         eventually(lambda: len(a.stats()["hosts"]) == 2)
         spilled = Saved.put(a, 2 * MB)
-        push_to_disk(a)
+        push_to_disk(a, memory=ROOMY)
         sound = Saved.put(a, MB)
         # A handle on the third host would keep a spare copy there.
         ticket = a.dumps([sound.handle, spilled.handle])
@@ -666,6 +674,7 @@ def test_a_bad_disk_beside_an_absent_keeper_keeps_no_other_value_from_its_backup
 
         with paused(second.pid):
             one_short = {"values": 2, "under_replicated": 1}
+            eventually(lambda: ids[1] in c.stats()["absent"], 30)
             eventually(lambda: c.stats().items() >= one_short.items(), 30)
             assert ids[1] in c.stats()["absent"]
             if end != "the other returns":
@@ -729,11 +738,14 @@ def test_a_bad_block_that_is_slow_to_fail_is_given_up_too(tmp_path, directory):
 
 def test_a_backup_that_lacks_a_value_can_be_drained(tmp_path, directory):
     with contextlib.ExitStack() as stack:
-        hosts = (start_on_faulty_disk(stack, tmp_path, directory, index) for index in range(4))
+        hosts = (
+            start_on_faulty_disk(stack, tmp_path, directory, index, memory=ROOMY)
+            for index in range(4)
+        )
         (a, faulty, _), (b, _, second) = next(hosts), next(hosts)
         eventually(lambda: len(a.stats()["hosts"]) == 2)
         spilled = Saved.put(a, 2 * MB)
-        push_to_disk(a)
+        push_to_disk(a, memory=ROOMY)
         sound = Saved.put(a, MB)
         faulty.fails_reads = lambda: True
         c, _, _ = next(hosts)

@@ -119,9 +119,8 @@ prepare: lint deny site test-package
 	$(TEST_RUST) --no-run
 	cargo build --profile test -p moorings-cli
 
-# The socket tests share a process, and 32 at once stall each other for seconds.
 test-rust:
-	RUST_TEST_THREADS=$$(( $$(nproc) < 8 ? $$(nproc) : 8 )) $(TEST_RUST)
+	$(TEST_RUST)
 
 test-package test-python test-heavy: build library .venv/requirements-test.txt
 prepare test-python: .tools/other-python/requirements.txt .tools/open-mpi-5/bin/mpirun

@@ -49,8 +49,20 @@ Each failed once or twice with 24 tests on 6 or 10 cores, beside other work. Non
 ## The log's full queues
 
 `packets_for_a_node_that_takes_none_are_dropped_once_the_queues_are_full` failed in 5 of 6 runs beside the other socket tests, on 32 threads of one process. Only a few packets had come before its half second of silence.
-Alone it passed 120 of 120. In a process of its own, beside those same tests, it passed 10 of 10, and a bystander never stalled for over 10 ms. So the stall is inside the shared process. We guess at the lock on its address space, and did not show that.
+Alone it passed 120 of 120. In a process of its own, beside those same tests, it passed 10 of 10, and a bystander never stalled for over 10 ms. So the stall is inside the shared process.
 The test now has its own binary, and is otherwise unchanged. That is no fix to the product. A model that read the change accepted it. Another had rejected longer waits, as less strict.
 
-Then `packets_pass_both_ways_in_order_between_nodes_that_are_not_members` failed once on 32 threads: a packet never came. A stall of 2 s closes such a connection, but we did not show that this was the cause.
-`make test-rust` now runs at most eight tests at once, with which that binary passed 4 of 4. Nobody else has checked that change, and a fault in the product is not ruled out.
+Then `packets_pass_both_ways_in_order_between_nodes_that_are_not_members` failed on 32 threads: a packet never came. We ran the binary in a network of its own, and sampled its threads' kernel stacks.
+The one run in three that failed was the only one with a `TCPAbortOnTimeout`: the reader had stood still for 2 s, so the log's connection was closed, as it should be. The process had 2,170 threads, and each host maps 21 GB twice.
+Threads queued for the lock on its address space for up to 13 s.
+
+| tried | longest stay in that queue | verdict |
+| --- | --- | --- |
+| At most eight tests at once | 12 s | It had passed 4 of 4 by luck. Undone. |
+| A binary of its own for the worst test, which starts 600 hosts | 3 s | Still over 2 s. Undone. |
+| **A process for each test,** by `test-fork` | none is shared | No limit or workload has changed. |
+
+## An expected failure that passed
+
+CI failed because `test_aimed_puts_leave_room_for_the_consumers_own`, a strict expected failure, passed: where backups went depended on the order in which nodes joined.
+An expected failure is now strict only if no race can let it pass.

@@ -48,7 +48,7 @@ impl Pair {
     }
 }
 
-#[test]
+#[test_fork::test]
 fn a_value_that_came_ahead_travels_once() {
     let pair = Pair::new(Lane::default());
     for serial in 1..=3 {
@@ -61,7 +61,7 @@ fn a_value_that_came_ahead_travels_once() {
     assert_eq!(pair.proxy.connections.load(SeqCst), 1);
 }
 
-#[test]
+#[test_fork::test]
 fn a_pull_of_anything_else_passes_over_it() {
     let pair = Pair::new(Lane::default());
     let (wanted, bytes) = value(9, MIB);
@@ -77,7 +77,7 @@ fn a_pull_of_anything_else_passes_over_it() {
     assert_eq!(pair.proxy.connections.load(SeqCst), 1);
 }
 
-#[test]
+#[test_fork::test]
 fn wrong_guesses_waste_few_bytes_and_right_ones_cost_nothing() {
     const PUTS: usize = 200;
     let pair = Pair::new(Lane::default());
@@ -102,7 +102,7 @@ fn wrong_guesses_waste_few_bytes_and_right_ones_cost_nothing() {
     assert!(wasted < (8 + PUTS / 64 + 1) * MIB, "{wasted} bytes were wasted");
 }
 
-#[test]
+#[test_fork::test]
 fn one_that_is_damaged_or_cut_short_is_pulled_as_usual() {
     let place = Some(MIB / 2);
     for lane in
@@ -114,7 +114,7 @@ fn one_that_is_damaged_or_cut_short_is_pulled_as_usual() {
     }
 }
 
-#[test]
+#[test_fork::test]
 fn one_that_nobody_asks_for_does_not_stay_in_memory() {
     let pair = Pair::new(Lane::default());
     let (id, _) = pair.send_ahead(1, 4 * MIB);
@@ -127,7 +127,7 @@ fn one_that_nobody_asks_for_does_not_stay_in_memory() {
 }
 
 /// Requests cross with what is sent ahead, on several connections at once, and some are cancelled.
-#[test]
+#[test_fork::test]
 fn both_ends_stay_in_step_whatever_is_sent_ahead_and_when() {
     let (puller, source) = (Host::new(1), Host::new(2));
     let values: Vec<_> = (0..5).map(|serial| value(serial, (256 << 10) << serial)).collect();
@@ -156,7 +156,7 @@ fn both_ends_stay_in_step_whatever_is_sent_ahead_and_when() {
 }
 
 /// The kernel can't free half of a huge page while a socket refers to it.
-#[test]
+#[test_fork::test]
 fn one_that_nobody_asks_for_leaves_no_memory_beside_a_value_that_lives_on() {
     const PULLERS: usize = 24;
     let source = Host::new(1);
@@ -179,7 +179,7 @@ fn one_that_nobody_asks_for_leaves_no_memory_beside_a_value_that_lives_on() {
     assert!(freed_at.elapsed() < Duration::from_secs(15));
 }
 
-#[test]
+#[test_fork::test]
 fn a_source_that_lost_a_race_can_send_ahead_again() {
     let (pair, quicker) = (Pair::new(Lane::default()), Host::new(3));
     let (id, bytes) = pair.send_ahead(1, MIB);

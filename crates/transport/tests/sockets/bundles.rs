@@ -44,7 +44,7 @@ fn await_ends(puller: &Host, open: &mut Open, left: usize) -> usize {
     given_back
 }
 
-#[test]
+#[test_fork::test]
 fn all_of_a_bundle_is_asked_for_before_any_reply_and_is_given_back_if_none_comes() {
     let (puller, source) = (Host::new(1), Host::new(2));
     let proxy = Proxy::on_replies(source.peer(), Lane::default());
@@ -61,7 +61,7 @@ fn all_of_a_bundle_is_asked_for_before_any_reply_and_is_given_back_if_none_comes
     eventually(|| puller.store.usage().used == 0);
 }
 
-#[test]
+#[test_fork::test]
 fn a_value_that_the_source_lacks_holds_up_none_of_its_bundle_and_is_asked_for_again() {
     let (puller, source) = (Host::new(1), Host::new(2));
     let mut open = pull_bundle(&puller, &source, &source.peer(), 7);
@@ -71,7 +71,7 @@ fn a_value_that_the_source_lacks_holds_up_none_of_its_bundle_and_is_asked_for_ag
     assert_eq!(await_ends(&puller, &mut open, 0), 0);
 }
 
-#[test]
+#[test_fork::test]
 fn a_bundle_that_is_damaged_on_the_way_gives_back_the_rest() {
     let (puller, source) = (Host::new(1), Host::new(2));
     let lane = Lane { flip_at: Some(200_000), ..Lane::default() };
@@ -95,7 +95,7 @@ fn pull_slabs(puller: &Host, source: &Host, through: &Peer) -> Open {
     (0..COUNT as u64).map(pull).collect()
 }
 
-#[test]
+#[test_fork::test]
 fn all_the_slabs_of_one_source_are_asked_for_on_one_connection_before_any_reply() {
     let (puller, source) = (Host::new(1), Host::new(2));
     let proxy = Proxy::on_replies(source.peer(), Lane::default());
@@ -112,7 +112,7 @@ fn all_the_slabs_of_one_source_are_asked_for_on_one_connection_before_any_reply(
     eventually(|| puller.store.usage().used == 0);
 }
 
-#[test]
+#[test_fork::test]
 fn a_slab_that_is_damaged_in_its_bundle_is_given_back_with_those_behind_it() {
     let (puller, source) = (Host::new(1), Host::new(2));
     let lane = Lane { flip_at: Some(100_000), ..Lane::default() };
@@ -122,7 +122,7 @@ fn a_slab_that_is_damaged_in_its_bundle_is_given_back_with_those_behind_it() {
     eventually(|| puller.store.usage().used == 0);
 }
 
-#[test]
+#[test_fork::test]
 fn a_pull_that_is_hurried_leaves_a_silent_bundle_and_the_rest_keep_their_own_bytes() {
     let [puller, silent, other] = [1, 2, 3].map(Host::new);
     let hurried = [0, 7, 8, COUNT - 1].map(|serial| value(serial as u64, serial * 997));

@@ -43,7 +43,7 @@ fn impostor(node: NodeId) -> (TcpListener, Peer) {
     (listener, Peer { node, address })
 }
 
-#[test]
+#[test_fork::test]
 fn a_link_is_encrypted_and_comes_from_the_listening_address() {
     let (a, b) =
         (Host::start(u32::MAX, "127.0.0.7:0", SECRET), Host::start(2, "127.0.0.8:0", SECRET));
@@ -61,7 +61,7 @@ fn a_link_is_encrypted_and_comes_from_the_listening_address() {
     assert!(heard == b"hello" && !on_the_wire.windows(5).any(|bytes| bytes == heard));
 }
 
-#[test]
+#[test_fork::test]
 fn a_link_whose_socket_fills_loses_nothing() {
     let (a, b, bytes) = (Host::new(1), Host::new(2), value(1, 40 * MIB).1);
     a.transport.dial_link(b.peer());
@@ -78,7 +78,7 @@ fn a_link_whose_socket_fills_loses_nothing() {
     assert!(heard == bytes && times_full > 0);
 }
 
-#[test]
+#[test_fork::test]
 fn only_the_right_secret_cluster_and_node_get_a_link() {
     let host = Host::new(1);
     for secret in [&b""[..], b"the tide is in"] {
@@ -101,13 +101,13 @@ fn only_the_right_secret_cluster_and_node_get_a_link() {
     assert!(host.events.try_recv().is_err());
 }
 
-#[test]
+#[test_fork::test]
 fn a_peer_that_never_speaks_fails_the_dial() {
     let (_listener, silent) = impostor(NodeId(2));
     expect_refusal(&Host::new(1), silent);
 }
 
-#[test]
+#[test_fork::test]
 fn another_version_is_told_so_and_gets_nothing() {
     let host = Host::new(1);
     let mut tls = moorings_tls::Endpoint::new(SECRET, "node", 0).dial().unwrap();
@@ -118,7 +118,7 @@ fn another_version_is_told_so_and_gets_nothing() {
     assert!(pester(stream, &[]).is_empty() && host.events.try_recv().is_err());
 }
 
-#[test]
+#[test_fork::test]
 fn a_recorded_handshake_is_worthless() {
     let (a, b) = (Host::new(1), Host::new(2));
     let (listener, peer) = impostor(b.id);
@@ -139,7 +139,7 @@ fn a_recorded_handshake_is_worthless() {
     assert!(matches!(a.event(), Event::DialFailed { .. }));
 }
 
-#[test]
+#[test_fork::test]
 fn a_restarted_node_gets_its_port_back() {
     let (a, b) = (Host::new(1), Host::start(2, "127.0.0.9:0", SECRET));
     a.transport.dial_link(b.peer());
@@ -149,7 +149,7 @@ fn a_restarted_node_gets_its_port_back() {
     Host::start(3, &address, SECRET);
 }
 
-#[test]
+#[test_fork::test]
 fn silent_strangers_are_bounded_and_keep_nobody_out() {
     let (a, b) = (Host::new(1), Host::new(2));
     let connect = |_| TcpStream::connect(b.transport.local_addr()).unwrap();
@@ -162,7 +162,7 @@ fn silent_strangers_are_bounded_and_keep_nobody_out() {
     }
 }
 
-#[test]
+#[test_fork::test]
 fn strangers_who_keep_coming_do_not_push_out_a_slow_member() {
     let (a, b) = (Host::new(1), Host::new(2));
     let proxy = Proxy::on_replies(b.peer(), Lane::default());
@@ -177,7 +177,7 @@ fn strangers_who_keep_coming_do_not_push_out_a_slow_member() {
     expect_link(&a, &b, true);
 }
 
-#[test]
+#[test_fork::test]
 fn garbage_before_or_after_the_handshake_harms_only_its_own_connection() {
     let (a, b) = (Host::new(1), Host::new(2));
     let (id, bytes) = value(1, 100_000);
@@ -215,7 +215,7 @@ fn garbage_before_or_after_the_handshake_harms_only_its_own_connection() {
     });
 }
 
-#[test]
+#[test_fork::test]
 fn answers_come_back_in_order_with_a_gap_for_each_failure() {
     let asker = Host::new(1);
     let [quick, mute, rude, garbled, wordy] = [2, 3, 4, 5, 6].map(Host::new);
@@ -237,7 +237,7 @@ fn answers_come_back_in_order_with_a_gap_for_each_failure() {
     assert!(answers.recv().unwrap() == [None, None, Some(long), None, None, None]);
 }
 
-#[test]
+#[test_fork::test]
 fn a_seek_is_answered_only_by_the_store_that_is_sought_whoever_that_now_is() {
     let [seeker, sought] = [1, 2].map(Host::new);
     seeker.transport.seek(CLUSTER, sought.peer(), 3, Vec::new());
@@ -249,7 +249,7 @@ fn a_seek_is_answered_only_by_the_store_that_is_sought_whoever_that_now_is() {
     }
 }
 
-#[test]
+#[test_fork::test]
 fn no_detour_is_looked_for_while_a_peer_has_lapsed() {
     let [seeker, third] = [1, 2].map(Host::new);
     let mute = TcpListener::bind("127.0.0.1:0").unwrap();

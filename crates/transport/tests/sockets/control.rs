@@ -30,7 +30,7 @@ fn next_dial(host: &Host) -> Result<(), DialFailure> {
     }
 }
 
-#[test]
+#[test_fork::test]
 fn packets_pass_both_ways_in_order_between_nodes_that_are_not_members() {
     let [dialer, acceptor] = [1, 2].map(Host::new);
     [&dialer, &acceptor].iter().for_each(|host| host.transport.set_identity(None));
@@ -46,7 +46,7 @@ fn packets_pass_both_ways_in_order_between_nodes_that_are_not_members() {
     }
 }
 
-#[test]
+#[test_fork::test]
 fn the_end_of_a_connection_is_reported_with_its_route() {
     let [dialer, acceptor] = [1, 2].map(Host::new);
     let route = route_to(&acceptor);
@@ -56,7 +56,7 @@ fn the_end_of_a_connection_is_reported_with_its_route() {
     assert!(matches!(dialer.event(), Event::Control(ControlEvent::HungUp(it)) if it == route));
 }
 
-#[test]
+#[test_fork::test]
 fn a_node_with_another_secret_or_encryption_is_refused_with_the_cause() {
     let acceptor = Host::new(1);
     let stranger = Host::start(2, "127.0.0.1:0", b"the tide is in");
@@ -68,7 +68,7 @@ fn a_node_with_another_secret_or_encryption_is_refused_with_the_cause() {
     assert!(acceptor.events.recv_timeout(QUIET).is_err());
 }
 
-#[test]
+#[test_fork::test]
 fn an_address_is_dialled_less_and_less_often_until_a_node_listens_there() {
     let address = TcpListener::bind("127.254.0.1:0").unwrap().local_addr().unwrap().to_string();
     let (dialer, route, began) = (Host::new(1), Route::Address(address.clone()), Instant::now());
@@ -81,7 +81,7 @@ fn an_address_is_dialled_less_and_less_often_until_a_node_listens_there() {
     send_until_it_arrives(&dialer, &route, &Host::start(2, &address, SECRET), &[1]);
 }
 
-#[test]
+#[test_fork::test]
 fn an_altered_packet_is_never_given_out_and_a_new_connection_carries_the_next() {
     let [dialer, acceptor] = [1, 2].map(Host::new);
     let requests = Lane { flip_at: Some(50_000), ..Lane::default() };

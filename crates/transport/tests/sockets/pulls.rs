@@ -15,7 +15,7 @@ use crate::{
     proxy::{FRAME_BYTES, Lane, Proxy, handshake_bytes, hijack},
 };
 
-#[test]
+#[test_fork::test]
 fn every_size_and_part_arrives_over_one_short_connection_and_one_for_each_stripe() {
     every_size_and_part_arrives([1, 2].map(Host::new));
     every_size_and_part_arrives([1, 2].map(Host::encrypting));
@@ -40,7 +40,7 @@ fn every_size_and_part_arrives([puller, source]: [Host; 2]) {
     eventually(|| source.store.usage().used == 0 && puller.store.usage().used == 0);
 }
 
-#[test]
+#[test_fork::test]
 fn a_thousand_pulls_at_once_share_a_few_connections() {
     let (puller, source) = (Host::new(1), Host::new(2));
     let proxy = Proxy::on_replies(source.peer(), Lane::default());
@@ -58,7 +58,7 @@ fn a_thousand_pulls_at_once_share_a_few_connections() {
     assert!(proxy.connections.load(SeqCst) <= 8);
 }
 
-#[test]
+#[test_fork::test]
 fn connections_that_only_a_burst_needed_are_closed_and_one_stays_warm() {
     let ([puller, source, _], id, bytes) = three_hosts(100);
     let proxies = [(); 2].map(|()| Proxy::on_replies(source.peer(), Lane::default()));
@@ -86,7 +86,7 @@ fn connections_that_only_a_burst_needed_are_closed_and_one_stays_warm() {
     assert_eq!(dialed(), after_burst);
 }
 
-#[test]
+#[test_fork::test]
 fn a_flipped_bit_anywhere_is_caught() {
     thread::scope(|scope| {
         for start in [Host::new, Host::encrypting] {
@@ -123,7 +123,7 @@ fn flip_bits(start: fn(u32) -> Host, len: usize) {
     }
 }
 
-#[test]
+#[test_fork::test]
 fn only_what_is_allowed_in_the_clear_travels_so_even_by_way_of_another_host() {
     for (start, is_allowed, is_seen) in [
         (Host::new as fn(_) -> _, true, true),
@@ -150,7 +150,7 @@ fn only_what_is_allowed_in_the_clear_travels_so_even_by_way_of_another_host() {
     }
 }
 
-#[test]
+#[test_fork::test]
 fn a_genuine_reply_passes_for_no_other_on_its_own_connection_or_the_next() {
     use std::io::{Read, Write};
     let ([puller, source, _], id, bytes) = three_hosts(100);
@@ -175,7 +175,7 @@ fn a_genuine_reply_passes_for_no_other_on_its_own_connection_or_the_next() {
     puller.expect_bytes(pull, &other_bytes);
 }
 
-#[test]
+#[test_fork::test]
 fn a_cut_transfer_resumes_from_its_last_good_chunk() {
     let ([puller, source, _], id, bytes) = three_hosts(16 * MIB);
     let cut = Lane { cut_at: Some(12 * MIB + MIB / 2), ..Lane::default() };
@@ -184,7 +184,7 @@ fn a_cut_transfer_resumes_from_its_last_good_chunk() {
     assert!((16 * MIB + 1000..17 * MIB).contains(&proxy.passed()));
 }
 
-#[test]
+#[test_fork::test]
 fn a_source_that_refuses_is_passed_over() {
     let ([puller, first, second], id, bytes) = three_hosts(MIB);
     puller.fetch(id, &bytes, &[first.peer()]);
@@ -193,7 +193,7 @@ fn a_source_that_refuses_is_passed_over() {
     assert!(puller.fetch(id, &bytes, &sources) < PROMPT);
 }
 
-#[test]
+#[test_fork::test]
 fn a_source_that_was_silent_is_tried_last() {
     let ([puller, first, second], id, bytes) = three_hosts(100);
     let proxy = Proxy::on_replies(first.peer(), Lane::default());
@@ -205,7 +205,7 @@ fn a_source_that_was_silent_is_tried_last() {
     proxy.release();
 }
 
-#[test]
+#[test_fork::test]
 fn the_only_source_may_pause_for_longer_than_every_limit() {
     let ([puller, source, _], id, bytes) = three_hosts(8 * MIB);
     let hold = Lane { hold_at: (3 * MIB).into(), ..Lane::default() };
@@ -216,7 +216,7 @@ fn the_only_source_may_pause_for_longer_than_every_limit() {
     puller.expect_bytes(pull, &bytes);
 }
 
-#[test]
+#[test_fork::test]
 fn sources_that_always_seem_stalled_still_deliver() {
     let ([puller, first, second], id, bytes) = three_hosts(2 * MIB);
     // Every gap is longer than the puller's first patience.
@@ -226,7 +226,7 @@ fn sources_that_always_seem_stalled_still_deliver() {
     assert!(proxies.iter().map(Proxy::passed).sum::<usize>() < 4 * MIB);
 }
 
-#[test]
+#[test_fork::test]
 fn sources_that_answer_at_once_and_then_crawl_do_not_displace_each_other_for_ever() {
     let ([puller, first, second], id, bytes) = three_hosts(MIB);
     let crawl = || Lane { rest: Duration::from_millis(60), ..Lane::default() };
@@ -235,7 +235,7 @@ fn sources_that_answer_at_once_and_then_crawl_do_not_displace_each_other_for_eve
     assert!(proxies.iter().map(Proxy::passed).sum::<usize>() < 3 * MIB);
 }
 
-#[test]
+#[test_fork::test]
 fn lacking_is_reported_with_the_view_and_asked_again_at_a_bounded_rate() {
     let (puller, source) = (Host::new(1), Host::new(2));
     let (id, bytes) = value(1, 5000);
@@ -250,7 +250,7 @@ fn lacking_is_reported_with_the_view_and_asked_again_at_a_bounded_rate() {
     puller.expect_bytes(pull, &bytes);
 }
 
-#[test]
+#[test_fork::test]
 fn bytes_beyond_a_value_are_never_served() {
     let ([puller, source, _], id, _) = three_hosts(100);
     for (offset, len) in [(0, 101), (100, 1), (101, 0), (usize::MAX, 2)] {
@@ -259,7 +259,7 @@ fn bytes_beyond_a_value_are_never_served() {
     }
 }
 
-#[test]
+#[test_fork::test]
 fn sources_can_be_replaced() {
     let ([puller, first, second], id, bytes) = three_hosts(MIB);
     let pull = puller.pull(id, 0, bytes.len(), &[]);
@@ -270,7 +270,7 @@ fn sources_can_be_replaced() {
     puller.expect_bytes(pull, &bytes);
 }
 
-#[test]
+#[test_fork::test]
 fn a_very_large_value_comes_on_several_connections_and_only_a_broken_stripe_comes_again() {
     let len = 130 * MIB + 3;
     let ([puller, source, _], id, bytes) = three_hosts(len);
@@ -286,7 +286,7 @@ fn a_very_large_value_comes_on_several_connections_and_only_a_broken_stripe_come
     eventually(|| puller.store.usage().used == 0);
 }
 
-#[test]
+#[test_fork::test]
 fn a_withdrawn_value_is_kept_until_its_transfer_ends() {
     // The short one lies whole in socket buffers when its pages are reused.
     for len in [MIB / 8, 64 * MIB] {
@@ -310,7 +310,7 @@ fn a_withdrawn_value_is_kept_until_its_transfer_ends() {
     }
 }
 
-#[test]
+#[test_fork::test]
 fn a_stalled_puller_does_not_keep_a_withdrawn_value() {
     use std::io::{Read, Write};
     let ([puller, source, _], id, _) = three_hosts(64 * MIB);
@@ -326,7 +326,7 @@ fn a_stalled_puller_does_not_keep_a_withdrawn_value() {
     eventually(|| source.store.usage().used == 0);
 }
 
-#[test]
+#[test_fork::test]
 fn stalled_long_pulls_do_not_hold_up_a_short_one() {
     let ([puller, source, _], id, bytes) = three_hosts(32 * MIB);
     let proxy = Proxy::on_replies(source.peer(), Lane { hold_at: 1.into(), ..Lane::default() });
@@ -337,7 +337,7 @@ fn stalled_long_pulls_do_not_hold_up_a_short_one() {
     proxy.release();
 }
 
-#[test]
+#[test_fork::test]
 fn cancelling_returns_the_blob_on_both_sides() {
     let ([puller, source, _], id, bytes) = three_hosts(64 * MIB);
     let proxy = Proxy::on_replies(source.peer(), Lane { hold_at: MIB.into(), ..Lane::default() });
@@ -351,7 +351,7 @@ fn cancelling_returns_the_blob_on_both_sides() {
     assert!(puller.events.try_recv().is_err());
 }
 
-#[test]
+#[test_fork::test]
 fn a_node_never_answers_under_an_identity_that_it_has_lost() {
     let ([puller, source, _], id, bytes) = three_hosts(100);
     puller.fetch(id, &bytes, &[source.peer()]);
@@ -362,7 +362,7 @@ fn a_node_never_answers_under_an_identity_that_it_has_lost() {
     puller.expect_bytes(pull, &bytes);
 }
 
-#[test]
+#[test_fork::test]
 fn a_pull_follows_a_writer_and_never_gets_what_is_not_yet_written() {
     for len in [MIB, 9 * MIB + 7] {
         let ((id, bytes), puller, source) = (value(1, len), Host::new(1), Host::new(2));
@@ -383,7 +383,7 @@ fn a_pull_follows_a_writer_and_never_gets_what_is_not_yet_written() {
     }
 }
 
-#[test]
+#[test_fork::test]
 fn bytes_that_no_longer_match_their_kept_checksums_are_not_believed() {
     SUMMINGS.into_iter().for_each(pull_beside_a_spoiled_copy);
 }
@@ -407,14 +407,14 @@ fn pull_beside_a_spoiled_copy(sum: Summing) {
 }
 
 /// The puller can lose its core between its request and its first look for a reply.
-#[test]
+#[test_fork::test]
 fn a_long_pull_that_is_answered_at_once_keeps_no_hold_on_its_blob() {
     let ([puller, source], (id, bytes)) = ([1, 2].map(Host::new), value(1, 4 * MIB + 1));
     source.publish(id, &bytes);
     (0..200).for_each(|_| _ = puller.fetch(id, &bytes, &[source.peer()]));
 }
 
-#[test]
+#[test_fork::test]
 fn a_pulled_copy_has_its_sources_own_sums() {
     for len in [MIB + 5, 9 * MIB + 5] {
         let ([puller, source], (id, bytes)) = ([1, 2].map(Host::new), value(1, len));

@@ -24,7 +24,7 @@ fn pull(puller: &Host, id: ValueId, slab: &Slab, sources: &[Peer]) -> Pull {
     puller.transport.pull_slab(id, slab.clone(), into, sources.to_vec())
 }
 
-#[test]
+#[test_fork::test]
 fn only_the_runs_travel_whatever_their_length() {
     for start in [Host::new, Host::encrypting] {
         let ([puller, source], (id, bytes)) = ([1, 2].map(start), value(1, 9 * MIB));
@@ -41,7 +41,7 @@ fn only_the_runs_travel_whatever_their_length() {
     }
 }
 
-#[test]
+#[test_fork::test]
 fn a_slab_of_several_stripes_is_whole() {
     let ([puller, source], (id, bytes)) = ([1, 2].map(Host::new), value(1, 72 * MIB));
     source.publish(id, &bytes);
@@ -49,7 +49,7 @@ fn a_slab_of_several_stripes_is_whole() {
     puller.expect_bytes(pull(&puller, id, &slab, &[source.peer()]), &packed);
 }
 
-#[test]
+#[test_fork::test]
 fn a_flipped_bit_in_the_request_or_the_reply_is_caught() {
     let ((id, bytes), (asked, answered)) = (value(1, MIB), handshake_bytes());
     let (slab, packed) = columns(&bytes, 8, 64);
@@ -66,7 +66,7 @@ fn a_flipped_bit_in_the_request_or_the_reply_is_caught() {
     }
 }
 
-#[test]
+#[test_fork::test]
 fn another_source_sends_only_the_rest_when_one_dies_half_way() {
     let ([puller, first, second], (id, bytes)) = ([1, 2, 3].map(Host::new), value(1, 24 * MIB));
     [&first, &second].iter().for_each(|host| host.publish(id, &bytes));
@@ -85,7 +85,7 @@ fn another_source_sends_only_the_rest_when_one_dies_half_way() {
     dying.release();
 }
 
-#[test]
+#[test_fork::test]
 fn no_part_is_taken_from_a_copy_that_no_longer_matches_its_checksums() {
     SUMMINGS.into_iter().for_each(pull_parts_of_a_spoiled_copy);
 }
@@ -108,7 +108,7 @@ fn pull_parts_of_a_spoiled_copy(sum: Summing) {
     }
 }
 
-#[test]
+#[test_fork::test]
 fn a_slab_that_reaches_beyond_the_value_is_never_served() {
     let ([puller, source], (id, bytes)) = ([1, 2].map(Host::new), value(1, 100));
     source.publish(id, &bytes);

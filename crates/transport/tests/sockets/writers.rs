@@ -25,7 +25,7 @@ fn begin(source: &Host, seed: u64, len: usize, unwritten: usize) -> watch::Sende
 }
 
 /// The writer is the node's loop. If it ever waits for good, the host is lost.
-#[test]
+#[test_fork::test]
 fn a_writer_that_reports_just_as_requests_arrive_is_never_stuck() {
     let (puller, source) = (Host::new(1), Host::new(2));
     let (progress, (id, bytes)) = (begin(&source, 1, 1000, 0), value(1, 1000));
@@ -48,7 +48,7 @@ fn a_writer_that_reports_just_as_requests_arrive_is_never_stuck() {
     writers.into_iter().for_each(|writer| writer.join().unwrap());
 }
 
-#[test]
+#[test_fork::test]
 fn writers_that_stop_half_way_do_not_keep_every_connection_for_long() {
     let (puller, source) = (Host::new(1), Host::new(2));
     let _stopped: Vec<_> = (1..=8)
@@ -64,7 +64,7 @@ fn writers_that_stop_half_way_do_not_keep_every_connection_for_long() {
     assert!(took < Duration::from_secs(3), "{took:?}");
 }
 
-#[test]
+#[test_fork::test]
 fn however_many_writers_have_stopped_none_keeps_a_turn_and_each_can_go_on() {
     for (len, unwritten) in [(300_000, 300_000), (300_000, 100_000), (5 * MIB, 4 * MIB)] {
         let (puller, source) = (Host::new(1), Host::new(2));
@@ -91,7 +91,7 @@ fn however_many_writers_have_stopped_none_keeps_a_turn_and_each_can_go_on() {
     }
 }
 
-#[test]
+#[test_fork::test]
 fn each_stripe_travels_as_it_is_written_whatever_the_stripes_before_it_do() {
     let ((id, bytes), puller, source) = (value(1, 16 * MIB - 3), Host::new(1), Host::new(2));
     let proxy = Proxy::on_replies(source.peer(), Lane::default());

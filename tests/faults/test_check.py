@@ -102,7 +102,6 @@ def verdict_of(request, tmp_path_factory):
         runs[flaw] = ["--seconds", 90, "--faults", faults, "--flaw", flaw, "--binary", binary]
     for flaw in ("KeepDisowned", "WipeWhenExpelled"):  # they show only in one host's share
         runs[flaw] += ["--puts", 60, "--handoffs", 50]
-    runs["detours"].append("--no-direct")
     runs["crowd"] = ["--seconds", CLEAN_SECONDS, *CROWD]
     runs["copies"] = [*runs["two-at-once"], "--copies", 3]
     runs["aimed"] = ["--seconds", CLEAN_SECONDS, "--faults", ",".join(AIMED + WORKER_FAULTS)]

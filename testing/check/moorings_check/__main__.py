@@ -99,9 +99,8 @@ def parser() -> argparse.ArgumentParser:
     # Gains proof that the check can fail; there is nothing to measure. Off, since it breaks a
     # safety rule. Turn it on only to test the check. See journal/checking.md.
     add("--flaw", help="a deliberate fault for a debug build of the node, to test the check")
-    # Gains cuts and delays that strike every message, since datagrams go round the proxies; there
-    # is nothing to measure. Off, since it is not what users run. Turn it on to judge detours. See
-    # journal/direct-delivery.md.
+    # Gains a check of clusters that are run so; there is nothing to measure. Off, like the nodes'
+    # own. Turn it on if yours have it. See journal/direct-delivery.md.
     add("--no-direct", action="store_true", help="the nodes' own: no datagrams between workers")
     add = command(load_one_host, load, binary, one)
     add("--seed", type=int, default=0, help="the same on every machine (0)")

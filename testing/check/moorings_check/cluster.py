@@ -22,7 +22,7 @@ from . import disk, machine
 from .aims import Aims
 from .host import Host, drain_host
 from .plan import SLOW_DISK_S, Plan
-from .proxy import ARBITER, LISTEN_PORT, PROXY_PORT, Proxy
+from .proxy import ARBITER, LISTEN_PORT, PROXY_PORT, Proxy, behind
 from .record import Clock, Fault, Log
 
 MOST_HOSTS = 1000
@@ -150,8 +150,9 @@ class Cluster:
     def launch_node(self, host: int, founds: bool = False, in_turn: bool = False) -> None:
         few = self.plan.hosts if self.plan.hosts <= FEW_HOSTS else SEEDS_AMONG_MANY
         seeds = range(few) if self.plan.voters else [ARBITER]
+        ip = behind(self.ip(host)) if self.proxies else self.ip(host)
         settings = {
-            "listen": f"{self.ip(host)}:{LISTEN_PORT}",
+            "listen": f"{ip}:{LISTEN_PORT}",
             "advertise": self.reached_at(host),
             "socket": self.address(host),
             "copies": self.plan.copies,

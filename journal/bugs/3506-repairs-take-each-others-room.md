@@ -1,0 +1,11 @@
+# Bug 3506: repairs take each other's room
+
+**Found by** a model that tested the core under faults.
+
+**How it showed.** Four hosts were 53% full, and `irreplaceable` was empty. One died. In about half of the clusters 16 values never got a backup again, and a second death 15 s later lost them. So it went in 3 of 10 random clusters that were filled until just before the warning.
+
+**Cause.** `irreplaceable` packs the largest group first, onto the host with most room. Owners choose newcomers by the count of groups, in `Placement::newcomer`. So a small group can take part of the only room for a large one, though it would have fitted elsewhere, and nothing moves it again.
+
+**Open.**
+
+**Test.** `test_a_host_that_status_calls_replaceable_is_replaced` in `tests/faults/test_room_among_repairs.py`.

@@ -1,0 +1,11 @@
+# Bug 3507: recv discards a body that found no room
+
+**Found by** a model that tested the core under faults.
+
+**How it showed.** With no fault, a body's `__setstate__` fetched its handle while another program's arrays filled the host. After 40 s `recv` raised `BadMessage`. The message, which had been flushed, was gone, and its value was freed. cf8c3f30 keeps it for the next `recv`, so the fix of bug 3126 has brought bug 285 back.
+
+**Cause.** Such a fetch now raises `StoreFull`, and `has_waited_in_vain` in `crates/python/src/errors.rs` knows only `Unavailable` and `Timeout`.
+
+**Open.**
+
+**Test.** `test_a_message_whose_own_code_found_no_room_can_be_received_again` in `tests/api/test_bodies_that_fetch.py`.

@@ -1,0 +1,38 @@
+"""Bug 3536: Dask reads every variable of a lazy dataset to measure it."""
+
+import os
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import moorings
+import moorings.xarray
+from support import WrongAnswer, demand
+
+SOURCE = """
+import sys, time, moorings, moorings.dask
+from distributed import Client, wait
+
+worker = moorings.connect()
+with Client(n_workers=1, dashboard_address="127.0.0.1:0") as client:
+    moorings.dask.attach(client)
+    wait(result := client.submit(lambda lazy: %s, worker.lookup("state")))
+    assert result.status == "finished"
+    time.sleep(1)
+    print(worker.stats()["hosts"][sys.argv[1]]["stored_bytes"])
+"""
+
+
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3536")
+def test_a_lazy_dataset_that_a_task_returns_moves_no_numbers(start, connect):
+    cluster = start(2, memory="256MiB")
+    model = connect(cluster.nodes[0])
+    state = xr.Dataset({name: (("y", "x"), np.ones((1000, 1000))) for name in "uvts"})
+    model.publish("state", moorings.xarray.store(model, state))
+    node = cluster.add_node()
+    words = [sys.executable, "-c", SOURCE % "lazy.assign_attrs(day=1)", node.id]
+    moved = int(subprocess.check_output(words, env=os.environ | {"MOORINGS_NODE": node.address}))
+    demand(moved < 1_000_000, f"{moved} bytes have moved")

@@ -51,7 +51,7 @@ module moorings
 
   !> call moorings_put(worker, array, handle [, c_order, site, timeout, stat, to])
   !>
-  !> Copies a scalar or an array of any rank into the store, and returns once two hosts have it.
+  !> Copies a scalar or an array of any rank into the store, and returns once its backups have it.
   !> Python sees the same shape in Fortran order; with `c_order`, the reversed shape in C order.
   !> `site` is what `moorings ls` shows as the value's origin. `to` lists the workers that will
   !> fetch it, so that the bytes go there at once; the handle must still be sent.
@@ -140,7 +140,7 @@ contains
     call report(status, stat)
   end function
 
-  !> The live workers, this one included. A silent host is left out.
+  !> The live workers, this one included. It waits until a silent host is expelled.
   subroutine moorings_workers(worker, workers, timeout, stat)
     type(moorings_worker), intent(in) :: worker
     type(moorings_worker_info), allocatable, intent(out) :: workers(:)

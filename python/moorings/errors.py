@@ -10,7 +10,7 @@ class Expelled(Error):
 
 
 class ValueLost(Error):
-    """Every host that kept the value is known to have died. This is final."""
+    """Each of the value's keepers is known to have died, or can't read its copy. This is final."""
 
 
 class Unavailable(Error):
@@ -34,7 +34,7 @@ class HandleExpired(Error):
 
 
 class BadHandle(Error):
-    """The handle or ticket is malformed, forged, meant for others, or from another cluster."""
+    """The handle or ticket is malformed, meant for others, or from another cluster."""
 
 
 class PeerGone(Error):

@@ -36,7 +36,7 @@ typedef enum {
   MOORINGS_OK = 0,
   // This worker was expelled, or its node died. Its handles are void; connect again.
   MOORINGS_EXPELLED = 1,
-  // Every copy of the value is gone.
+  // Every keeper's copy of the value is gone, or can't be read.
   MOORINGS_VALUE_LOST = 2,
   // The value or the node can't be reached now. Trying again may work.
   MOORINGS_UNAVAILABLE = 3,
@@ -179,7 +179,7 @@ typedef struct {
   uint64_t number;
 } moorings_plan_t;
 
-// Who may load a ticket, and for how long. All zero means anyone, once, with no deadline.
+// Who may load a ticket, and for how long. Zeros mean anyone, once, until any `--ticket-ttl`.
 typedef struct {
   // Names or ids. The handles stay alive until each of these has loaded them or is gone.
   const char *const *to;
@@ -327,8 +327,8 @@ moorings_status moorings_recv_from(moorings_worker worker,
 // Returns once everything sent so far has reached its receiver's host.
 moorings_status moorings_flush(moorings_worker worker, double timeout);
 
-// Packs a body as a ticket, which keeps its handles alive even if this worker dies. `terms` may be
-// null. Unpin the ticket once its bytes have been passed on.
+// Packs a body as a ticket, which keeps its handles alive. Only a reusable one ends with this
+// worker. `terms` may be null. Unpin the ticket once its bytes have been passed on.
 moorings_status moorings_dumps(moorings_worker worker,
                                const moorings_body *body,
                                const moorings_terms *terms,
@@ -425,7 +425,7 @@ const char *moorings_last_error(void);
 // For layers on top of this one: makes `message` the last error, and returns MOORINGS_REFUSED.
 moorings_status moorings_refuse(const char *message);
 
-// Copies a contiguous array into the store, and returns once two hosts have it.
+// Copies a contiguous array into the store, and returns once its backups have it.
 //
 // `site` is what `moorings ls` shows as the value's origin: MOORINGS_HERE, any text, or null.
 moorings_status moorings_put(moorings_worker worker,
@@ -524,7 +524,7 @@ moorings_status moorings_take_over(const char *address,
 // and one that nobody has counts as gone.
 moorings_status moorings_watch(moorings_worker worker, const char *other, double timeout);
 
-// The live workers, this one included. A silent host is left out.
+// The live workers, this one included. It waits until a silent host is expelled.
 moorings_status moorings_workers(moorings_worker worker,
                                  double timeout,
                                  moorings_worker_list *list);

@@ -49,7 +49,7 @@ pub struct moorings_message {
     pub tag: moorings_tag,
 }
 
-/// Who may load a ticket, and for how long. All zero means anyone, once, with no deadline.
+/// Who may load a ticket, and for how long. Zeros mean anyone, once, until any `--ticket-ttl`.
 #[repr(C)]
 #[derive(Default)]
 pub struct moorings_terms {
@@ -142,8 +142,8 @@ pub extern "C" fn moorings_flush(worker: moorings_worker, timeout: f64) -> moori
     guard(|| Ok(worker.get()?.flush(wait(timeout))?))
 }
 
-/// Packs a body as a ticket, which keeps its handles alive even if this worker dies. `terms` may be
-/// null. Unpin the ticket once its bytes have been passed on.
+/// Packs a body as a ticket, which keeps its handles alive. Only a reusable one ends with this
+/// worker. `terms` may be null. Unpin the ticket once its bytes have been passed on.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn moorings_dumps(
     worker: moorings_worker,

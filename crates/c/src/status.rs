@@ -18,7 +18,7 @@ pub enum moorings_status {
     MOORINGS_OK = 0,
     /// This worker was expelled, or its node died. Its handles are void; connect again.
     MOORINGS_EXPELLED = 1,
-    /// Every copy of the value is gone.
+    /// Every keeper's copy of the value is gone, or can't be read.
     MOORINGS_VALUE_LOST = 2,
     /// The value or the node can't be reached now. Trying again may work.
     MOORINGS_UNAVAILABLE = 3,

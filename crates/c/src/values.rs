@@ -39,7 +39,7 @@ impl moorings_array {
     }
 }
 
-/// Copies a contiguous array into the store, and returns once two hosts have it.
+/// Copies a contiguous array into the store, and returns once its backups have it.
 ///
 /// `site` is what `moorings ls` shows as the value's origin: MOORINGS_HERE, any text, or null.
 #[unsafe(no_mangle)]

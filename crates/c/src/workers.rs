@@ -99,7 +99,7 @@ pub unsafe extern "C" fn moorings_watch(
     })
 }
 
-/// The live workers, this one included. A silent host is left out.
+/// The live workers, this one included. It waits until a silent host is expelled.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn moorings_workers(
     worker: moorings_worker,

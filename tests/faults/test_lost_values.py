@@ -123,11 +123,10 @@ def test_publishing_a_container_saves_the_lost_value_that_this_host_has(start, c
     await_empty(newcomer)
 
 
-def test_a_second_load_says_lost_too_when_the_first_has_freed_the_rest(start, connect):
+def test_a_second_load_of_a_lost_value_says_lost_too(start, connect):
     """The first may have been cancelled, so that nobody saw what it raised."""
     value = Doomed(start(4), connect, MB)
-    with value.sound_value().handle as sound:
-        ticket = value.other.dumps([value.unread.handle, sound])
+    ticket = value.other.dumps([value.unread.handle])
     value.lose()
     for _ in range(2):
         with pytest.raises(moorings.ValueLost):

@@ -6,6 +6,6 @@
 
 **Cause.** The node answers in one frame, whatever its size (`crates/daemon/src/workers/name_calls.rs`). The client takes a frame over `MAX_FRAME` for garbage, and ends its connection. The answer that a save asks for is built in the same way.
 
-**Still open.** No fix has been tried. The suggested rule: no size of message or answer frees a value or expels a worker. It is refused at its sender, or sent in parts.
+**Fix.** The limit guards a node against its workers, so only the node applies it now. A worker takes any frame that a header can describe, whether an answer, a message or an operator's report. An answer of over 4 GiB becomes `Refused`; no test reaches that.
 
-**Test.** `test_listing_over_64_mib_of_names_does_not_expel_the_caller`, in `tests/api/test_many_names.py`, is expected to fail.
+**Test.** `test_listing_over_64_mib_of_names_does_not_expel_the_caller`, in `tests/api/test_many_names.py`.

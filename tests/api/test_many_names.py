@@ -1,15 +1,12 @@
 """No number of published names loses a value or a checkpoint."""
 
-import contextlib
 import os
 import subprocess
 import sys
 
 import pytest
 
-import moorings
-from support import MOORINGS, WrongAnswer, demand
-from support.open_bugs import must_not_raise
+from support import MOORINGS, demand
 from support.toolchain import PROGRAMS
 
 pytestmark = pytest.mark.slow
@@ -29,7 +26,6 @@ def test_the_next_job_has_every_name_that_was_confirmed(tmp_path, monkeypatch):
     demand(found == confirmed, f"{found} of {confirmed} names are left")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3103")
 def test_listing_over_64_mib_of_names_does_not_expel_the_caller(start, connect):
     (node,) = start(1, copies=1, memory="1500MiB").nodes
     subprocess.run(
@@ -37,7 +33,5 @@ def test_listing_over_64_mib_of_names_does_not_expel_the_caller(start, connect):
     )
     worker = connect(node)
     handle = worker.put(b"tide")
-    with must_not_raise(moorings.Expelled):
-        with contextlib.suppress(moorings.Refused):
-            worker.published()
-        assert handle.fetch() == b"tide"
+    assert len(worker.published()) == 285_000
+    assert handle.fetch() == b"tide"

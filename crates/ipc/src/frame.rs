@@ -6,6 +6,9 @@ use crate::MAX_FRAME;
 
 pub const HEADER_BYTES: usize = 4;
 
+/// The most that a header can say. A worker trusts its node, and takes any frame up to this.
+pub const LONGEST: usize = u32::MAX as usize - 1;
+
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadFrame {
     #[error("a frame of {0} bytes is over the limit")]
@@ -25,7 +28,14 @@ pub fn encode(message: &impl Serialize, out: &mut Vec<u8>) {
 
 /// The first frame in `bytes` and how many bytes it took, or `None` until all of it is there.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<Option<(T, usize)>, BadFrame> {
-    let Some(len) = complete(bytes)? else { return Ok(None) };
+    decode_within(MAX_FRAME, bytes)
+}
+
+fn decode_within<'a, T: Deserialize<'a>>(
+    limit: usize,
+    bytes: &'a [u8],
+) -> Result<Option<(T, usize)>, BadFrame> {
+    let Some(len) = complete(limit, bytes)? else { return Ok(None) };
     match postcard::take_from_bytes(&bytes[HEADER_BYTES..len]) {
         Ok((message, [])) => Ok(Some((message, len))),
         _ => Err(BadFrame::Malformed),
@@ -33,24 +43,36 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<Option<(T, usiz
 }
 
 /// The length of the first frame with its header, if all of it is there.
-fn complete(bytes: &[u8]) -> Result<Option<usize>, BadFrame> {
+fn complete(limit: usize, bytes: &[u8]) -> Result<Option<usize>, BadFrame> {
     let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
     match u32::from_le_bytes(*header) as usize {
-        len if len > MAX_FRAME => Err(BadFrame::TooLong(len)),
+        len if len > limit => Err(BadFrame::TooLong(len)),
         len => Ok((len <= rest.len()).then_some(HEADER_BYTES + len)),
     }
 }
 
 /// Cuts a stream that arrives in arbitrary pieces into frames.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Reader {
     bytes: Vec<u8>,
     taken: usize,
+    limit: usize,
+}
+
+impl Default for Reader {
+    fn default() -> Self {
+        Self { bytes: Vec::new(), taken: 0, limit: LONGEST }
+    }
 }
 
 impl Reader {
     /// The most memory that is kept once a long frame or a burst has passed.
     const KEPT_BYTES: usize = 4 << 10;
+
+    /// For a node, which does not trust its workers.
+    pub fn of_requests() -> Self {
+        Self { limit: MAX_FRAME, ..Self::default() }
+    }
 
     /// Where to append what arrives.
     pub fn buffer(&mut self) -> &mut Vec<u8> {
@@ -69,11 +91,11 @@ impl Reader {
 
     /// Whether [`take`](Self::take) has a frame or an error to give.
     pub fn is_ready(&self) -> bool {
-        complete(&self.bytes[self.taken..]) != Ok(None)
+        complete(self.limit, &self.bytes[self.taken..]) != Ok(None)
     }
 
     pub fn take<'a, T: Deserialize<'a>>(&'a mut self) -> Result<Option<T>, BadFrame> {
-        Ok(decode(&self.bytes[self.taken..])?.map(|(message, len)| {
+        Ok(decode_within(self.limit, &self.bytes[self.taken..])?.map(|(message, len)| {
             self.taken += len;
             message
         }))
@@ -83,9 +105,9 @@ impl Reader {
     pub fn take_each<'a, T: Deserialize<'a>>(
         &'a mut self,
     ) -> impl Iterator<Item = Result<T, BadFrame>> {
-        let (bytes, taken) = (&self.bytes, &mut self.taken);
+        let (bytes, taken, limit) = (&self.bytes, &mut self.taken, self.limit);
         std::iter::from_fn(move || {
-            let frame = decode(&bytes[*taken..]).transpose()?;
+            let frame = decode_within(limit, &bytes[*taken..]).transpose()?;
             *taken = frame.as_ref().map_or(bytes.len(), |(_, len)| *taken + len);
             Some(frame.map(|(message, _)| message))
         })

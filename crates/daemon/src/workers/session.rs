@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use moorings_ipc::{Delivery, Notice, Pin, frame};
+use moorings_ipc::{Delivery, Failure, FailureKind, Notice, Pin, frame};
 use moorings_protocol::{CallId, Handles, WorkerId};
 use moorings_shm::{
     Blob, Fence, NodeSession, PinIds, PinTable, Wake, socket,
@@ -126,7 +126,7 @@ impl Session {
             pin_table,
             fences: FxHashMap::default(),
             writing: FxHashMap::default(),
-            requests: Some(frame::Reader::default()),
+            requests: Some(frame::Reader::of_requests()),
             staged: FxHashMap::default(),
             last_refused: None,
             is_member: true,
@@ -154,7 +154,15 @@ impl Session {
     }
 
     pub fn notify(&mut self, notice: &Notice) {
+        let start = self.notices.bytes.len();
         frame::encode(notice, &mut self.notices.bytes);
+        if let Notice::Done(call, _) = notice
+            && self.notices.bytes.len() - start > frame::LONGEST
+        {
+            self.notices.bytes.truncate(start);
+            let why = "the answer would be over 4 GiB; ask for less, such as one prefix at a time";
+            self.notify(&Notice::Done(*call, Err(Failure::new(FailureKind::Refused, why))));
+        }
     }
 
     pub fn has_every_notice(&self) -> bool {

@@ -32,6 +32,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 
 - [A call takes effect last](a-call-takes-effect-last.md): order in place of undoing, and what that gives up.
 - [Holding what waits in a queue](holding-what-waits-in-a-queue.md): a spare for a dropped handle, and why `close` is not put off.
+- [What Dask keeps has an owner](what-dask-keeps.md): a ticket that is named before it is made, and why exceptions have none.
 - [A vacancy is not remembered](a-vacancy-is-not-remembered.md): four wrong answers about workers' names, and the shortcut behind them.
 - [A load is a check](a-load-is-a-check.md): a cancel in place of spending and reopening, and a default deadline.
 - [Never inside bytes](never-inside-bytes.md): why an object may not pickle its own handle in a call.

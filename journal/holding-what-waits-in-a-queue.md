@@ -19,4 +19,4 @@ A tester broke the first version in three ways: bugs 3329, 3330 and 3331.
 It reads private parts of `multiprocessing` and `concurrent.futures`. The test of a queue runs under Python 3.11 and 3.14.
 
 **Not reached.** A handle that an item gets only from a global, a closure or an extension type that hides it from the collector. It raises `HandleDropped` as before.
-`multiprocessing.Pool` is [bug 3231](bugs/3231-a-pool-pickles-late.md).
+`multiprocessing.Pool` [was added later](bugs/3231-a-pool-pickles-late.md), as were [waiting for keepers](bugs/3214-a-pause-frees-a-queues-value.md) and [shutting the worker first](bugs/3382-close-returns-with-the-worker-still-in-the-cluster.md).

@@ -6,6 +6,6 @@
 
 **Cause.** That shuffle pickles through `partd`, which `nearest_pickler` in `python/moorings/dask/_pickles.py` does not know. So each handle is an open ticket, which the first attempt spends.
 
-**Still open.** No fix has been tried. The suggested rule: a handle that a call has accepted is held before that call returns, and until its reader has it or has gone. Where Moorings can't hold it, the call is refused at once. One more patch for each of Dask's paths would not do.
+**Fix.** By [the rule for what Dask keeps](../what-dask-keeps.md): before a batch is written, it gets a ticket that the shuffle's directory owns.
 
-**Test.** `test_a_retry_after_a_disk_shuffle_finds_its_values`, in `tests/integrations/test_dask_side_paths.py`, is expected to fail.
+**Test.** `test_a_retry_after_a_disk_shuffle_finds_its_values`, in `tests/integrations/test_dask_side_paths.py`.

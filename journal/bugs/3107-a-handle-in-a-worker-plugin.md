@@ -6,6 +6,6 @@
 
 **Cause.** The scheduler keeps only the plugin's pickle, which is a cancelled ticket. Nothing holds it, as a dataset's is held.
 
-**Still open.** No fix has been tried. The suggested rule: a handle that a call has accepted is held before that call returns, and until its reader has it or has gone. Where Moorings can't hold it, the call is refused at once. One more patch for each of Dask's paths would not do.
+**Fix.** By [the rule for what Dask keeps](../what-dask-keeps.md): `register_plugin` makes a ticket that the plugin owns, until it is replaced or removed. A nanny's plugin gets one too.
 
-**Test.** `test_a_worker_plugin_holds_its_handle_for_the_workers_that_join_later`, in `tests/integrations/test_dask_side_paths.py`, is expected to fail.
+**Test.** `test_a_worker_plugin_holds_its_handle_for_the_workers_that_join_later` and the one after it, in `tests/integrations/test_dask_side_paths.py`.

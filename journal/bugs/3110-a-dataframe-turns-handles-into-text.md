@@ -6,6 +6,7 @@
 
 **Cause.** Dask converts every column of objects with `str`, which a handle allows. `attach` neither turns that off nor refuses.
 
-**Still open.** No fix has been tried. The suggested rule: a handle that a call has accepted is held before that call returns, and until its reader has it or has gone. Where Moorings can't hold it, the call is refused at once. One more patch for each of Dask's paths would not do.
+**Fix.** After `attach`, Dask's conversion passes over a column or an index that has a handle anywhere in it. To turn `dataframe.convert-string` off would have changed the dtypes of tables with no handle, so that was not built.
+Dask guesses a table's dtypes from its first row, or from `meta`. So it may still list such a column as text, though its elements are handles.
 
-**Test.** `test_a_dataframes_column_of_handles_does_not_turn_into_text`, in `tests/integrations/test_dask_side_paths.py`, is expected to fail.
+**Test.** `test_a_dataframes_column_of_handles_does_not_turn_into_text` and the one after it, in `tests/integrations/test_dask_side_paths.py`.

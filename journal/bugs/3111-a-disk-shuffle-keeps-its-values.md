@@ -6,6 +6,6 @@
 
 **Cause.** As in [bug 3105](3105-a-retry-after-a-disk-shuffle.md), each handle is an open ticket. Here nobody loads it.
 
-**Still open.** No fix has been tried. The suggested rule: a handle that a call has accepted is held before that call returns, and until its reader has it or has gone. Where Moorings can't hold it, the call is refused at once. One more patch for each of Dask's paths would not do.
+**Fix.** By [the rule for what Dask keeps](../what-dask-keeps.md): the scheduler cancels the tickets once Dask needs the shuffle's directory no more.
 
-**Test.** `test_a_disk_shuffle_frees_the_values_that_nobody_reads`, in `tests/integrations/test_dask_side_paths.py`, is expected to fail.
+**Test.** `test_a_disk_shuffle_frees_the_values_that_nobody_reads` and `test_a_dataframes_disk_shuffle_lets_go_once_its_result_is_made`, in `tests/integrations/test_dask_side_paths.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `loads` requires every outer value, so no call can get the sound one out. `TicketCalls::end` then withdraws the ticket, so that it does not hold for good what nobody can load.
 
-**Open.**
+**Fix.** A lost value fails a load only if it is the ticket's one handle. In any other ticket it fails its own fetch, as in a message or a plain pickle. A reusable ticket had kept its sound values out of reach in the same way.
 
-**Test.** `test_an_open_ticket_with_a_lost_value_still_gives_its_sound_one`, in `tests/faults/test_tickets_with_lost_values.py`, is expected to fail.
+**Test.** `test_a_ticket_with_a_lost_value_still_gives_its_sound_one`, in `tests/faults/test_tickets_with_lost_values.py`. A test that asserted the freeing was replaced.

@@ -6,6 +6,9 @@
 
 **Cause.** `reduce_unsent` gives up at the first error, and sends a stand-in that holds nothing and never loads. [Bug 1421](1421-a-queue-loses-an-item.md) has the producer send that handle again, but nothing tells it to. The last value is probably kept by the copy of the feeder's locals that `f_locals` makes.
 
-**Fix.** Open.
+**Fix.** The queue's thread waits for a fault that may pass, and logs a warning. Only an error that lasts makes a stand-in. The feeder's locals are no longer copied.
+A reusable ticket would have kept the queue moving, but it ends with its producer, so that was not built.
 
-**Test.** `test_an_item_that_is_queued_while_its_keepers_are_paused_can_be_fetched_later` in `tests/integrations/test_queues_in_a_pause.py`, which is expected to fail.
+**Cost.** The items behind it wait too, and so does the producer's exit, unless it has called `cancel_join_thread`. Keepers that are dead hold it up until they are restarted or said to be dead.
+
+**Test.** `test_an_item_that_is_queued_while_its_keepers_are_paused_can_be_fetched_later`, in `tests/integrations/test_queues_in_a_pause.py`.

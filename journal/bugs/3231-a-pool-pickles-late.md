@@ -6,7 +6,7 @@
 
 **Cause.** The pool pickles on a thread of its own.
 
-**Still open.** [The rule for queues](../holding-what-waits-in-a-queue.md) was not extended to it. A pool's waiting items are generators over the caller's whole iterable. Following those would keep every handle that a loop over `imap` drops, until the map ends.
-Untried: give up a spare once the pool's thread has pickled its handle.
+**Fix.** [The rule for queues](../holding-what-waits-in-a-queue.md) now covers a pool's jobs. A job is a generator over the caller's whole iterable, so the search follows only what the pool has yet to send of it.
+Following all of it would keep every handle that a loop over `imap` drops, until the map ends. The caller's own generator is not followed: what it has yet to yield is still the caller's.
 
-**Test.** `test_an_argument_may_be_dropped_once_a_pool_has_it`, in `tests/integrations/test_queued_handles.py`, is expected to fail.
+**Test.** `test_an_argument_may_be_dropped_once_a_pool_has_it` and the two after it, in `tests/integrations/test_queued_handles.py`.

@@ -1,8 +1,8 @@
 """Handles that Dask moves by other paths than a task's arguments and result."""
 
-import contextlib
 import gc
 import threading
+import time
 
 import dask.array
 import dask.bag
@@ -21,10 +21,20 @@ from integrations.test_dask import (
     address_of,
     dask_on,
     is_right,
+    kill,
     make,
     with_a_class_of_its_own,
 )
-from support import WrongAnswer, demand, eventually, noise
+from support import (
+    RECLAIM_SECONDS,
+    SETTLE_SECONDS,
+    WrongAnswer,
+    await_empty,
+    await_stats,
+    demand,
+    eventually,
+    noise,
+)
 from support.faults import declare_dead
 from support.open_bugs import demand_empty, let_loose_values_go, must_not_raise, publish_on
 
@@ -39,7 +49,6 @@ def client(cluster, a):
         yield client
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3105")
 def test_a_retry_after_a_disk_shuffle_finds_its_values(client, a, tmp_path):
     def read(group):
         if not (tmp_path / "tried").exists():
@@ -62,9 +71,9 @@ def test_a_retry_after_a_disk_shuffle_finds_its_values(client, a, tmp_path):
     between.result(SECONDS)
     with must_not_raise(*FREED):
         assert future.result(SECONDS) == [4]
+    await_empty(a)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3111")
 def test_a_disk_shuffle_frees_the_values_that_nobody_reads(cluster, a):
     with dask_on(cluster) as client:
         client.retire_workers([address_of(client, "right")], close_workers=True)
@@ -74,7 +83,20 @@ def test_a_disk_shuffle_frees_the_values_that_nobody_reads(cluster, a):
     demand_empty(a)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3106")
+def test_a_dataframes_disk_shuffle_lets_go_once_its_result_is_made(client, a):
+    def days(first):
+        return pd.DataFrame([{"day": day, "sst": make(day)} for day in range(first, first + 4)])
+
+    def check(table):
+        return pd.Series(map(is_right, table.sst, table.day), dtype=bool)
+
+    table = dask.dataframe.from_map(days, [0, 4, 8], meta={"day": int, "sst": object})
+    shuffled = table.shuffle("day", shuffle_method="disk")
+    future = client.compute(shuffled.map_partitions(check, meta=(None, bool)), workers=["left"])
+    assert list(future.result(SECONDS)) == [True] * 12
+    await_empty(a)
+
+
 def test_a_failed_future_holds_the_handle_in_its_exception(client, a):
     def diverge():
         raise KeyError(make(1))
@@ -87,7 +109,56 @@ def test_a_failed_future_holds_the_handle_in_its_exception(client, a):
     let_loose_values_go(a)
     error = client.get_dataset("run").exception(SECONDS)
     with must_not_raise(*FREED):
-        assert isinstance(error, moorings.Refused) or is_right(error.args[0], 1)
+        assert is_right(error.args[0], 1)
+    error.args[0].drop()
+    client.unpublish_dataset("run")
+    await_collected(a)
+
+
+def await_collected(worker):
+    """Dask keeps the exceptions that it has raised in cycles."""
+    eventually(lambda: gc.collect() >= 0 and not worker.stats()["values"], RECLAIM_SECONDS)
+
+
+def test_only_the_last_exception_of_a_retried_task_is_held_and_it_outlives_its_worker(client, a):
+    def diverge():
+        raise KeyError(make(1))
+
+    failed = client.submit(diverge, retries=2, workers=["left"])
+    client.publish_dataset(run=client.submit(len, failed, key="run"))
+    del failed
+    eventually(lambda: client.cluster.scheduler.tasks["run"].state == "erred", SECONDS)
+    client.run(lambda: moorings.dask._pickles.own_worker().flush())
+    kill(client, "left")
+    eventually(lambda: gc.collect() >= 0 and a.stats()["values"] <= 1, RECLAIM_SECONDS)
+    time.sleep(2 * SETTLE_SECONDS)
+    assert is_right(client.get_dataset("run").exception(SECONDS).args[0], 1)
+    client.unpublish_dataset("run")
+    await_collected(a)
+
+
+class SlowToLoad:
+    def __reduce__(self):
+        return collect_and_settle, ()
+
+
+def collect_and_settle():
+    gc.collect()
+    time.sleep(SETTLE_SECONDS)
+
+
+@pytest.mark.parametrize("call", ["run", "run_on_scheduler"])
+def test_the_exception_of_run_holds_its_handle_until_it_is_read(client, a, call, monkeypatch):
+    def diverge():
+        raise KeyError(SlowToLoad(), make(1))
+
+    # pytest would keep the scheduler's record of it, and with that the exception.
+    monkeypatch.setattr(distributed.worker.logger, "disabled", True)
+    with pytest.raises(KeyError) as raised:
+        getattr(client, call)(diverge)
+    assert is_right(raised.value.args[1], 1)
+    del raised
+    await_collected(a)
 
 
 class Depths(distributed.WorkerPlugin):
@@ -97,7 +168,6 @@ class Depths(distributed.WorkerPlugin):
         self.handle = handle
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3107")
 def test_a_worker_plugin_holds_its_handle_for_the_workers_that_join_later(client, a):
     def read(dask_worker):
         return is_right(dask_worker.plugins["depths"].handle, 1)
@@ -113,6 +183,19 @@ def test_a_worker_plugin_holds_its_handle_for_the_workers_that_join_later(client
     client.wait_for_workers(1, SECONDS)
     with must_not_raise(*FREED):
         assert list(client.run(read).values()) == [True]
+    client.unregister_worker_plugin("depths")
+    await_empty(a)
+
+
+def test_a_plugin_that_is_replaced_or_not_taken_holds_nothing(client, a):
+    for seed, is_idempotent in enumerate([False, False, True]):
+        with a.put(noise(SIZE, seed)) as handle:
+            (plugin := Depths(handle)).idempotent = is_idempotent
+            client.register_plugin(plugin)
+    await_stats(a, values=1)
+    client.restart()
+    depths = client.run(lambda dask_worker: is_right(dask_worker.plugins["depths"].handle, 1))
+    assert list(depths.values()) == [True, True]
 
 
 class Reader:
@@ -120,7 +203,6 @@ class Reader:
         return is_right(handle, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3108")
 def test_the_argument_of_an_actors_call_may_be_dropped_at_once(client, a):
     actor = client.submit(Reader, actor=True).result(SECONDS)
     is_dropped = threading.Event()
@@ -130,7 +212,21 @@ def test_the_argument_of_an_actors_call_may_be_dropped_at_once(client, a):
         future = actor.is_right(handle)
     is_dropped.set()
     with must_not_raise(TimeoutError, *FREED):
-        assert future.result(5)
+        assert future.result(SECONDS)
+    with pytest.raises(moorings.HandleDropped):
+        actor.is_right(handle)
+    await_empty(a)
+
+
+def test_an_actors_call_whose_argument_cannot_be_held_raises_why(start, connect):
+    cluster = start(2, expel_after=3)
+    handle = connect(cluster.nodes[0]).put(noise(SIZE, 1))
+    with dask_on(cluster, (0, 0)) as client:
+        actor = client.submit(Reader, actor=True).result(SECONDS)
+        cluster.nodes[1].kill()
+        declare_dead(cluster.nodes[1].id, cluster.nodes[0])
+        with pytest.raises(moorings.NotSaved):
+            actor.is_right(handle).result(SECONDS)
 
 
 def take_tiles(first, go=None):
@@ -142,7 +238,6 @@ def take_tiles(first, go=None):
     return block.reshape(2, 2)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3109")
 def test_a_shuffle_survives_restarts_of_nodes_that_keep_none_of_its_values(start, connect):
     def bytes_of_shards(dask_worker):
         runs = dask_worker.plugins["shuffle"].shuffle_runs._runs
@@ -179,14 +274,30 @@ def test_a_shuffle_survives_restarts_of_nodes_that_keep_none_of_its_values(start
             with must_not_raise(*FREED):
                 raise error.__cause__ or error
         assert all(is_right(handle, seed) for seed, handle in enumerate(future.result().flat))
+        del future
+        await_stats(publisher, values=8)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3110")
 def test_a_dataframes_column_of_handles_does_not_turn_into_text(client, a):
     table = pd.DataFrame({"day": range(4), "sst": [a.put(noise(SIZE, day)) for day in range(4)]})
-    with contextlib.suppress(moorings.Refused):
-        first, *_ = dask.dataframe.from_pandas(table, npartitions=2).compute().sst
-        demand(isinstance(first, moorings.Handle), repr(first))
+    assert list(dask.dataframe.from_pandas(table, npartitions=2).compute().sst) == list(table.sst)
+    del table
+    await_collected(a)
+
+
+def test_handles_stay_handles_wherever_they_are_in_a_table_and_text_is_still_converted(client, a):
+    handle = a.put(noise(SIZE, 1))
+    columns = {"sea": list("nsew"), "late": [None, handle] * 2, "deep": [[handle]] * 4}
+    table = pd.DataFrame(columns, dtype=object)
+    for lazy in (
+        dask.dataframe.from_pandas(table, npartitions=2),
+        dask.dataframe.from_delayed([dask.delayed(table)], meta=table[:0]),
+    ):
+        assert list(lazy.late.compute()) == columns["late"]
+        twice = dask.dataframe.concat([lazy, lazy])
+        back = twice.shuffle("sea", shuffle_method="tasks").dropna().compute()
+        assert back.sea.dtype == "string"
+        assert (list(back.late), list(back.deep)) == ([handle] * 4, [[handle]] * 4)
 
 
 @pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 1425")

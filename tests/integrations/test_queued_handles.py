@@ -1,4 +1,4 @@
-"""A handle that a queue or an executor has accepted is held until it has been pickled."""
+"""A handle that a queue, an executor or a pool has accepted is held until it has been pickled."""
 
 import asyncio
 import multiprocessing
@@ -12,7 +12,7 @@ import pytest
 
 import moorings
 import moorings.aio
-from support import MB, await_empty, await_stats, noise, script, takes
+from support import MB, await_empty, await_stats, eventually, noise, script, takes
 
 SIZE, COUNT, SECONDS = 100_000, 20, 60
 
@@ -110,14 +110,68 @@ def test_an_argument_may_be_dropped_once_an_executor_has_it(a):
         await_empty(a)
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.HandleDropped, reason="bug 3231")
-def test_an_argument_may_be_dropped_once_a_pool_has_it(a):
+JOBS = {
+    "apply": lambda pool, handles: [pool.apply_async(total, (it,)) for it in handles],
+    "map": lambda pool, handles: [pool.map_async(total, handles)],
+    "starmap": lambda pool, handles: [pool.starmap_async(total, zip(handles))],
+    "imap": lambda pool, handles: pool.imap(total, handles),
+    "imap in chunks": lambda pool, handles: pool.imap(total, iter(handles), 3),
+}
+
+
+@pytest.mark.parametrize("ending", ["drop", "close"])
+@pytest.mark.parametrize("job", JOBS)
+def test_an_argument_may_be_dropped_once_a_pool_has_it(a, b, job, ending):
     context = multiprocessing.get_context("spawn")
-    go = context.Event()
+    go, handles = context.Event(), [a.put(noise(SIZE, seed)) for seed in range(5)]
     with context.Pool(1, go.wait) as pool:
         pool.apply_async(len, (bytes(2 * MB),))
-        with a.put(noise(SIZE, 1)) as handle:
-            result = pool.apply_async(total, (handle,))
+        results = JOBS[job](pool, handles[:4])
+        ENDINGS[ending](a, handles)
+        await_stats(b, values=4)
         go.set()
-        assert result.get(SECONDS) == noise(SIZE, 1).sum()
-    await_empty(a)
+        totals = [it if isinstance(it, int) else it.get(SECONDS) for it in results]
+        assert list(np.ravel(totals)) == [noise(SIZE, seed).sum() for seed in range(4)]
+        await_empty(b)
+
+
+def total_unless_held_up(task):
+    handle, gate, _ = task
+    eventually(lambda: not gate or gate.exists(), SECONDS)
+    return total(handle)
+
+
+@pytest.mark.parametrize("chunk", [1, 2])
+def test_a_pool_that_is_held_up_keeps_no_argument_of_its_finished_tasks(a, tmp_path, chunk):
+    gate, handles = tmp_path / "open", [a.put(noise(SIZE, seed)) for seed in range(COUNT)]
+    tasks = [(it, gate if day == 10 else None, bytes(MB)) for day, it in enumerate(handles)]
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        totals = pool.imap(total_unless_held_up, tasks, chunk)
+        ENDINGS["drop"](a, handles)
+        first = [next(totals) for _ in range(10)]
+        await_stats(a, values=COUNT - 10)
+        gate.touch()
+        assert [*first, *totals] == [noise(SIZE, seed).sum() for seed in range(COUNT)]
+        await_empty(a)
+
+
+def test_a_worker_may_close_once_an_idle_pool_has_its_handles(cluster, b, python, monkeypatch):
+    program = """
+        import multiprocessing, sys, numpy, moorings
+
+        def first(handle):
+            return handle.fetch()[0]
+
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            for turn in range(100):
+                sys.setswitchinterval(1e-6 if turn % 2 else 0.005)
+                with moorings.connect(sys.argv[1]) as worker:
+                    days = [worker.put(numpy.full(5000, day)) for day in range(6)]
+                    result = pool.map_async(first, days)
+                assert result.get(60) == list(range(6))
+        print("done")
+    """
+    monkeypatch.setattr(sys, "executable", str(python))
+    with script(program, cluster.nodes[0].address) as process:
+        assert process.communicate(timeout=120)[0] == "done\n"
+    await_empty(b)

@@ -4,14 +4,11 @@ import contextlib
 import multiprocessing
 import time
 
-import pytest
-
 import moorings
-from support import WrongAnswer, eventually
+from support import await_empty, eventually
 from support.faults import keepers, paused
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3214")
 def test_an_item_that_is_queued_while_its_keepers_are_paused_can_be_fetched_later(start, connect):
     cluster = start(4, expel_after=3, carry_limit=1)
     with connect(cluster.nodes[0]) as maker:
@@ -32,7 +29,6 @@ def test_an_item_that_is_queued_while_its_keepers_are_paused_can_be_fetched_late
         eventually(can_be_read, 30)
         item = queue.get(timeout=30)
     handle.drop()
-    try:
+    with item:
         assert item.fetch() == b"sst" * 10_000
-    except moorings.Unavailable as error:
-        raise WrongAnswer(error) from error
+    await_empty(producer)

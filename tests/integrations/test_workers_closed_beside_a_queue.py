@@ -4,22 +4,30 @@ import multiprocessing
 
 import pytest
 
-from support import MB, WrongAnswer, demand, eventually
+import moorings
+from support import MB, await_empty
 from support.faults import paused
+from support.open_bugs import begin
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3382")
-def test_a_worker_is_closed_once_close_has_returned(start, connect):
-    worker = connect(node := start(2).nodes[1])
+@pytest.mark.parametrize("ahead", [0, MB], ids=["being pickled", "waiting"])
+def test_a_worker_is_closed_once_close_has_returned(start, connect, ahead):
+    other, node = start(2).nodes
+    reader, worker = connect(other), connect(node)
+    handle, receiving = worker.put(bytes(MB)), begin(worker.recv)
     queue = multiprocessing.Queue()
-    queue.put(bytes(MB))
-    queue.put(worker.put(bytes(MB)))
+    queue.cancel_join_thread()
     with paused(node.pid):
+        queue.put(bytes(ahead))
+        queue.put(handle)
         worker.close()
-        was_alive = worker.alive
-    eventually(lambda: not worker.alive, 30)
-    for _ in range(2):
-        queue.get(timeout=30)
+        assert not worker.alive
+        assert isinstance(receiving.exception(10), moorings.Refused)
+        with handle, pytest.raises(moorings.HandleDropped):
+            handle.fetch()
+    queue.get(timeout=30)
+    with queue.get(timeout=30) as item:
+        assert item.fetch() == bytes(MB)
     queue.close()
-    queue.join_thread()
-    demand(not was_alive, "it was still open")
+    assert reader.watch(worker.id).result(30)
+    await_empty(reader)

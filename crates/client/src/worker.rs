@@ -130,6 +130,12 @@ impl Worker {
         self.session().close(wait)
     }
 
+    /// Closes it for every thread but this one, which passes handles on, closes it, and then ends.
+    #[doc(hidden)]
+    pub fn shut(&self) {
+        self.session().shut();
+    }
+
     pub(crate) fn session(&self) -> &Arc<Session> {
         &self.0.session
     }

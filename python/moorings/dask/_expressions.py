@@ -10,6 +10,7 @@ from typing import Any
 
 from dask._expr import Expr, SingletonExpr
 
+from . import _columns
 from ._pickles import Search
 
 _plain_new: Any = SingletonExpr.__new__
@@ -20,6 +21,7 @@ def install() -> None:
 
 
 def new(cls: Any, *operands: Any, **keywords: Any) -> Any:
+    _columns.install()
     made = Expr.__new__(cls, *operands, **keywords)
     known = _plain_new(cls, *made.operands, _determ_token=made._determ_token)
     if all(map(is_interchangeable, made.operands, known.operands)):

@@ -1,8 +1,8 @@
 """What `attach` sets up on the scheduler and on each worker.
 
 Dask may load a pickle many times or never, so its pickles of a handle keep nothing alive. Instead,
-an argument is held by the scheduler's own copy of the task, and a result by these plugins for as
-long as Dask has its key.
+an argument is held by the scheduler's own copy of the task, and a result or an exception by these
+plugins for as long as Dask has it.
 """
 
 from __future__ import annotations
@@ -14,7 +14,7 @@ import gc
 import logging
 import threading
 from collections import deque
-from typing import Any
+from typing import Any, NamedTuple
 
 from distributed import SchedulerPlugin, WorkerPlugin
 from tornado.ioloop import PeriodicCallback
@@ -22,6 +22,7 @@ from tornado.ioloop import PeriodicCallback
 from .. import Error, Handle, PeerGone, Refused, Worker
 from .._worker import _current_worker
 from . import (
+    _calls,
     _exceptions,
     _expressions,
     _locality,
@@ -35,7 +36,7 @@ from . import (
     _threads,
 )
 from ._pickles import Anchor, LostHandle, holding, own_worker
-from ._tickets import TicketsByKey
+from ._tickets import TicketsByKey, is_needed
 
 logger = logging.getLogger(__name__)
 
@@ -44,6 +45,15 @@ IDLE_TICKS = 2
 RECONNECT_SECONDS = 1
 # A worker answers this request of Dask's by asking for the scheduler's mailbox.
 FIND_MAILBOX = "moorings_find_mailbox"
+# A task in one of these may have ended, unknown to its worker.
+RUNNING = "executing", "long-running", "cancelled", "resumed"
+
+
+class Failure(NamedTuple):
+    """One run of a task that has raised. A retry has no use for its exception."""
+
+    key: Any
+    run: int
 
 
 async def attach(client: Any, worker: Worker) -> None:
@@ -61,6 +71,7 @@ async def attach(client: Any, worker: Worker) -> None:
 
 def install(address: str) -> None:
     _pickles.install(address)
+    _calls.install()
     _exceptions.install()
     _expressions.install()
     _requests.install()
@@ -108,6 +119,8 @@ class OnWorker(WorkerPlugin):
         self.results: dict[Any, list[Anchor]] = {}
         # A pickle of one of these is good for as long as the handle itself lives.
         self.unanchored: dict[Any, list[Handle | LostHandle]] = {}
+        # The keepers of each exception, from the end of its task until Dask has noted that.
+        self.raised: dict[Any, list[Any]] = {}
         self.idle_ticks = 0
 
     def setup(self, worker: Any) -> None:
@@ -131,10 +144,14 @@ class OnWorker(WorkerPlugin):
 
     def transition(self, key: Any, start: str, finish: str, **_: Any) -> None:
         self.idle_ticks = 0
+        _shuffles.install_for_disk()
         if finish != "memory":
             self.release(key)
         elif key not in self.results and key in self.worker.data:
             self.hold(key)
+        if finish not in RUNNING and (keepers := self.raised.pop(key, None)) and finish == "error":
+            self.unanchored[key] = [it for it in keepers if not isinstance(it, Anchor)]
+            self.keep(key, [it for it in keepers if isinstance(it, Anchor)])
 
     def teardown(self, worker: Any) -> None:
         self.ticker.stop()
@@ -142,6 +159,7 @@ class OnWorker(WorkerPlugin):
         vars(worker).pop("update_data", None)
         self.answers.unread.clear()
         self.unanchored.clear()
+        self.raised.clear()
         _spills.forget_if_closing(worker)
         for key in list(self.results):
             self.release(key)
@@ -158,22 +176,28 @@ class OnWorker(WorkerPlugin):
                 # If the reason lasts, the handle tells it to whoever uses it next.
                 self.unanchored.setdefault(key, []).append(handle)
             else:
-                anchor.results += 1
                 anchors.append(anchor)
+        self.keep(key, anchors)
+        if found.handles or not found.is_complete:
+            adopted = _stored.adopted(result, self.unanchored.get(key, []))
+            if adopted is not result:
+                self.worker.data[key] = adopted
+
+    def keep(self, key: Any, anchors: list[Anchor]) -> None:
+        for anchor in anchors:
+            anchor.results += 1
         if anchors:
             self.results[key] = anchors
             try:
                 self.tell_scheduler(key)
             except PeerGone:
                 self.worker.loop.add_callback(self.find_mailbox)
-        if found.handles or not found.is_complete:
-            adopted = _stored.adopted(result, self.unanchored.get(key, []))
-            if adopted is not result:
-                self.worker.data[key] = adopted
 
     def tell_scheduler(self, key: Any) -> None:
         if handles := holding(anchor.handle for anchor in self.results[key] if anchor.worker.alive):
-            own_worker().send(self.scheduler, (key, handles))
+            task = self.worker.state.tasks.get(key)
+            owner = Failure(key, task.run_id) if task and task.state == "error" else key
+            own_worker().send(self.scheduler, (owner, handles))
 
     async def find_mailbox(self) -> None:
         """The scheduler has a new one once its node has restarted, and holds nothing."""
@@ -199,6 +223,7 @@ class OnScheduler(SchedulerPlugin):
     def __init__(self, address: str) -> None:
         self.address = address
         self.results: dict[Any, list[Handle]] = {}
+        self.failures: dict[Failure, list[Handle]] = {}
 
     async def start(self, scheduler: Any) -> None:
         install(address := _current_worker(self.address).address)
@@ -209,7 +234,8 @@ class OnScheduler(SchedulerPlugin):
         self.answers = _runs.SchedulersAnswers(self.handlers, self.unread)
         self.tickets = TicketsByKey(scheduler)
         _scatters.Scatters(self.handlers, self.tickets)
-        _shuffles.Shuffles(scheduler, self.tickets)
+        self.sweeper = PeriodicCallback(self.sweep, TICK_MS)
+        self.sweeper.start()
         self.locality = _locality.Locality(scheduler)
         # `connect` would make it the newest worker of what is often the user's own process.
         self.mailbox = Worker(address, None, None)
@@ -271,15 +297,20 @@ class OnScheduler(SchedulerPlugin):
     def hold(self, key: Any, handles: list[Handle]) -> None:
         if isinstance(key, _runs.Answer):
             self.answers.hold(key, handles)
-        elif self.is_needed(key):
+        elif isinstance(key, Failure):
+            self.failures[key] = handles
+        elif is_needed(self.scheduler, key):
             self.results.setdefault(key, []).extend(handles)
 
-    def is_needed(self, key: Any) -> bool:
-        task = self.scheduler.tasks.get(key)
-        return bool(task and task.state != "forgotten" and (task.who_wants or task.waiters))
+    def sweep(self) -> None:
+        self.tickets.sweep()
+        for failure in list(self.failures):
+            task = self.scheduler.tasks.get(failure.key)
+            if not task or task.run_id != failure.run or task.state not in ("processing", "erred"):
+                del self.failures[failure]
 
     def transition(self, key: Any, start: str, finish: str, *_: Any, **__: Any) -> None:
-        if key in self.results and not self.is_needed(key):
+        if key in self.results and not is_needed(self.scheduler, key):
             del self.results[key]
         if finish == "forgotten":
             # Work stealing can remember a cancelled task for ever, and with it its arguments.
@@ -293,6 +324,8 @@ class OnScheduler(SchedulerPlugin):
     async def close(self) -> None:
         self.handlers.restore()
         self.unread.close()
+        self.sweeper.stop()
+        self.tickets.owned.clear()
         self.tickets.forget_all()
         self.closed.set()
         self.mailbox.close()

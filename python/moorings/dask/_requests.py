@@ -27,6 +27,7 @@ from . import _pickles
 # The requests that are answered with what the user has left on the scheduler.
 READS = "queue_get", "variable_get", "publish_get", "get_metadata"
 WRITES = "queue_put", "variable_set", "set_metadata"
+RUN = "run_function"
 # It does nothing on a scheduler without the plugin, so it can be sent to any.
 HAS_READ = "echo"
 # With a queue's name, as the data of that request.
@@ -105,7 +106,7 @@ async def send_recv(comm: Any, **request: Any) -> Any:
         raise
     finally:
         _pickles.request.reset(earlier)
-        if asking.op in (*READS, "broadcast"):
+        if asking.op in (*READS, RUN, "broadcast"):
             with contextlib.suppress(OSError):
                 await comm.write({"op": HAS_READ, "reply": False})
 
@@ -138,7 +139,7 @@ class UnreadAnswers:
     def __init__(self, handlers: Handlers) -> None:
         self.handlers = handlers
         self.by_comm: dict[Any, object] = {}
-        for op in READS:
+        for op in (*READS, RUN):
             handlers.replace(op, self._keeping(op))
         for op in WRITES:
             handlers.replace(op, self._refusing(op))
@@ -152,7 +153,7 @@ class UnreadAnswers:
 
     def _keeping(self, op: str) -> Any:
         async def answer_and_keep(comm: Any, **request: Any) -> Any:
-            answer = self.handlers.plain[op](**request)
+            answer = self.handlers.plain[op](*([comm] if op == RUN else []), **request)
             if inspect.isawaitable(answer):
                 answer = await answer
             # Metadata is changed in place, so to keep the answer would not keep its handles.

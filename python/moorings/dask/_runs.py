@@ -14,6 +14,7 @@ from distributed.core import Status
 
 from .. import Error, Handle
 from . import _pickles
+from ._exceptions import take_keepers
 from ._pickles import Anchor, holding, own_worker
 from ._requests import Handlers, UnreadAnswers
 
@@ -51,6 +52,8 @@ class WorkersAnswers:
             has_failed = has_failed or not self._hold(function[-ID_BYTES:], anchors)
             return not has_failed
 
+        if anchors := [it for it in take_keepers(answer) if isinstance(it, Anchor)]:
+            hold(anchors)
         earlier = _pickles.hold_answer.set(hold)
         try:
             await comm.write(answer, serializers=serializers)

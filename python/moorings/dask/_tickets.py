@@ -1,13 +1,73 @@
-"""Open tickets that the scheduler cancels when Dask forgets the keys that they were made for."""
+"""Open tickets that the scheduler cancels when Dask lets go of what they were made for.
+
+Dask keeps some pickles as bytes, and reads them many times or never: a shuffle's, and a plugin's.
+Their maker names a ticket, tells the scheduler what *owns* it, and only then puts it in force.
+
+Invariant: the scheduler knows of each such ticket that is in force, and cancels none while its
+maker may still be making it. So no fault of a node ends one, and no death of a maker leaves one.
+"""
 
 from __future__ import annotations
 
+import asyncio
+import contextlib
 import weakref
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Any
 
-from ._pickles import cancelling
-from ._retries import Retries
+from .. import Handle, HandleExpired, ValueLost, Worker
+from ._pickles import cancelling, holding, own_worker
+from ._retries import RETRY_SECONDS, Retries
+
+HOLD = "moorings_hold"
+# The kinds of owner. The last two are the scheduler's tables.
+KNOWN_KEY, NEEDED_KEY = "known key", "needed key"
+WORKER_PLUGIN, NANNY_PLUGIN = "worker_plugins", "nanny_plugins"
+
+
+@contextlib.asynccontextmanager
+async def hold(scheduler: Any, kind: str, owner: Any, pickled: list[bytes]) -> AsyncIterator[bytes]:
+    """Holds the values of these cancelled tickets, for the block and then while the owner lasts."""
+    worker, handles = await asyncio.to_thread(own_worker), []
+
+    def name() -> bytes:
+        for each in pickled:
+            with contextlib.suppress(HandleExpired, ValueLost):  # Its reader will hear the same.
+                handles.append(worker.loads(each))
+        return worker._name_ticket(holding(handles))
+
+    async with contextlib.AsyncExitStack() as always, contextlib.AsyncExitStack() as if_it_fails:
+        always.callback(handles.clear)
+        named = await asyncio.to_thread(name)
+        comm = await scheduler.pool.connect(scheduler.addr)
+        always.callback(scheduler.pool.reuse, scheduler.addr, comm)
+        if_it_fails.callback(comm.abort)
+        await comm.write({"op": HOLD, "kind": kind, "owner": owner, "ticket": named})
+        await comm.read()
+        # A thread outlasts a task that is cancelled, and must have the handles until it ends.
+        issuing = asyncio.ensure_future(asyncio.to_thread(issue, worker, named, handles.copy()))
+        if_it_fails.callback(issuing.add_done_callback, lambda _: Retries.add(cancelling(named)))
+        ticket = await asyncio.shield(issuing)
+        handles.clear()
+        try:
+            yield ticket
+        finally:
+            await comm.write(None)
+            await comm.read()
+            if_it_fails.pop_all()
+
+
+def issue(worker: Worker, named: bytes, handles: list[Handle]) -> bytes:
+    try:
+        worker._issue(named)
+        return named
+    finally:
+        handles.clear()
+
+
+def is_needed(scheduler: Any, key: Any) -> bool:
+    task = scheduler.tasks.get(key)
+    return bool(task and task.state != "forgotten" and (task.who_wants or task.waiters))
 
 
 class Wanted:
@@ -19,9 +79,36 @@ class Wanted:
 
 
 class TicketsByKey:
+    """On the scheduler."""
+
     def __init__(self, scheduler: Any) -> None:
         self.scheduler = scheduler
         self.wanted: dict[Any, list[Wanted]] = {}
+        self.owned: list[tuple[Callable[[], bool], Wanted]] = []
+        """Each with a test of whether its owner is still there."""
+        scheduler.handlers[HOLD] = self._hold
+
+    async def _hold(self, comm: Any, kind: str, owner: Any, ticket: bytes) -> None:
+        wanted, scheduler = Wanted([ticket]), self.scheduler
+        plugins = getattr(scheduler, kind) if kind in (WORKER_PLUGIN, NANNY_PLUGIN) else {}
+        earlier = plugins.get(owner)
+        try:
+            await comm.write(None)
+            await comm.read()
+        except OSError:
+            # The maker's node may not have seen it die yet. After that it withdraws the ticket.
+            await asyncio.sleep(RETRY_SECONDS)
+        if scheduler.status.name != "running":
+            return
+        if kind == KNOWN_KEY and owner in scheduler.tasks:
+            self.wanted.setdefault(owner, []).append(wanted)
+        elif kind == NEEDED_KEY:
+            self.owned.append((lambda: is_needed(scheduler, owner), wanted))
+        elif (plugin := plugins.get(owner, earlier)) is not earlier:
+            self.owned.append((lambda: plugins.get(owner) is plugin, wanted))
+
+    def sweep(self) -> None:
+        self.owned = [(is_there, wanted) for is_there, wanted in self.owned if is_there()]
 
     def add(self, keys: Iterable[Any], tickets: list[bytes]) -> None:
         """They last until Dask has none of the keys, which may be so already."""

@@ -28,6 +28,7 @@ pub(super) fn start(session: Arc<Session>) -> io::Result<()> {
 }
 
 fn run(session: &Arc<Session>) {
+    super::IS_INSIDE.set(true);
     let mut dead_nodes_arena = None;
     while !is_finished(session) {
         if session.shared.beat() {

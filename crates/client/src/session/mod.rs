@@ -27,6 +27,7 @@ mod teams;
 pub(crate) mod unflushed;
 
 use std::{
+    cell::Cell,
     io, mem,
     os::fd::{AsFd, OwnedFd},
     sync::{
@@ -81,6 +82,8 @@ pub(crate) struct Session {
     pub allowance: allowance::Allowance,
     /// A thread is waiting for the node to confirm that the worker has left.
     leaving: AtomicBool,
+    /// See [`Self::shut`].
+    is_shut: AtomicBool,
     disconnected: AtomicBool,
     inherited: AtomicBool,
     /// Another worker has taken this one's name.
@@ -91,6 +94,11 @@ pub(crate) struct Session {
     outbox: Mutex<Outbox>,
     pins: Mutex<Pins>,
     lingering: Mutex<Lingering>,
+}
+
+thread_local! {
+    /// Whether this thread sees a session that is shut as open: one that has shut it, or a heartbeat.
+    static IS_INSIDE: Cell<bool> = const { Cell::new(false) };
 }
 
 /// One look at whatever a thread is waiting for.
@@ -127,6 +135,7 @@ impl Session {
                 next_serial: AtomicU64::new(1),
                 allowance: Default::default(),
                 leaving: AtomicBool::new(false),
+                is_shut: AtomicBool::new(false),
                 disconnected: AtomicBool::new(false),
                 inherited: AtomicBool::new(false),
                 replaced: AtomicBool::new(false),
@@ -211,7 +220,15 @@ impl Session {
         if self.shared.is_expelled() {
             return Some(*self.end.get_or_init(|| End::Expelled));
         }
-        self.end.get().copied()
+        let is_shut_out = self.is_shut.load(Relaxed) && !IS_INSIDE.get();
+        self.end.get().copied().or(is_shut_out.then_some(End::Closed))
+    }
+
+    /// Closes the worker for every other thread. It keeps its handles until this one closes it too.
+    pub fn shut(&self) {
+        IS_INSIDE.set(true);
+        self.with_outbox(|_| self.is_shut.store(true, SeqCst));
+        self.shared.wake_all();
     }
 
     /// Leaves, and waits for the node to say that it has seen that.

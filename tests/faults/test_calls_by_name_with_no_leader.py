@@ -11,7 +11,6 @@ from support.open_bugs import begin, must_not_raise
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3503")
 def test_calls_by_name_wait_for_a_leader_for_as_long_as_they_may(start, connect):
     cluster = start(2, expel_after=4)
     a, b = map(connect, cluster.nodes, "ab")

@@ -9,6 +9,8 @@ use moorings_types::{NodeId, WorkerId};
 use crate::{
     Error, ErrorKind, Result, Wait, Worker,
     error::{nonsense, refused},
+    task,
+    watch::ASK_AGAIN_AFTER,
 };
 
 /// How long a put waits to learn where a consumer is. That takes one read of the log, and a put
@@ -141,8 +143,15 @@ impl Worker {
             }
             peers.doubts()
         };
-        let call = call(self.address_of(to)?);
-        let holder = holder_in(session.call(call, "a worker to be found", wait)?)?;
+        let holder = loop {
+            match session.call(call(self.address_of(to)?), "a worker to be found", wait) {
+                // The node's limit on a wait for the log is for callers who give none.
+                Err(it) if it.kind == ErrorKind::Unavailable && wait.has_time_left() => {
+                    task::sleep(ASK_AGAIN_AFTER)?
+                }
+                answer => break holder_in(answer?)?,
+            }
+        };
         if let To::Text(text) = to {
             session.notices().peers.learn(text, holder, doubts);
         }

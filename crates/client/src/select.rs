@@ -46,6 +46,10 @@ impl Worker {
             let doubts = select.sender.map(|_| self.session().notices().peers.doubts());
             let (sender, successor) = match select.sender.map(|to| self.find_sender(to, wait)) {
                 Some(Ok(None)) => continue,
+                Some(Err(it)) if it.kind == ErrorKind::Unavailable && !wait.has_run_out() => {
+                    crate::task::sleep(crate::watch::ASK_AGAIN_AFTER)?;
+                    continue;
+                }
                 found => found.transpose()?.flatten().unzip(),
             };
             let is_in_doubt = || {

@@ -14,7 +14,7 @@ use crate::{Error, ErrorKind, Result, To, Wait, Worker, error::nonsense, session
 const PATIENCE_FOR_LATE_HOSTS: Duration = Duration::from_secs(45);
 /// For the log to say who has a name, once the wait for someone to take it is over.
 const LAST_LOOK: Duration = Duration::from_secs(3);
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+pub(crate) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// Shared, because a call that can't be made drops its completion, and that must still be told.
 type Done = Arc<Mutex<Option<Box<dyn FnOnce(Result<()>) + Send>>>>;

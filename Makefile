@@ -92,9 +92,9 @@ compare-load: build .tools/peers/requirements.txt
 	.tools/peers/bin/python bench/compare/compare.py $(COMPARE)
 
 # First all that only computes, side by side. Then whatever has time limits, with nothing beside it.
-test:
+test: .venv/requirements-test.txt
 	@mkdir -p .tools && : > "$$LEFT_OUT"
-	echo test-model test-sim prepare | xargs -n 1 -P 3 $(MAKE) --no-print-directory
+	echo test-model test-sim test-package prepare | xargs -n 1 -P 4 $(MAKE) --no-print-directory
 	@$(MAKE) --no-print-directory --keep-going test-rust test-python test-heavy; \
 		status=$$?; $(report_left_out); exit $$status
 
@@ -115,7 +115,7 @@ test-model test-sim: test-%:
 	nice cargo test -p moorings-$* --no-fail-fast
 
 # Builds all that the later tests would. tests/faults/test_check.py breaks the last on purpose.
-prepare: lint deny site test-package
+prepare: lint deny site
 	$(TEST_RUST) --no-run
 	cargo build --profile test -p moorings-cli
 

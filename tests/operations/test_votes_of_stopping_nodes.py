@@ -1,0 +1,24 @@
+"""Voters that are asked to stop while nobody can take their votes."""
+
+import os
+import signal
+import time
+
+import pytest
+
+import moorings
+from support import eventually
+from support.faults import paused
+
+
+@pytest.mark.xfail(strict=False, raises=moorings.Error, reason="bug 3564")
+def test_the_log_outlives_two_stops_while_the_third_voter_is_paused(start, connect):
+    stays, *going = start(3, voters=3, memory="64MiB").nodes
+    worker = connect(stays)
+    with paused(stays.pid):
+        time.sleep(0.5)
+        for node in going:
+            os.kill(node.pid, signal.SIGTERM)
+        time.sleep(3.5)
+    eventually(lambda: not any(node.running for node in going))
+    assert not worker.published(timeout=8)

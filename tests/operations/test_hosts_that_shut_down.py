@@ -1,0 +1,34 @@
+"""A host of `moorings run` whose processes all get SIGTERM, while the job goes on."""
+
+import socket
+import subprocess
+
+import psutil
+import pytest
+
+import moorings
+from support import MOORINGS, eventually, is_gone, noise
+
+from .test_run import hosts as hosts
+
+
+def process_at(address):
+    with socket.socket(socket.AF_UNIX) as probe:
+        probe.connect(address)
+        return psutil.Process(probe.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED))
+
+
+@pytest.mark.xfail(strict=False, raises=moorings.Error, reason="bug 3565")
+def test_a_jobs_host_hands_over_as_it_shuts_down(hosts):
+    words = [MOORINGS, "run", *hosts, "--copies=1", "--memory=64MiB", "sh", "-c", "echo; cat"]
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
+        assert job.stdout.readline()
+        stays, goes, *_ = map(str, sorted(hosts[-1].parent.glob("*/moorings-*/node.sock")))
+        with moorings.connect(goes) as worker:
+            worker.publish("sst", worker.put(sst := noise(20_000_000)))
+        node = process_at(goes)
+        for process in node, node.parent():
+            process.terminate()
+        eventually(lambda: is_gone(node.pid))
+        with moorings.connect(stays) as worker:
+            assert worker.lookup("sst", timeout=5).fetch(timeout=5) == sst

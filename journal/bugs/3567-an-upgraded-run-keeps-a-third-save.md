@@ -1,0 +1,11 @@
+# 3567: an upgraded run keeps a third save
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** A `--checkpoint` run whose names change is upgraded. Its older save of version 1 is never removed, so it needs room for three, and every load warns of names that are not loaded. Remove that save.
+
+**Cause.** In `Found::follow`, a save of version 1 descends only from one that has no name that it lacks. That protects the two prefixes of bug 3290, but the changelog gives no step for it.
+
+**Open.**
+
+**Test.** `test_an_upgraded_run_keeps_only_two_saves` in `tests/operations/test_upgraded_checkpoints.py`.

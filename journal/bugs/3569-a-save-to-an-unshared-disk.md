@@ -1,0 +1,11 @@
+# 3569: a save to an unshared disk
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** A save to a disk that the hosts don't share succeeds, where it should raise `NotSaved`. A load on the same hosts calls it damaged. Copy it from the host that saved. The fix of bug 3030 caused it: cf8c3f30 refuses the save.
+
+**Cause.** A share of a save moves if its scribe can't write, so the employer's own host writes it all. A share of a load does not move if its scribe can't see the files.
+
+**Open.**
+
+**Test.** `test_a_save_to_an_unshared_disk_is_refused_or_can_be_loaded` in `tests/operations/test_unshared_disks.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `moorings up` handles SIGQUIT only once `leave` has begun. Before that it dies of it, and its supervisor then has the nodes hand over.
 
-**Open.**
+**Fix.** `up --join` passes SIGQUIT on to its nodes from the moment that they are up, and then leaves as it would have.
 
 **Test.** `test_sigquit_of_up_join_ends_its_nodes_at_once` in `tests/operations/test_quitting_added_hosts.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `say` ignores the error, but the line stays in the buffer of `sys.stderr`, and Python exits with 120 when its last flush fails. `PYTHONUNBUFFERED` hides it.
 
-**Open.**
+**Fix.** `say` writes to the descriptor, with no buffer.
 
 **Test.** `test_the_exit_code_is_the_commands_though_the_log_is_full` in `tests/operations/test_unwritable_job_logs.py`.

@@ -238,6 +238,8 @@ def announcing_deaths(
                 if in_background(keep_announcing_death, node.listen, listeners, stopping):
                     alive.remove(node)
                     say(f"the node on {node.host} has stopped, and its workers are expelled")
+                    if not listeners():
+                        say(f"tell the cluster so, by `moorings expel {node.id} --dead`")
 
     in_background(watch)
     try:

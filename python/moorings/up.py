@@ -62,17 +62,23 @@ def warn_of_too_few(hosts: int, copies: int | None) -> None:
         say(f"puts will need {copies} hosts, or fewer --copies")
 
 
+def give_up(cluster: LocalCluster) -> None:
+    """Has the nodes end at once, with no handover."""
+    for node in filter(lambda it: it.running, cluster.nodes):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(node.pid, signal.SIGQUIT)
+
+
+def quit_with(cluster: LocalCluster) -> None:
+    give_up(cluster)
+    raise KeyboardInterrupt
+
+
 def leave(cluster: LocalCluster) -> None:
     """Takes the nodes out of a cluster that goes on."""
-
-    def give_up(*_: object) -> None:
-        for node in filter(lambda it: it.running, cluster.nodes):
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(node.pid, signal.SIGQUIT)
-
     for stop in (signal.SIGINT, signal.SIGTERM):
         signal.signal(stop, lambda *_: say("still handing values over; Ctrl-\\ gives them up"))
-    signal.signal(signal.SIGQUIT, give_up)
+    signal.signal(signal.SIGQUIT, lambda *_: give_up(cluster))
     with warnings.catch_warnings(action="ignore"):
         cluster.close()
     if cluster._supervisor.has_lost_values:
@@ -90,6 +96,7 @@ def main() -> None:
         with LocalCluster(**settings) as cluster, contextlib.ExitStack() as stack:
             if settings["join"]:
                 stack.callback(leave, cluster)
+                signal.signal(signal.SIGQUIT, lambda *_: quit_with(cluster))
             else:
                 warn_of_too_few(settings["hosts"], settings["copies"])
             ended = stack.enter_context(announcing_deaths(cluster, say))

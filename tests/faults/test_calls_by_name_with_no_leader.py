@@ -5,7 +5,6 @@ import time
 import pytest
 
 import moorings
-from support import WrongAnswer
 from support.faults import paused
 from support.open_bugs import begin, must_not_raise
 

@@ -7,12 +7,10 @@ import signal
 import subprocess
 
 import psutil
-import pytest
 
-from support import MOORINGS, WrongAnswer, demand, is_gone
+from support import MOORINGS, demand, is_gone
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3562")
 def test_sigquit_of_up_join_ends_its_nodes_at_once(start, connect):
     cluster = start(1, memory="64MiB")
     words = [MOORINGS, "up", "--json", "--hosts=1", "--memory=64MiB", f"--join={cluster.join}"]

@@ -2,12 +2,9 @@
 
 import subprocess
 
-import pytest
-
-from support import MOORINGS, WrongAnswer, demand
+from support import MOORINGS, demand
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3566")
 def test_the_exit_code_is_the_commands_though_the_log_is_full(monkeypatch):
     monkeypatch.delenv("PYTHONUNBUFFERED", raising=False)
     with open("/dev/full", "w") as log:

@@ -3,9 +3,9 @@
 import contextlib
 import fcntl
 import json
+import os
 import socket
 import struct
-import sys
 import threading
 import time
 from typing import Any
@@ -72,9 +72,10 @@ class Channel:
 
 
 def say(text: str) -> None:
-    # In one write, so that several hosts' lines don't mix.
+    # In one write, so that several hosts' lines don't mix. A line that failed in a buffer would
+    # change the exit code.
     with contextlib.suppress(OSError):
-        sys.stderr.write(f"moorings run: {text}\n")
+        os.write(2, f"moorings run: {text}\n".encode(errors="backslashreplace"))
 
 
 def address_of(interface: str) -> str:

@@ -6,6 +6,7 @@
 
 **Cause.** `crates/daemon/src/admin/operations/draining.rs` gives up only for targets that can't be reached, and not for full ones. Nor is it told that its command has gone.
 
-**Still open.** No fix has been tried. The manual already says that a drain which fails is undone.
+**Fix.** A drain is undone as soon as its command has gone. It also fails once no group has left its host for `expel_after` and 10 s, if `status` calls that host irreplaceable and no newcomer is pulling.
+Either sign alone would end drains that could finish: a half-made copy counts as taken room, and a full newcomer may be about to be replaced.
 
-**Test.** `test_a_drain_with_no_room_is_undone_once_its_command_has_gone`, in `tests/faults/test_limits_of_waits.py`, is expected to fail. It ends the command, and does not wait out the 45 s after which a drain should give up by itself.
+**Test.** `test_a_drain_with_no_room_is_undone_once_its_command_has_gone`, in `tests/faults/test_limits_of_waits.py`, failed before. `test_a_drain_with_no_room_says_so_and_is_undone`, beside it, waits for the drain to give up.

@@ -6,6 +6,6 @@
 
 **Cause.** Slowness counts for more than a shared rack (`crates/protocol/src/replication/placement.rs`). The slow host is filled as fast as its link allows, so no placement could have saved the value. Only the report is wrong.
 
-**Still open.** No fix has been tried.
+**Fix.** `status` has `bytes_in_one_rack`, and a line for it. `top` and the page don't show it.
 
-**Test.** `test_status_says_when_one_rack_has_both_copies`, in `tests/operations/test_placing_backups.py`, is expected to fail. If the repair goes elsewhere, it says that the bug was not reached.
+**Test.** `test_status_says_when_one_rack_has_both_copies`, in `tests/operations/test_placing_backups.py`, failed before. If the repair goes elsewhere, it says that the bug was not reached.

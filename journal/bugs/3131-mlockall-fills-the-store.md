@@ -6,6 +6,6 @@
 
 **Cause.** The worker maps the node's whole sparse file as readable (`crates/shm/src/arena.rs`), so the kernel gives it every page. The node frees only what it has handed out.
 
-**Still open.** No fix has been tried.
+**Fix.** A large shared mapping is made with no access, unlocked, and only then made readable. That costs two more system calls for each. A call after connecting is [bug 3611](3611-mlockall-after-connecting.md).
 
-**Test.** `test_a_workers_mlockall_does_not_fill_its_nodes_store`, in `tests/operations/test_locked_memory.py`, is expected to fail. It kills the worker as soon as the node is over its bound.
+**Test.** `test_a_workers_mlockall_does_not_fill_its_nodes_store`, in `tests/operations/test_locked_memory.py`, failed before. It kills the worker as soon as the node is over its bound.

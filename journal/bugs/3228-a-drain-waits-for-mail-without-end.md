@@ -6,6 +6,9 @@
 
 **Cause.** `await_deliveries` has no deadline, and comes after the only place where a drain is undone.
 
-**Open.**
+**Fix.** A drain waits for the mail before it moves anything, and again afterwards. Either wait fails once no mail has gone for `expel_after` and 10 s. The first leaves the host as it was.
+The second concerns only what was sent during the drain. The copies have then moved for good, which the error says.
+
+**Cost.** A paused receiver now puts off the copying too. One body that takes over 40 s to cross fails the drain, which can be run again.
 
 **Test.** `test_a_drain_ends_though_a_receivers_host_is_full` in `tests/operations/test_draining_held_up_mail.py`. It takes the limit to be `expel_after` and 15 s more.

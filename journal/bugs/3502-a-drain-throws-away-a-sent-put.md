@@ -6,6 +6,6 @@
 
 **Cause.** `Cluster::drain` gives up the groups first, and waits for the mail last. The newcomer confirms an inventory without the unsaved value, and replaces the owner. `Puts::install` forgets the attempt, and `why_hopeless` voids the put as `Draining`.
 
-**Open.**
+**Fix.** The drain first waits for the puts that had been sent when it began, as for [other mail](3228-a-drain-waits-for-mail-without-end.md). Those that are sent later may still raise `NotSaved`, as the manual says.
 
 **Test.** `test_a_drain_lets_a_sent_put_finish` in `tests/operations/test_drains_beside_unsaved_puts.py`.

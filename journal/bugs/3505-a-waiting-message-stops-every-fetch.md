@@ -6,6 +6,6 @@
 
 **Cause.** `room_to_fetch` makes a refused fetch `first_fetch` whenever the store is beyond its capacity, since a refusal there used not to depend on the size. `most_resident` now refuses by size. A message never gives up, so all later fetches are `Wait::Behind` it for as long as the program keeps its arrays.
 
-**Open.**
+**Fix.** A refused fetch holds up later ones only if the budget would refuse one of any size.
 
 **Test.** `test_a_message_that_waits_for_room_keeps_no_small_fetch_out` in `tests/operations/test_fetches_on_default_memory.py`.

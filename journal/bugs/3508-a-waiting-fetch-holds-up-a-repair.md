@@ -6,6 +6,6 @@
 
 **Cause.** `Copies::seek` gives a copy that a worker awaits `Purpose::Fetch`, even if it is to be kept. It then waits in the line of fetches, and not among the repairs, so no `NoRoomForInventory` is sent. It has no pull, so it is not reported as stalled either.
 
-**Open.**
+**Fix.** A fetch that has waited 1 s for room is reported like a stuck repair. That has no effect unless an inventory waits for the value.
 
 **Test.** `test_a_repair_goes_round_a_full_host_that_is_fetching_the_value` in `tests/faults/test_repairs_beside_a_fetch.py`.

@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 import moorings
-from support import MB, MOORINGS, WrongAnswer, demand, eventually, script, takes
+from support import MB, MOORINGS, demand, eventually, script, takes
 from support.network import cut_off, isolated
 from support.open_bugs import begin, demand_soon, must_not_raise
 
@@ -18,7 +18,18 @@ SLACK_SECONDS = 5
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3011")
+def test_a_drain_with_no_room_says_so_and_is_undone(start, connect):
+    cluster = start(2, memory="128MiB", expel_after=5)
+    worker = connect(node := cluster.nodes[0])
+    worker.publish("checkpoint", [worker.put(bytes(2 * MB)) for _ in range(25)])
+    cluster.add_node(memory="16MiB")
+    words = [MOORINGS, "drain", "--node", node.address]
+    done = subprocess.run(words, capture_output=True, text=True, timeout=60)
+    assert done.returncode == 1 and "no room" in done.stderr
+    assert not worker.stats()["hosts"][node.id]["draining"]
+
+
+@pytest.mark.slow
 def test_a_drain_with_no_room_is_undone_once_its_command_has_gone(start, connect):
     def is_draining():
         return worker.stats()["hosts"][node.id]["draining"]

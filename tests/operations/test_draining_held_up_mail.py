@@ -3,7 +3,6 @@
 import subprocess
 
 import numpy as np
-import pytest
 
 from support import MB, MOORINGS
 
@@ -12,7 +11,6 @@ EXPEL_AFTER = 3
 ENDS_WITHIN = EXPEL_AFTER + 15 + 1
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="bug 3228")
 def test_a_drain_ends_though_a_receivers_host_is_full(start, connect):
     cluster = start(3, memory=64 * MB, expel_after=EXPEL_AFTER)
     drained, receiver = cluster.nodes[0], connect(cluster.add_node(memory=8 * MB))

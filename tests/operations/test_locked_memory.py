@@ -4,13 +4,12 @@ import time
 
 import pytest
 
-from support import MB, WrongAnswer, demand, script, shared_bytes
+from support import MB, demand, script, shared_bytes
 
 MEMORY = 32 * MB
 NO_RIGHT = 77
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3131")
 def test_a_workers_mlockall_does_not_fill_its_nodes_store(start):
     source = f"""
         import ctypes, resource, sys, moorings

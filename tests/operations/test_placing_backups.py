@@ -5,7 +5,7 @@ import contextlib
 import pytest
 
 import moorings
-from support import MB, WrongAnswer, command, demand, eventually
+from support import MB, command, demand, eventually
 from support.faults import declare_dead
 from support.network import isolated
 from support.open_bugs import must_not_raise, narrow_the_link_to, publish_on, start_in_turn
@@ -49,7 +49,6 @@ def test_aimed_puts_leave_room_for_the_consumers_own(start, connect):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3015")
 @isolated
 def test_status_says_when_one_rack_has_both_copies(start, connect, tmp_path):
     racks = [{"rack": rack} for rack in ["east", "west"] * 2]

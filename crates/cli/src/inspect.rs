@@ -162,6 +162,14 @@ pub fn status(target: &Target) -> Result<()> {
                 status.irreplaceable.join(" or ")
             )?;
         }
+        if status.bytes_in_one_rack > 0 {
+            writeln!(
+                out,
+                "{} of values have all their copies in one rack; if that lasts, the hosts of other \
+                 racks are slow, full or away",
+                size(status.bytes_in_one_rack)
+            )?;
+        }
         for pair in &status.broken_pairs {
             writeln!(out, "broken pair: {}; check the network between them", broken_pair(pair))?;
         }

@@ -1,6 +1,7 @@
 //! How other threads reach the loop.
 
 use std::{
+    collections::BTreeSet,
     io,
     os::unix::net::UnixStream,
     sync::{Arc, mpsc},
@@ -9,7 +10,7 @@ use std::{
 
 use mio::{Poll, Waker};
 use moorings_ipc::{Failure, Outcome};
-use moorings_protocol::{Change, NodeId, SentMail, View, table::FromLog};
+use moorings_protocol::{CallId, Change, NodeId, SentMail, View, table::FromLog};
 
 use crate::{
     admin::survey::Question,
@@ -50,9 +51,11 @@ pub enum Input {
     SoundOut(Vec<NodeId>, mpsc::Sender<Vec<Option<u64>>>),
     /// For a drain.
     UnreachableTargets(mpsc::Sender<Vec<String>>),
-    /// Gets no reply while some waits for a put.
+    SentPuts(mpsc::Sender<BTreeSet<(u32, CallId)>>),
+    /// It leaves out what waits for those.
     SentMail(mpsc::Sender<SentMail>),
-    HasDelivered(SentMail, mpsc::Sender<bool>),
+    /// Zero once that has arrived, and until then how much mail there is in all.
+    Undelivered(SentMail, mpsc::Sender<usize>),
     Order(Change),
     /// The command that gave this order has ended.
     Withdraw(Change),

@@ -43,6 +43,8 @@ pub struct Status {
     pub repairs: Vec<Repair>,
     /// The hosts whose copies would not fit on the others.
     pub irreplaceable: Vec<String>,
+    /// The size of the values whose copies are all in one rack, though the cluster has others.
+    pub bytes_in_one_rack: u64,
     pub broken_pairs: Vec<BrokenPair>,
     /// Hosts between which short messages pass, and the bytes of values don't.
     pub walled_off_pairs: BTreeSet<[String; 2]>,

@@ -137,6 +137,10 @@ impl Context {
         self.loads.contains_key(&member)
     }
 
+    pub fn is_known_to_stop(&self, member: NodeId) -> bool {
+        self.loads.get(&member) == Some(&Load::Stopping)
+    }
+
     pub fn is_crowded(&self, member: NodeId) -> bool {
         self.loads.get(&member) == Some(&Load::Crowded)
     }

@@ -61,8 +61,12 @@ impl Mapping {
             let place = Self::reserve_in_step_with(offset, len)?;
             // SAFETY: this replaces only the addresses that were just reserved for it.
             unsafe {
-                mm::mmap(place.start, len, prot, MapFlags::SHARED | MapFlags::FIXED, file, offset)
-            }?;
+                // After `mlockall`, a mapping that could be read would get every page of a sparse file.
+                let flags = MapFlags::SHARED | MapFlags::FIXED;
+                mm::mmap(place.start, len, ProtFlags::empty(), flags, file, offset)?;
+                _ = mm::munlock(place.start, len);
+                mm::mprotect(place.start, len, MprotectFlags::from_bits_retain(prot.bits()))?;
+            }
             return Ok(place);
         }
         // SAFETY: the kernel picks an unused address, so no existing memory is affected.

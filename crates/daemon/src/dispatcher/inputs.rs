@@ -72,13 +72,15 @@ impl Dispatcher {
             Input::UnreachableTargets(reply) => {
                 _ = reply.send(operations::unreachable_targets(&self.host, &self.transport));
             }
-            Input::SentMail(reply) => {
+            Input::SentPuts(reply) => {
                 self.serve_workers();
-                if !self.host.node().is_some_and(Node::holds_mail_back) {
-                    _ = reply.send(self.host.sent_mail());
-                }
+                _ = reply.send(self.host.node().map(Node::sent_puts).unwrap_or_default());
             }
-            Input::HasDelivered(mail, reply) => _ = reply.send(self.host.has_delivered(&mail)),
+            Input::SentMail(reply) => _ = reply.send(self.host.sent_mail()),
+            Input::Undelivered(mail, reply) => {
+                let has_delivered = self.host.has_delivered(&mail);
+                _ = reply.send(if has_delivered { 0 } else { self.host.undelivered_mail().max(1) });
+            }
             Input::Order(change) => self.host.order(change),
             Input::Withdraw(change) => self.host.withdraw(&change),
             Input::Stop { patience } => self.begin_to_stop(patience),

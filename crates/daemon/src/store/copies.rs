@@ -384,6 +384,7 @@ impl Copies {
         for value in self.admission.take_stalled_repairs(quiet_for) {
             self.stop_pull(value);
         }
+        self.admission.oversized_repairs().into_iter().for_each(|it| host.no_room_for_repair(it));
         let is_making_room = self.spills().is_some_and(|spills| spills.is_making_room(now));
         if !is_making_room && !self.is_replacing() {
             let stuck = self.admission.stuck_repairs(now);

@@ -35,6 +35,8 @@ pub struct SpareRoom {
     groups: Vec<(GroupId, Amounts, u64)>,
     /// The room that its workers' arrays take, and that a repair of their group would not need again.
     at_hand: BTreeMap<GroupId, Amounts>,
+    /// Whether it is pulling a repair. The room that this has taken no longer counts as free.
+    pub is_filling: bool,
 }
 
 /// A repair must fit by each of these measures.
@@ -107,11 +109,27 @@ impl SpareRoom {
                 sizes.inspect(|it| needed.add(*it, small_bytes)).map(|(size, _)| size).max();
             (id, needed, largest.unwrap_or(0))
         });
-        Self { free, memory_bytes: capacity, groups: groups.collect(), at_hand }
+        let is_filling = copies.admission.has_running_repairs();
+        Self { free, memory_bytes: capacity, groups: groups.collect(), at_hand, is_filling }
     }
 }
 
-/// The keepers whose groups would not all find another. A group that every member keeps is left out,
+/// Values that have one keeper are left out, since they are short of a backup anyway.
+pub fn bytes_in_one_rack(view: &View, hosts: &BTreeMap<NodeId, SpareRoom>) -> u64 {
+    if view.copies == 1 || !view.spans_racks(&Vec::from_iter(view.members.keys().copied())) {
+        return 0;
+    }
+    let rack = |node| view.members.get(node).and_then(|it| it.profile.rack.as_ref());
+    let is_in_one = |id| {
+        let keepers = view.groups.get(&id).map_or(&[][..], |group| &group.keepers);
+        keepers.len() > 1
+            && keepers.iter().all(|it| rack(it).is_some() && rack(it) == rack(&keepers[0]))
+    };
+    let groups = hosts.values().flat_map(|host| &host.groups);
+    groups.filter(|(id, ..)| is_in_one(*id)).map(|(_, needed, _)| needed.kept_bytes).sum()
+}
+
+/// The keepers whose groups might not all find another. A group that every member keeps is left out,
 /// since no amount of memory would help it.
 pub fn irreplaceable(view: &View, hosts: &BTreeMap<NodeId, SpareRoom>) -> Vec<NodeId> {
     let mut groups: Vec<_> = hosts.values().flat_map(|host| &host.groups).collect();
@@ -132,5 +150,29 @@ pub fn irreplaceable(view: &View, hosts: &BTreeMap<NodeId, SpareRoom>) -> Vec<No
         })
     };
     let keepers = view.members.keys().chain(view.absent.keys()).copied();
-    keepers.filter(|keeper| !can_be_replaced(keeper)).collect()
+    keepers.filter(|keeper| !can_be_replaced(keeper) || may_jam(view, hosts, *keeper)).collect()
+}
+
+/// Whether some of a keeper's groups could take the only room for another. Owners choose each for itself.
+fn may_jam(view: &View, hosts: &BTreeMap<NodeId, SpareRoom>, keeper: NodeId) -> bool {
+    let all = hosts.values().flat_map(|host| &host.groups);
+    let groups = Vec::from_iter(all.filter_map(|(id, needed, largest)| {
+        let keepers = &view.groups.get(id).filter(|it| it.keepers.contains(&keeper))?.keepers;
+        let others =
+            hosts.iter().filter(|(node, _)| view.is_staying(**node) && !keepers.contains(node));
+        let slack =
+            others.filter(|(_, host)| *largest <= host.memory_bytes).filter_map(|(node, host)| {
+                let left = host.free.after(*needed, host.at_hand.get(id))?;
+                Some((*node, left.kept_bytes))
+            });
+        (needed.kept_bytes > 0).then(|| (id, needed.kept_bytes, BTreeMap::from_iter(slack)))
+    }));
+    groups.iter().any(|(id, _, slack)| {
+        let rivals = groups.iter().filter(|(other, _, places)| {
+            other != id && places.keys().any(|node| slack.contains_key(node))
+        });
+        let to_shut_out =
+            slack.values().fold(0, |sum: u64, left| sum.saturating_add(*left).saturating_add(1));
+        !slack.is_empty() && rivals.map(|(_, bytes, _)| bytes).sum::<u64>() >= to_shut_out
+    })
 }

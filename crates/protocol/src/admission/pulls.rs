@@ -15,6 +15,8 @@ use super::{
 };
 use crate::{Node, NodeId, Purpose, Room, Time, ValueId};
 
+const FETCH_STUCK_AFTER: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
     /// It has not been refused yet. A repair stays so until it has had its turn, and its room.
@@ -144,8 +146,8 @@ impl<S: Space> Admission<S> {
         stretch.inspect_err(|wait| {
             // One that is refused for its own size must keep nobody waiting.
             let budget = self.space.budget();
-            let will_fit =
-                len <= budget.capacity() && (*wait == Wait::GivingWay || budget.excess_with(0) > 0);
+            let refuses_all = !budget.admits(0, Room::FetchedBesides(self.space.reserved_with(0)));
+            let will_fit = len <= budget.capacity() && (*wait == Wait::GivingWay || refuses_all);
             self.first_fetch = (will_fit && purpose == Purpose::Fetch).then_some(value);
         })
     }
@@ -223,9 +225,20 @@ impl<S: Space> Admission<S> {
         stalled
     }
 
-    /// One repair of each group that has no room although there has been time to make it.
+    /// One repair of each group that has no room although there has been time to make it. A fetch that has
+    /// none is here too, since it may have taken a repair's place.
     pub fn stuck_repairs(&mut self, now: Time) -> Vec<ValueId> {
-        self.repairs.stuck(now)
+        let is_stuck = |it: &Wanted| {
+            matches!((it.purpose, it.state), (Purpose::Fetch, State::Waiting(_)))
+                && it.since + FETCH_STUCK_AFTER <= now
+        };
+        let fetches = self.line.iter().filter(|it| self.wanted.get(it).is_some_and(is_stuck));
+        fetches.copied().chain(self.repairs.stuck(now)).collect()
+    }
+
+    /// One repair of each group that no disk could make room for.
+    pub fn oversized_repairs(&self) -> Vec<ValueId> {
+        self.repairs.larger_than(self.space.budget().capacity()).collect()
     }
 
     fn set_state(&mut self, value: ValueId, state: State) {
@@ -255,6 +268,10 @@ impl<S> Admission<S> {
     /// Whether [`Self::take_line`] is due soon, and again whenever room comes free.
     pub fn has_line(&self) -> bool {
         !self.line.is_empty()
+    }
+
+    pub fn has_running_repairs(&self) -> bool {
+        self.repairs.are_running()
     }
 
     pub fn has_repairs(&self) -> bool {

@@ -215,6 +215,10 @@ impl Repairs {
         self.queues.is_empty()
     }
 
+    pub fn are_running(&self) -> bool {
+        self.queues.values().any(|queue| !queue.running.is_empty())
+    }
+
     pub fn lack_room(&self) -> bool {
         self.refused_since.is_some()
     }
@@ -222,6 +226,12 @@ impl Repairs {
     /// Each with its size.
     pub fn without_room(&self) -> impl Iterator<Item = (u64, ValueId)> {
         self.short_of_room().flat_map(|backlog| &backlog.without_room).copied()
+    }
+
+    /// The largest of each group that lacks room, if it is larger than this.
+    pub fn larger_than(&self, bytes: u64) -> impl Iterator<Item = ValueId> {
+        let largest = self.short_of_room().filter_map(|backlog| backlog.without_room.last());
+        largest.filter(move |(size, _)| *size > bytes).map(|(_, value)| *value)
     }
 
     /// The size of all that lack room, if it is time to make some.

@@ -59,10 +59,6 @@ impl Replica {
 }
 
 impl Keeper {
-    pub fn note_stopping(&mut self, member: NodeId) {
-        self.stopping.insert(member);
-    }
-
     /// For a node that is stopping. Call it again and again.
     pub fn press_newcomers(&mut self, cx: &mut Context, silent: &BTreeSet<NodeId>) {
         let view = cx.view().clone();
@@ -70,10 +66,12 @@ impl Keeper {
             let (Role::Owner(_), Some(group)) = (&replica.role, view.groups.get(&id)) else {
                 continue;
             };
-            let is_ending = |keeper| keeper == cx.me() || self.stopping.contains(&keeper);
+            let is_ending = |keeper| keeper == cx.me() || cx.is_known_to_stop(keeper);
             let may_have_room = |node: &NodeId| {
                 let is_full = replica.full_until.contains_key(node) || cx.is_crowded(*node);
-                let is_away = silent.contains(node) || cx.shut_off().contains(node);
+                let is_away = silent.contains(node)
+                    || cx.shut_off().contains(node)
+                    || cx.is_known_to_stop(*node);
                 view.is_staying(*node) && !group.keepers.contains(node) && !is_full && !is_away
             };
             let was_refused = || {
@@ -123,7 +121,7 @@ impl Keeper {
                 Some(Yielding::Asked(at)) if cx.now() < at + YIELD_EVERY => leaving_bytes += bytes,
                 Some(Yielding::Asked(_)) => {}
                 Some(Yielding::Refused(at)) if cx.now() < at + ASK_AGAIN_AFTER => {}
-                _ => offers.extend(self.possible_heir(cx, group).map(|heir| {
+                _ => offers.extend(Self::possible_heir(cx, group).map(|heir| {
                     ((group.keepers.len(), group.owner != Some(cx.me())), id, heir, bytes)
                 })),
             }
@@ -153,11 +151,11 @@ impl Keeper {
         true
     }
 
-    fn possible_heir(&self, cx: &Context, group: &Group) -> Option<NodeId> {
+    fn possible_heir(cx: &Context, group: &Group) -> Option<NodeId> {
         group.keepers.iter().copied().find(|keeper| {
             *keeper != cx.me()
                 && cx.view().is_staying(*keeper)
-                && !self.stopping.contains(keeper)
+                && !cx.is_known_to_stop(*keeper)
                 && !cx.shut_off().contains(keeper)
         })
     }

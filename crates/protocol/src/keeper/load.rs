@@ -35,9 +35,10 @@ impl Keeper {
         }
     }
 
-    pub(super) fn review_load(&mut self, cx: &mut Context) {
+    pub fn review_load(&mut self, cx: &mut Context) {
         (self.load.is_laden, self.load.unreviewed_bytes) = (self.is_laden(cx), 0);
         let load = match (self.is_crowded(), self.load.is_laden) {
+            _ if cx.is_stopping() => Load::Stopping,
             (true, _) => Load::Crowded,
             (false, true) => Load::Laden,
             (false, false) => Load::Light,

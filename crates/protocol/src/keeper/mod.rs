@@ -81,8 +81,6 @@ pub(crate) struct Keeper {
     lists: Lists,
     sweeps: Sweeps,
     load: OwnLoad,
-    /// The members that have asked for an heir.
-    stopping: BTreeSet<NodeId>,
 }
 
 /// This node's copy of one group.

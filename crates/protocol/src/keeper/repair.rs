@@ -88,7 +88,7 @@ pub(super) struct Situation {
 
 impl Situation {
     fn is_welcome_at(&self, cx: &Context, node: NodeId) -> bool {
-        self.is_pressing || !cx.is_crowded(node)
+        !cx.is_known_to_stop(node) && (self.is_pressing || !cx.is_crowded(node))
     }
 
     fn has_everything(&self, newcomer: Option<NodeId>) -> bool {
@@ -168,7 +168,7 @@ impl<'a> Repair<'a> {
             return surplus.map(Step::Drop).or_else(|| self.step_to_span_racks(group, situation));
         }
 
-        let newcomer = group.newcomer.filter(|node| self.is_fit(*node));
+        let newcomer = group.newcomer.filter(|node| self.may_be_filled(*node));
         // A copy that nobody can dial is better than none, but not than one that may answer again.
         let may_replace = newcomer.is_some_and(|node| !self.cx.shut_off().contains(&node));
         let is_whole = situation.has_everything(newcomer);
@@ -273,7 +273,8 @@ impl<'a> Repair<'a> {
         if backup.is_none() || view.spans_racks(&heard) || is_in_reserve() {
             return group.newcomer.map(|_| Step::Recruit(None));
         }
-        let is_elsewhere = |node: &NodeId| view.racks_differ(me, *node) && self.is_fit(*node);
+        let is_elsewhere =
+            |node: &NodeId| view.racks_differ(me, *node) && self.may_be_filled(*node);
         let elsewhere = view.members.keys().copied().filter(is_elsewhere);
         let useful: Vec<_> = elsewhere.filter(|node| !situation.full.contains_key(node)).collect();
         if group.newcomer.is_some_and(|node| useful.contains(&node)) {
@@ -294,6 +295,11 @@ impl<'a> Repair<'a> {
         let full = situation.full.iter().map(|(node, age)| (*node, *age));
         full.filter(|(node, _)| may_join(*node) && situation.is_welcome_at(self.cx, *node))
             .max_by_key(|(_, age)| *age)
+    }
+
+    /// One that is stopping confirms no inventory.
+    fn may_be_filled(&self, node: NodeId) -> bool {
+        self.is_fit(node) && !self.cx.is_known_to_stop(node)
     }
 
     fn is_fit(&self, node: NodeId) -> bool {

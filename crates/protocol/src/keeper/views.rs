@@ -63,7 +63,6 @@ impl Keeper {
         if cx.has(Flaw::NoBarrier) {
             self.free_all_unheld(cx);
         }
-        self.stopping.retain(|member| cx.is_member(*member));
         self.review_load(cx);
     }
 

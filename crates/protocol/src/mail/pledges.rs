@@ -76,6 +76,10 @@ impl Pledges {
         self.pledges.get(&key).is_some_and(|pledge| pledge.outcome.is_none() && pledge.sent > 0)
     }
 
+    pub fn awaited(&self) -> BTreeSet<CallKey> {
+        self.pledges.keys().copied().filter(|key| self.is_awaited(*key)).collect()
+    }
+
     pub fn keys_of(&self, worker: u32) -> Vec<CallKey> {
         self.pledges.range(calls_of(worker)).map(|(key, _)| *key).collect()
     }

@@ -19,8 +19,8 @@ pub use inspect::{Census, Listing, Missing};
 pub use published::NODE_ITSELF;
 
 use crate::{
-    Change, Event, Flaw, Handle, Health, Holder, LastCopies, Message, NodeId, Parcel, Settings,
-    Shortage, Store, Time, Unrepaired, ValueId, View, WorkerId,
+    Change, Event, Flaw, Handle, Health, Holder, LastCopies, Load, Message, NodeId, Parcel,
+    Settings, Shortage, Store, Time, Unrepaired, ValueId, View, WorkerId,
     context::{Context, Signal},
     holder::{HoldKind, Holdings},
     keeper::Keeper,
@@ -285,8 +285,16 @@ impl Node {
         verdict
     }
 
+    /// The puts that messages wait for, each by its worker's index and its call.
+    pub fn sent_puts(&self) -> BTreeSet<(u32, crate::CallId)> {
+        self.pledges.awaited()
+    }
+
     pub(crate) fn begin_to_stop(&mut self) {
-        self.cx.begin_to_stop();
+        if !self.cx.is_stopping() {
+            self.cx.begin_to_stop();
+            self.keeper.review_load(&mut self.cx);
+        }
     }
 
     pub(crate) fn hand_over(&mut self, health: &Health) -> Result<(), LastCopies> {
@@ -441,7 +449,7 @@ impl Node {
                 }
             }
             Message::AskHeir => {
-                self.keeper.note_stopping(from);
+                cx.set_load(from, Load::Stopping);
                 let groups = self.keeper.heir_to(cx);
                 cx.tell(from, Message::Heir { groups, progress: self.repair_progress });
             }

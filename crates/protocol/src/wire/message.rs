@@ -221,6 +221,8 @@ pub enum Load {
     Laden,
     /// It is making room for last copies, and takes no other repair.
     Crowded,
+    /// Its process is about to end, so it takes no repair at all.
+    Stopping,
 }
 
 /// A driver's pull of a short value, made on the link.

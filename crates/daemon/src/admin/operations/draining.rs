@@ -8,10 +8,21 @@ use moorings_shm::awake_time;
 use moorings_transport::Transport;
 
 use super::{Cluster, POLL_INTERVAL, Result};
-use crate::{control::RESIGN_WITHIN, failures::refused, inbox::Input, report::NOBODY};
+use crate::{
+    admin::survey::Topic,
+    commander::Commander,
+    control::RESIGN_WITHIN,
+    failures::{not_a_member, refused},
+    inbox::Input,
+    report::NOBODY,
+    store::spare_room::irreplaceable,
+};
 
 /// Longer than a silent host stays a member by default, so that only a lasting wall ends a drain.
 const WITHOUT_TARGETS_FOR: Duration = Duration::from_secs(45);
+/// Mail and copies may stand still for `expel_after` and this, by when a silent host holds up neither.
+const BEYOND_EXPULSION: Duration = Duration::from_secs(10);
+const SURVEY_EVERY: Duration = Duration::from_secs(1);
 const MOST_NAMED: usize = 3;
 
 /// The members that are staying and can't take this host's copies now, each with the cause.
@@ -42,7 +53,7 @@ fn targets(view: &View, me: NodeId) -> impl Iterator<Item = NodeId> {
 
 impl Cluster<'_> {
     /// One at a time, since one that is refused takes back the mark that another would rely on.
-    pub(super) fn drain(&mut self) -> Result<()> {
+    pub(super) fn drain(&mut self, commander: &Commander) -> Result<()> {
         static TURN: Mutex<()> = Mutex::new(());
         if self.me == NOBODY {
             return Err(refused(
@@ -51,13 +62,13 @@ impl Cluster<'_> {
         }
         let turn = TURN.lock().expect("a panic ends the node");
         self.view = self.view_now()?;
-        self.give_up_groups()?;
+        self.give_up_groups(commander)?;
         drop(turn);
         self.give_up_vote();
-        self.await_deliveries()
+        self.await_deliveries(commander, "the copies have moved, but the drain has not finished")
     }
 
-    fn give_up_groups(&self) -> Result<()> {
+    fn give_up_groups(&self, commander: &Commander) -> Result<()> {
         let (me, needed) = (self.me, self.view.copies);
         let is_drained = |view: &View| view.groups.values().all(|group| !group.names(me));
         let mut had_targets_at = awake_time();
@@ -79,8 +90,20 @@ impl Cluster<'_> {
             Ok(false)
         };
         let outcome = is_done(&self.view).and_then(|_| {
+            // A put fails once its group has moved, and a drain that has moved them all can't be undone.
+            self.await_deliveries(commander, "the drain has not begun")?;
             self.inbox.send(Input::Order(Change::Drain(me)));
-            self.wait_until(is_done)
+            let mut progress = Progress::new(&self.view);
+            self.wait_until(|view| {
+                commander.check_waits()?;
+                if progress.has_stalled(view.groups.values().filter(|it| it.names(me)).count()) {
+                    thread::sleep(SURVEY_EVERY);
+                    if self.lacks_room()? {
+                        return Err(no_room());
+                    }
+                }
+                is_done(view)
+            })
         });
         if outcome.is_err() {
             // Otherwise the host would take no more puts. That holds even if the drain has yet to land.
@@ -103,26 +126,70 @@ impl Cluster<'_> {
         }
     }
 
+    /// Whether this host's groups would not fit on the others, and none of them is being copied.
+    fn lacks_room(&self) -> Result<bool> {
+        let mut cluster = Cluster::reach(self.inbox, self.log)?;
+        let Ok(mut surveyed) = cluster.survey(Topic::Status, |_, _| true) else { return Ok(false) };
+        let (room, view) = (surveyed.take_spare_room(), &cluster.view);
+        let groups = view.groups.values().filter(|group| group.names(self.me));
+        let mut newcomers = groups.filter_map(|group| group.newcomer);
+        Ok(newcomers.all(|node| room.get(&node).is_some_and(|host| !host.is_filling))
+            && irreplaceable(view, &room).contains(&self.me))
+    }
+
     /// Waits for the mail that has been sent so far. This host may have the only bytes of it.
-    fn await_deliveries(&self) -> Result<()> {
-        // A drained host begins no put, so those that messages wait for come to an end.
-        let sent = loop {
-            self.view_now()?;
-            match self.inbox.ask(Input::SentMail) {
-                Some(sent) => break sent,
-                None => thread::sleep(POLL_INTERVAL),
-            }
-        };
-        loop {
-            let has_delivered = self.inbox.ask(|reply| Input::HasDelivered(sent.clone(), reply));
+    fn await_deliveries(&self, commander: &Commander, if_not: &str) -> Result<()> {
+        let sent_puts = || self.inbox.ask(Input::SentPuts).unwrap_or_default();
+        // Each has a time limit of its own.
+        let awaited = sent_puts();
+        self.wait_until(|_| commander.check_waits().map(|()| awaited.is_disjoint(&sent_puts())))?;
+        let sent = self.inbox.ask(Input::SentMail).ok_or_else(not_a_member)?;
+        let mut progress = Progress::new(&self.view);
+        self.wait_until(|_| {
+            commander.check_waits()?;
+            let left = self.inbox.ask(|reply| Input::Undelivered(sent.clone(), reply));
             // An expulsion also leaves nothing to deliver.
             self.view_now()?;
-            if has_delivered == Some(true) {
-                return Ok(());
+            if !progress.has_stalled(left.unwrap_or(usize::MAX)) {
+                return Ok(left == Some(0));
             }
-            thread::sleep(POLL_INTERVAL);
+            let message = format!(
+                "{if_not}: messages that this host's workers sent are not arriving, as when a \
+                 receiver's host has no room for them; drain it again once they have been read"
+            );
+            Err(Failure::new(FailureKind::Unavailable, message))
+        })
+    }
+}
+
+/// Of something that should fall to zero.
+struct Progress {
+    patience: Duration,
+    least: usize,
+    since: Duration,
+}
+
+impl Progress {
+    fn new(view: &View) -> Self {
+        Self {
+            patience: view.expel_after + BEYOND_EXPULSION,
+            least: usize::MAX,
+            since: awake_time(),
         }
     }
+
+    fn has_stalled(&mut self, left: usize) -> bool {
+        if left < self.least {
+            (self.least, self.since) = (left, awake_time());
+        }
+        self.since + self.patience <= awake_time()
+    }
+}
+
+fn no_room() -> Failure {
+    let message = "the drain is undone, since the other hosts have no room for the copies; keep \
+                   less, or add a host";
+    Failure::new(FailureKind::StoreFull, message)
 }
 
 fn out_of_reach(targets: &[String]) -> Failure {

@@ -37,7 +37,7 @@ use crate::{
         NOBODY, OutOfReach, PAGE, Repair, Roll, Status, Ticket, Value, Why, page_of,
         walled_off_pairs,
     },
-    store::spare_room,
+    store::spare_room::{self, SpareRoom},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -85,7 +85,7 @@ pub fn perform(
         Operation::Cancel { ticket } => reach()?.cancel(&ticket).map(text),
         Operation::Drain => {
             let mut cluster = reach()?;
-            cluster.drain().map(|()| text(json!({ "drained": cluster.me.to_string() })))
+            cluster.drain(commander).map(|()| text(json!({ "drained": cluster.me.to_string() })))
         }
         Operation::Expel { node, is_dead } => reach()?.expel(&node, is_dead, commander).map(text),
         Operation::Unpublish { name } => reach()?.unpublish(name, commander).map(text),
@@ -105,6 +105,13 @@ struct Surveyed<T> {
     tickets_without_bytes: BTreeMap<TicketId, BTreeSet<ValueId>>,
     /// If not, a keeper may not have known yet that it is an owner.
     is_of_one_view: bool,
+}
+
+impl Surveyed<HostStatus> {
+    fn take_spare_room(&mut self) -> BTreeMap<NodeId, SpareRoom> {
+        let answers = self.findings.iter_mut();
+        answers.filter_map(|(node, host)| Some((*node, host.spare_room.take()?))).collect()
+    }
 }
 
 fn no_agreement() -> Failure {
@@ -312,9 +319,7 @@ impl<'a> Cluster<'a> {
         let mut surveyed = self.survey::<HostStatus>(Topic::Status, |_, _| true)?;
         let names_unread = self.add_names(&mut surveyed);
         let (view, mut counts) = (&self.view, Counts::default());
-        let answers = surveyed.findings.iter_mut();
-        let room =
-            answers.filter_map(|(node, host)| Some((*node, host.spare_room.take()?))).collect();
+        let room = surveyed.take_spare_room();
         let irreplaceable = spare_room::irreplaceable(&self.view, &room);
         let hosts = view.members.iter().map(|(node, member)| {
             let host = surveyed.findings.remove(node).unwrap_or_default();
@@ -356,6 +361,7 @@ impl<'a> Cluster<'a> {
             names_unread,
             absent: absent.collect(),
             repairs: repairs.collect(),
+            bytes_in_one_rack: spare_room::bytes_in_one_rack(view, &room),
             irreplaceable: irreplaceable.iter().map(NodeId::to_string).collect(),
         };
         Ok(status.with_slow_hosts())

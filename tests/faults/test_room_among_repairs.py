@@ -4,25 +4,28 @@ import itertools
 
 import pytest
 
-from support import MB, WrongAnswer, await_stats
+from support import MB, await_stats
 from support.open_bugs import demand_soon, side_by_side
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3506")
-def test_a_host_that_status_calls_replaceable_is_replaced(start, connect):
-    def put_on(owner, backup, count):
-        worker = connect(owner)
-        handles = (worker.put(bytes(MB)) for _ in range(1000))
-        kept = (handle for handle in handles if handle.hosts == [owner.id, backup.id])
-        return [next(kept) for _ in range(count)]
+@pytest.mark.parametrize(("small", "may_jam"), [(4 * MB, True), (2 * MB, False)])
+def test_a_host_that_status_calls_replaceable_is_replaced(start, connect, small, may_jam):
+    def put_on(owner, backup, size):
+        worker, aim = connect(owner), connect(backup)
+        for _ in range(1000):
+            if (handle := worker.put(bytes(size), to=aim.id)).hosts == [owner.id, backup.id]:
+                return handle
+            handle.drop()
 
     def attempt(order):
         *rest, x = sorted(start(4, memory="32MiB").nodes, key=lambda node: node.id)
         a, b, c = (rest[place] for place in order)
-        _held = put_on(b, x, 16), put_on(a, x, 4), put_on(a, c, 14)
-        await_stats(worker := connect(a), values=34, irreplaceable=[])
-        x.kill()
-        demand_soon(lambda: not worker.stats()["under_replicated"], 10, "values lack a backup")
+        _held = put_on(a, x, small), put_on(a, c, 14 * MB), put_on(b, x, 15 * MB)
+        await_stats(worker := connect(a), values=3, stored_bytes=2 * (small + 29 * MB))
+        assert (x.id in worker.stats()["irreplaceable"]) == may_jam
+        if not may_jam:
+            x.kill()
+            demand_soon(lambda: not worker.stats()["under_replicated"], 10, "values lack a backup")
 
     side_by_side(attempt, list(itertools.permutations(range(3)))[:4])

@@ -18,4 +18,6 @@
 
 It is in the known issues, since the call waits for a host that could not have helped.
 
+**Given up.** What a silent host last said of its room does not hold now, and acting on it would confirm a ticket with a copy too few. A rule for stores that are smaller than the value would pass the test, and leave the usual case as it is.
+
 `test_a_silent_host_that_is_full_and_keeps_nothing_holds_up_no_ticket`, in `tests/faults/test_endless_waits.py`, is expected to fail.

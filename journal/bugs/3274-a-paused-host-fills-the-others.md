@@ -6,6 +6,7 @@
 
 **Cause.** Nothing that was sent to a silent host can be freed until it answers or is expelled, and nothing slows those who send to it.
 
-**Still open.** It is untried to slow only them.
+**Given up,** with no attempt. A store can fill well before its receiver is known to be silent, so senders would have to be held back by the size of what they have sent and not heard of.
+That would also stop those who forward large values that they keep anyway, and a worker that is held back stops for all its receivers. The guide's sizing allows for these 30 s, and nothing that was confirmed is lost.
 
 **Test.** `test_what_is_sent_to_a_paused_host_does_not_stop_the_puts_of_others`, in `tests/faults/test_endless_waits.py`, is expected to fail.

@@ -2,12 +2,11 @@
 
 import pytest
 
-from support import MB, WrongAnswer, await_stats
+from support import MB, await_stats
 from support.open_bugs import demand_soon, side_by_side
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3508")
 def test_a_repair_goes_round_a_full_host_that_is_fetching_the_value(start, connect):
     def attempt(order):
         cluster = start(2, memory="256MiB")

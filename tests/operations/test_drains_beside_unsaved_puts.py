@@ -2,16 +2,13 @@
 
 import concurrent.futures
 
-import pytest
-
 import moorings
-from support import MB, WrongAnswer, command
+from support import MB, command
 from support.open_bugs import begin, must_not_raise
 
 DATA = bytes(24 * MB)
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3502")
 def test_a_drain_lets_a_sent_put_finish(start, connect):
     cluster = start(2, memory="32MiB")
     receiver = connect(cluster.nodes[0])

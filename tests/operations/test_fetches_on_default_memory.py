@@ -6,12 +6,11 @@ import subprocess
 import pytest
 
 import moorings
-from support import MB, MOORINGS, WrongAnswer
+from support import MB, MOORINGS
 from support.open_bugs import must_not_raise
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3505")
 def test_a_message_that_waits_for_room_keeps_no_small_fetch_out(start, connect):
     cluster = start(2, memory="256MiB")
     sender, socket = connect(cluster.nodes[0]), cluster.directory / "job.sock"

@@ -4,16 +4,26 @@ import time
 
 import pytest
 
-from support import MB, demand, script, shared_bytes
+from support import MB, WrongAnswer, demand, script, shared_bytes
 
 MEMORY = 32 * MB
 NO_RIGHT = 77
 
 
-def test_a_workers_mlockall_does_not_fill_its_nodes_store(start):
+@pytest.mark.parametrize(
+    "when",
+    [
+        "before",
+        pytest.param(
+            "after", marks=pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3611")
+        ),
+    ],
+)
+def test_a_workers_mlockall_does_not_fill_its_nodes_store(start, when):
     source = f"""
         import ctypes, resource, sys, moorings
         resource.setrlimit(resource.RLIMIT_MEMLOCK, (0, 0))  # So only an unlimited right will do.
+        early = {when == "after"} and moorings.connect(sys.argv[1])
         if ctypes.CDLL(None).mlockall(3):  # MCL_CURRENT | MCL_FUTURE
             sys.exit({NO_RIGHT})
         moorings.connect(sys.argv[1]).close()

@@ -5,12 +5,11 @@ import signal
 
 import pytest
 
-from support import MB, WrongAnswer, eventually
+from support import MB, eventually
 from support.open_bugs import demand_soon
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3501")
 def test_a_repair_goes_round_a_node_that_is_stopping(start, connect):
     cluster = start(4, memory="256MiB")
     workers = [connect(node) for node in cluster.nodes[1:]]

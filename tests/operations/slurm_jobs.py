@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from support import MB, MOORINGS, WrongAnswer, demand, eventually
+from support import MB, MOORINGS, ROOT, demand, eventually, leave_out
 from support.slurm import Slurm, output
 from support.toolchain import PROGRAMS
 
@@ -163,13 +163,20 @@ def test_a_job_that_is_warned_and_then_ended_by_slurm_is_saved(slurm, tmp_path):
     assert "run 2" in slurm.batch("-N2", f"{run} 0")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3289")
-def test_nodes_that_mpirun_started_outlast_the_jobs_sigterm_until_they_are_saved(slurm, tmp_path):
+@pytest.mark.parametrize("version", [4, 5])
+def test_nodes_that_mpirun_started_outlast_the_jobs_sigterm_until_they_are_saved(
+    slurm, tmp_path, monkeypatch, version
+):
+    if version == 5:
+        if not (programs := ROOT / ".tools" / "open-mpi-5" / "bin").exists():
+            leave_out("needs Open MPI 5, which `make test` installs with micromamba")
+        monkeypatch.setenv("PATH", f"{programs}:{os.environ['PATH']}")
     run = f"{BY_MPIRUN} --checkpoint={tmp_path}/saves -- {sys.executable} {COUNT_RUNS}"
     job, said = submitted(tmp_path, "-N2", f"exec env MOORINGS_SAVE_PATIENCE=0 {run} catch")
     output("scancel", job)
     eventually(lambda: not output("squeue", "--noheader"), 90, said.read_text)
     demand(any(tmp_path.glob("saves/save-*")), said.read_text())
+    assert "has stopped" not in said.read_text()
 
 
 @pytest.mark.parametrize(

@@ -93,7 +93,7 @@ def cluster(options: argparse.Namespace) -> Iterator[Nodes]:
     if launcher := launchers.choose(options):
         settings = node_settings(options, launcher.hosts)
         by_srun = options.host_list is None and options.hostfile is None
-        outlasts_sigterm = by_srun and options.checkpoint is not None
+        outlasts_sigterm = options.checkpoint is not None
         with Job(launcher, options.directory, options.interface, settings, outlasts_sigterm) as job:
             variables = launchers.variables_for_ranks(job.node, options.command)
             variables |= launcher.for_command

@@ -6,6 +6,7 @@ import re
 import shlex
 import shutil
 import subprocess
+import sys
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
@@ -30,6 +31,8 @@ OF_THE_ALLOCATION = re.compile(
     r"|JOB_?ID|JOB_NODELIST|JOB_CPUS_PER_NODE|NODE_ALIASES)(_HET_GROUP_\d+)?"
 )
 OPEN_MPI_4_FILE = Path(__file__).with_name("open-mpi.conf")
+# What starts the daemon on each host, in Open MPI 4 and 5.
+LAUNCH_AGENTS = {"OMPI_MCA_orte_launch_agent": "orted", "PRTE_MCA_prte_launch_agent": "prted"}
 
 
 class Launcher(NamedTuple):
@@ -49,11 +52,12 @@ class Launcher(NamedTuple):
 
 def choose(options: argparse.Namespace) -> Launcher | None:
     """None if everything is to run on this machine."""
+    saves = options.checkpoint is not None
     if options.host_list is not None:
-        return mpirun(options.launcher, options.host_list.splitlines())
+        return mpirun(options.launcher, options.host_list.splitlines(), saves)
     if options.hostfile is not None:
         text = path_as_typed(options.hostfile).read_text("utf-8-sig", "replace")
-        return mpirun(options.launcher, text.splitlines())
+        return mpirun(options.launcher, text.splitlines(), saves)
     if options.hosts is None and "SLURM_JOB_NUM_NODES" in os.environ:
         if is_one_of_several_tasks():
             raise Refused(
@@ -140,14 +144,19 @@ def memory_of(jobs: list[str]) -> dict[str, int]:
     return memory
 
 
-def mpirun(program: str | None, lines: Iterable[str]) -> Launcher:
+def mpirun(program: str | None, lines: Iterable[str], outlasts_sigterm: bool) -> Launcher:
     words, names = words_of(program or "mpirun"), host_names(lines)
-    version = output(words[0], "--version")
+    version, environment = output(words[0], "--version"), dict(os.environ)
     if "Open MPI" in version or "OpenRTE" in version:
         options = ["--host", ",".join(names), "--map-by", "node", "--bind-to", "none"]
+        # Open MPI splits its agent at blanks.
+        if outlasts_sigterm and "SLURM_JOB_ID" in os.environ and " " not in sys.executable:
+            for variable, daemon in LAUNCH_AGENTS.items():
+                agent = f"{sys.executable} -P -m moorings.run.shield {daemon}"
+                environment.setdefault(variable, agent)
     else:  # Hydra, of MPICH and its relatives, passes on the whole environment.
         options = ["-hosts", ",".join(names), "-ppn", "1"]
-    return Launcher(words, [[*options, "-n", str(len(names))]], len(names), dict(os.environ), {})
+    return Launcher(words, [[*options, "-n", str(len(names))]], len(names), environment, {})
 
 
 def variables_for_ranks(node: str, command: list[str]) -> dict[str, str]:

@@ -6,6 +6,6 @@
 
 **Cause.** The calling process puts every name's object itself (`crates/client/src/saves/load.rs`).
 
-**Still open.** No fix has been tried. The suggested rule: a load places values by room, and moves a share that fails.
+**Fix.** Each name's object is dealt out as a value is, and a scribe reads it from `names.bin` and puts it.
 
-**Test.** `test_names_whose_objects_outgrow_one_host_are_loaded`, in `tests/operations/test_loads_and_room.py`, is expected to fail.
+**Test.** `test_names_whose_objects_outgrow_one_host_are_loaded`, in `tests/operations/test_loads_and_room.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** The save takes hold of each object only when its turn to be fetched comes, 16 at a time, and old editions linger for 4 s at most. So the last are always gone, and by then every name must be read again.
 
-**Still open.** It is untried to take hold of every object before any is fetched.
+**Fix.** A save first holds every object, and all that it lists, for which it fetches only the object's first 4 KiB. It fetches the rest once all are held.
 
-**Test.** `test_a_save_ends_though_the_names_change_faster_than_it_reads_them`, in `tests/operations/test_loads_and_room.py`, is expected to fail.
+**Test.** `test_a_save_ends_though_the_names_change_faster_than_it_reads_them`, in `tests/operations/test_loads_and_room.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** The header is over 64 KiB, which takes version 2.0 of the format. `crates/client/src/saves/npy.rs` knows only 1.0, and falls back in silence.
 
-**Still open.** It is untried to write version 2.0.
+**Fix.** A header that is too long for version 1.0 is written in version 2.0, and `offset` in the manifest may pass 65,535.
 
-**Test.** `test_numpy_reads_the_4000_fields_of_a_saved_array`, in `tests/api/test_saved_npy_files.py`, is expected to fail.
+**Test.** `test_numpy_reads_the_4000_fields_of_a_saved_array`, in `tests/api/test_saved_npy_files.py`.

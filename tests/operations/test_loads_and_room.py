@@ -8,7 +8,7 @@ import psutil
 import pytest
 
 import moorings
-from support import MB, WrongAnswer, command, eventually
+from support import MB, command, eventually
 from support.faults import paused
 from support.network import isolated, members
 from support.open_bugs import must_not_raise, narrow_the_link_to, start_in_turn
@@ -23,7 +23,6 @@ def folder(tmp_path):
     return tmp_path / "saves"
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3039")
 def test_a_save_of_stores_that_are_84_percent_full_is_loaded(start, connect, folder):
     ranks = list(map(connect, start_in_turn(start, [{}] * 8, memory="32MiB")))
     first, count = ranks[0], 0
@@ -43,7 +42,6 @@ def test_a_save_of_stores_that_are_84_percent_full_is_loaded(start, connect, fol
             assert connect(node).load(folder) == names
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3040")
 def test_names_whose_objects_outgrow_one_host_are_loaded(start, connect, folder):
     ranks = list(map(connect, start(8, memory="16MiB").nodes))
     for number, rank in enumerate(ranks * 10):
@@ -98,7 +96,6 @@ def await_draining(worker, node):
     eventually(lambda: worker.stats()["hosts"][node.id]["draining"], 60)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3043")
 @isolated
 def test_a_save_ends_though_the_names_change_faster_than_it_reads_them(
     start, connect, folder, tmp_path

@@ -17,7 +17,7 @@ use crate::{
     error::nonsense,
     label::Label,
     nest::SavedAgain,
-    packing::{Layout, Packing, pack, pack_mended, unpack},
+    packing::{Layout, Packing, pack_mended, unpack},
     put_again::Nested,
     session::{Pending, Undo},
     task,
@@ -30,6 +30,9 @@ const SLOWEST_RETRY: Duration = Duration::from_millis(200);
 /// A lookup that waits for a silent host asks this often whether the name has moved on.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
+/// Enough of a body to list a few hundred handles.
+const FIRST_LOOK_BYTES: u64 = 4 << 10;
+
 /// A name's ticket and body.
 pub(crate) type Edition = (TicketId, protocol::Handle);
 
@@ -39,6 +42,47 @@ struct Contents {
     /// The publisher's listed ones, and then those in their nests.
     handles: Vec<protocol::Handle>,
     layout: Layout,
+}
+
+/// All of a body but its payload, and what the name's ticket is to hold beside it.
+pub(crate) fn start_of_body(packing: Packing) -> (Vec<u8>, Vec<protocol::Handle>) {
+    let contents = Contents { handles: packing.held, layout: packing.layout };
+    let mut start = postcard::to_stdvec(&contents).expect("handles are plain data");
+    start.extend(packing.bytes);
+    (start, contents.handles)
+}
+
+/// An edition that can be read at leisure, since its body and all that it lists are held.
+pub(crate) struct HeldEdition {
+    body: Handle,
+    contents: Contents,
+    /// As much of the body as it took to learn those.
+    start: Vec<u8>,
+    contents_len: usize,
+}
+
+impl HeldEdition {
+    /// The body after its contents.
+    pub fn fetch_rest(&self, wait: Wait) -> Result<Vec<u8>> {
+        if self.start.len() as u64 == self.body.nbytes() {
+            return Ok(self.start[self.contents_len..].to_vec());
+        }
+        Ok(self.body.fetch(wait)?.buffer[self.contents_len..].to_vec())
+    }
+
+    /// The payload and the handles.
+    pub fn open(mut self, mut rest: Vec<u8>) -> Result<(Vec<u8>, Vec<Handle>)> {
+        let held = std::mem::take(&mut self.contents.handles);
+        let (handles, payload) = unpack(self.body.worker(), &held, &rest, self.contents.layout)?;
+        rest.drain(..rest.len() - payload.len());
+        Ok((rest, handles))
+    }
+}
+
+impl Drop for HeldEdition {
+    fn drop(&mut self) {
+        self.body.session().drop_all(&self.contents.handles);
+    }
 }
 
 impl Worker {
@@ -76,40 +120,24 @@ impl Worker {
         saved_again: &SavedAgain,
         wait: Wait,
     ) -> Result<()> {
-        let packing = pack_mended(handles, saved_again)?;
-        let (_body, held, _) = self.put_packed_body(name, payload, packing, wait)?;
-        self.change(name, held, wait).map(drop)
+        let (start, listed) = start_of_body(pack_mended(handles, saved_again)?);
+        let body = self.put_body(name, &start, payload, wait)?;
+        self.change(name, body.listed()?.into_iter().chain(listed).collect(), wait).map(drop)
     }
 
-    /// Also gives all that the name's ticket is to hold, and how many of those are in no nest.
+    /// `start` is from [`start_of_body`].
     pub(crate) fn put_body(
         &self,
         name: &str,
+        start: &[u8],
         payload: &[u8],
-        handles: &[Handle],
         wait: Wait,
-    ) -> Result<(Handle, Vec<protocol::Handle>, usize)> {
-        self.put_packed_body(name, payload, pack(handles)?, wait)
-    }
-
-    fn put_packed_body(
-        &self,
-        name: &str,
-        payload: &[u8],
-        packing: Packing,
-        wait: Wait,
-    ) -> Result<(Handle, Vec<protocol::Handle>, usize)> {
-        let Packing { held, outer, layout, bytes } = packing;
-        let contents = Contents { handles: held, layout };
-        let start = postcard::to_stdvec(&contents).expect("handles are plain data");
-        let parts = [&start, &bytes, payload];
+    ) -> Result<Handle> {
         let site = &format!("the object published as {name}");
-        let body = self.put(Value { site, ..Value::new(&parts) }, wait)?;
-        let held = body.listed()?.into_iter().chain(contents.handles).collect();
-        Ok((body, held, 1 + outer))
+        self.put(Value { site, ..Value::new(&[start, payload]) }, wait)
     }
 
-    /// Publishes all of these names or none, each with what [`Self::put_body`] gave for it.
+    /// Publishes all of these names or none, each with its body and then all that it lists.
     pub(crate) fn publish_together(
         &self,
         names: Vec<(String, Vec<protocol::Handle>)>,
@@ -262,6 +290,33 @@ impl Worker {
         let (handles, payload) = unpack(self, &held, labels, layout)?;
         let start = buffer.len() - payload.len();
         Ok((Body::pinned(buffer, start), handles))
+    }
+
+    pub(crate) fn hold_edition(
+        &self,
+        name: &str,
+        edition: Edition,
+        wait: Wait,
+    ) -> Result<HeldEdition> {
+        self.admit(&[], wait)?;
+        self.hold(name, edition, &[edition.1], wait)?;
+        let (body, mut len) = (Handle::adopt(self, edition.1, &Label::default()), FIRST_LOOK_BYTES);
+        loop {
+            let start = if len < body.nbytes() {
+                body.fetch_range(0..len, wait)?.to_vec()
+            } else {
+                body.fetch(wait)?.buffer.to_vec()
+            };
+            match postcard::take_from_bytes::<Contents>(&start) {
+                Ok((contents, rest)) => {
+                    let contents_len = start.len() - rest.len();
+                    self.hold(name, edition, &contents.handles, wait)?;
+                    return Ok(HeldEdition { body, contents, start, contents_len });
+                }
+                Err(_) if len < body.nbytes() => len *= 4,
+                Err(_) => return Err(nonsense("a published object")),
+            }
+        }
     }
 
     /// A published ticket is loaded as a reusable one is, by asking whether its values are still there.

@@ -16,8 +16,9 @@ use rustix::fs::{Advice, fadvise};
 
 use super::{
     UNTIL_CLOSED, in_parallel,
-    manifest::{FAILS_CHECKSUM, Stored, damaged},
+    manifest::{FAILS_CHECKSUM, OBJECTS_FILE, Stored, damaged},
     progress::{awaiting_node, note_step, syncing},
+    scribe::Payload,
 };
 use crate::{
     Error, ErrorKind, Result, Worker,
@@ -108,6 +109,16 @@ pub(super) fn read(save: &Path, file: &str) -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
+pub(super) fn read_payload(save: &Path, objects: &File, payload: &Payload) -> Result<Vec<u8>> {
+    let mut bytes = vec![0; payload.nbytes];
+    for (at, step) in (payload.offset..).step_by(STEP_BYTES).zip(bytes.chunks_mut(STEP_BYTES)) {
+        objects.read_exact_at(step, at).map_err(|why| cannot_read(save, OBJECTS_FILE, &why))?;
+        note_step();
+    }
+    let is_sound = crc32fast::hash(&bytes) == payload.crc32;
+    is_sound.then_some(bytes).ok_or_else(|| damaged(save, OBJECTS_FILE, FAILS_CHECKSUM))
+}
+
 fn cannot_read(save: &Path, file: &str, why: &io::Error) -> Error {
     match why.kind() {
         io::ErrorKind::NotFound => {
@@ -156,7 +167,7 @@ impl<'a> Opened<'a> {
     ) -> Result<(Option<Room>, Pending<'w>)> {
         let (session, Stored { offset, nbytes, .. }) = (worker.session(), self.stored);
         let mut sum = Hasher::new();
-        self.read_at(0, &mut vec![0; usize::from(*offset)], &mut sum)?;
+        self.read_at(0, &mut vec![0; *offset as usize], &mut sum)?;
         if *nbytes <= MAX_INLINE_BODY as u64 {
             let mut bytes = vec![0; *nbytes as usize];
             self.read_at(u64::from(*offset), &mut bytes, &mut sum)?;

@@ -2,22 +2,27 @@
 
 use std::path::{Path, PathBuf};
 
-use moorings_types::WorkerId;
+use moorings_types::{self as protocol, WorkerId};
 
 use super::{
-    CALLS_AT_ONCE, Saved, UNTIL_CLOSED,
-    crew::{Crew, IfStuck, Item},
+    Saved, UNTIL_CLOSED,
+    crew::{Crew, Done, IfStuck, Item},
     directory::{Listing, Lock},
     family::Family,
-    files, in_parallel,
+    files,
     lineage::Found,
     manifest::{FAILS_CHECKSUM, MOST_NAMES, Name, OBJECTS_FILE, damaged},
     marks, memory,
     progress::note_step,
     remark,
-    scribe::Task,
+    scribe::{Object, Payload, Task},
 };
-use crate::{ErrorKind, Handle, Result, Worker, error::refused};
+use crate::{
+    ErrorKind, Handle, Result, Worker, error::refused, packing::pack, published::start_of_body,
+};
+
+/// Backups fall unevenly, so a host may fill before it has put its share. Or it may be drained.
+const BY_ROOM: IfStuck = IfStuck::MoveShare(&[ErrorKind::NotSaved, ErrorKind::StoreFull]);
 
 /// Who may be looking at the names.
 #[derive(Clone, Copy, PartialEq)]
@@ -45,21 +50,16 @@ pub(super) fn load(employer: &Worker, directory: &Path, readers: Readers) -> Res
     let (mut bodies, mut held_values) = (Vec::new(), Vec::new());
     let mut crew = Crew::hire(employer)?;
     for (save, taken) in parts {
-        let objects = files::read(&save.path, OBJECTS_FILE)?;
-        let names = with_payloads(save, &objects)?.into_iter().zip(taken);
+        let names = with_payloads(save)?.into_iter().zip(taken);
         let names = Vec::from_iter(names.filter_map(|(name, is_taken)| is_taken.then_some(name)));
         let values = put_values(&mut crew, save, &names)?;
-        bodies.extend(in_parallel(CALLS_AT_ONCE, &names, |(it, payload)| {
-            note_step();
-            let handles = handles_to(&it.handles, &values)?;
-            let (body, held, _) = employer.put_body(&it.name, payload, &handles, UNTIL_CLOSED)?;
-            Ok((body, (it.name.clone(), held)))
-        })?);
+        bodies.extend(put_bodies(&mut crew, save, &names, &values)?);
         loaded.names.extend(names.iter().map(|(it, _)| it.name.clone()));
         loaded.nbytes += names.iter().map(|(it, _)| it.nbytes as u64).sum::<u64>();
         held_values.extend(values.into_iter().flatten());
     }
-    let (_bodies, names): (Vec<_>, Vec<_>) = bodies.into_iter().unzip();
+    let (_bodies, held): (Vec<_>, Vec<_>) = bodies.into_iter().unzip();
+    let names = Vec::from_iter(loaded.names.iter().cloned().zip(held));
     let by = if let Readers::Any { by } = readers { by } else { None };
     for set in names.chunks(MOST_NAMES) {
         employer.publish_together(set.into(), by, UNTIL_CLOSED)?;
@@ -112,14 +112,17 @@ fn open(employer: &Worker, directory: &Path) -> Result<Source> {
     }
 }
 
-pub(super) fn with_payloads<'a>(
-    save: &'a Found,
-    objects: &'a [u8],
-) -> Result<Vec<(&'a Name, &'a [u8])>> {
-    let mut rest = objects;
-    let names = save.manifest.names.iter().map(|it| Some((it, rest.split_off(..it.nbytes)?)));
+/// Checks the file that has them all.
+pub(super) fn with_payloads(save: &Found) -> Result<Vec<(&Name, Payload)>> {
+    let objects = files::read(&save.path, OBJECTS_FILE)?;
+    let mut rest = &objects[..];
+    let names = save.manifest.names.iter().map(|it| {
+        let offset = (objects.len() - rest.len()) as u64;
+        let crc32 = crc32fast::hash(rest.split_off(..it.nbytes)?);
+        Some((it, Payload { offset, nbytes: it.nbytes, crc32 }))
+    });
     (names.collect::<Option<Vec<_>>>())
-        .filter(|_| rest.is_empty() && crc32fast::hash(objects) == save.manifest.names_crc32)
+        .filter(|_| rest.is_empty() && crc32fast::hash(&objects) == save.manifest.names_crc32)
         .ok_or_else(|| damaged(&save.path, OBJECTS_FILE, FAILS_CHECKSUM))
 }
 
@@ -129,7 +132,7 @@ pub(super) fn with_payloads<'a>(
 fn put_values(
     crew: &mut Crew,
     save: &Found,
-    names: &[(&Name, &[u8])],
+    names: &[(&Name, Payload)],
 ) -> Result<Vec<Option<Handle>>> {
     let values = &save.manifest.values;
     let mut is_held = vec![false; values.len()];
@@ -140,19 +143,49 @@ fn put_values(
     let wanted = Vec::from_iter(values.iter().enumerate().filter(|(at, _)| is_held[*at]));
     let items =
         Vec::from_iter(wanted.iter().map(|(_, it)| Item { nbytes: it.stored.nbytes, group: None }));
-    let done = crew.run(IfStuck::MoveShare(&[ErrorKind::NotSaved]), &items, |places| {
+    let done = crew.run(BY_ROOM, &items, |places| {
         let values = places.iter().map(|&at| (wanted[at].1.stored.clone(), wanted[at].1.meta()));
         Ok((Task::Read { save: save.path.clone().into(), values: values.collect() }, Vec::new()))
     })?;
-    let mut bare =
-        Vec::from_iter(done.into_iter().flat_map(|it| it.places.into_iter().zip(it.handles)));
-    bare.sort_unstable_by_key(|(place, _)| *place);
-    assert_eq!(bare.len(), wanted.len(), "each value is put once");
     let mut handles = Vec::from_iter(values.iter().map(|_| None));
-    for ((_, handle), (at, value)) in bare.into_iter().zip(wanted) {
+    for (handle, (at, value)) in in_order(done, wanted.len()).zip(wanted) {
         handles[at] = Some(handle.containing(handles_to(&value.handles, &handles)?)?);
     }
     Ok(handles)
+}
+
+/// Gives each name's body, and all that its ticket is to hold.
+fn put_bodies(
+    crew: &mut Crew,
+    save: &Found,
+    names: &[(&Name, Payload)],
+    values: &[Option<Handle>],
+) -> Result<Vec<(Handle, Vec<protocol::Handle>)>> {
+    let (mut objects, mut items, mut lists) = (Vec::new(), Vec::new(), Vec::new());
+    for &(Name { name, handles, nbytes }, payload) in names {
+        note_step();
+        let (start, listed) = start_of_body(pack(&handles_to(handles, values)?)?);
+        items.push(Item { nbytes: (start.len() + nbytes) as u64, group: None });
+        objects.push(Object { name: name.clone(), start, payload });
+        lists.push(listed);
+    }
+    let done = crew.run(BY_ROOM, &items, |places| {
+        let objects = places.iter().map(|&at| objects[at].clone()).collect();
+        Ok((Task::ReadObjects { save: save.path.clone().into(), objects }, Vec::new()))
+    })?;
+    let with_list = |(body, listed): (Handle, Vec<_>)| {
+        let held = body.listed()?.into_iter().chain(listed).collect();
+        Ok((body, held))
+    };
+    in_order(done, names.len()).zip(lists).map(with_list).collect()
+}
+
+fn in_order(done: Vec<Done>, count: usize) -> impl Iterator<Item = Handle> {
+    let mut all =
+        Vec::from_iter(done.into_iter().flat_map(|it| it.places.into_iter().zip(it.handles)));
+    all.sort_unstable_by_key(|(place, _)| *place);
+    assert_eq!(all.len(), count, "each is put once");
+    all.into_iter().map(|(_, handle)| handle)
 }
 
 fn handles_to(places: &[usize], values: &[Option<Handle>]) -> Result<Vec<Handle>> {

@@ -90,7 +90,7 @@ pub(super) struct Superseded {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Stored {
     pub file: String,
-    pub offset: u16,
+    pub offset: u32,
     pub nbytes: u64,
     /// Of the whole file.
     pub crc32: u32,

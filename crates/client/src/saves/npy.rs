@@ -1,8 +1,8 @@
-//! The header of NumPy's `.npy` format, version 1.0.
+//! The header of NumPy's `.npy` format. It is of version 1.0, or of 2.0 if it is too long for that.
 
 use crate::{Description, Order, Result};
 
-const MAGIC: &[u8] = b"\x93NUMPY\x01\x00";
+const MAGIC: &[u8] = b"\x93NUMPY";
 
 /// So that the elements can be mapped.
 const ALIGNMENT: usize = 64;
@@ -22,16 +22,23 @@ pub(super) fn header_and_ending(meta: &[u8]) -> Result<(Vec<u8>, &'static str)> 
                 format!("{{'descr': '{dtype}', 'fortran_order': {order}, 'shape': ({shape})}}");
             (given.or_else(|| framed(text.as_bytes())), "npy")
         }
+        // Python ends the line so if no mask follows the elements.
+        _ if meta.ends_with(b", }") => (given, "npy"),
         Description::Bytes | Description::Pickle => (given, "masked.npy"),
     };
     Ok(header.map_or((Vec::new(), "bin"), |header| (header, ending)))
 }
 
 fn framed(text: &[u8]) -> Option<Vec<u8>> {
-    let start = MAGIC.len() + size_of::<u16>();
-    let len = u16::try_from((start + text.len() + 1).next_multiple_of(ALIGNMENT)).ok()?;
-    let mut header = [MAGIC, &(len - start as u16).to_le_bytes(), text].concat();
-    header.resize(usize::from(len) - 1, b' ');
+    let len_after = |start: usize| (start + text.len() + 1).next_multiple_of(ALIGNMENT) - start;
+    let mut header = match u16::try_from(len_after(MAGIC.len() + 4)) {
+        Ok(len) => [MAGIC, &[1, 0], &len.to_le_bytes(), text].concat(),
+        Err(_) => {
+            let len = u32::try_from(len_after(MAGIC.len() + 6)).ok()?;
+            [MAGIC, &[2, 0], &len.to_le_bytes(), text].concat()
+        }
+    };
+    header.resize((header.len() + 1).next_multiple_of(ALIGNMENT) - 1, b' ');
     header.push(b'\n');
     Some(header)
 }

@@ -26,7 +26,7 @@ use super::{
 use crate::{
     Error, ErrorKind, Handle, Result, Worker, awake_time,
     error::refused,
-    published::{is_about_the_edition, unreadable},
+    published::{HeldEdition, is_about_the_edition, unreadable},
 };
 
 /// For how long names that keep being replaced may outrun a save.
@@ -105,7 +105,7 @@ fn would_load(employer: &Worker, family: &Family, names: &[&str]) -> bool {
     let check = || {
         let mut crew = Crew::hire(employer)?;
         selection.parts.iter().try_for_each(|(save, _)| {
-            load::with_payloads(save, &files::read(&save.path, manifest::OBJECTS_FILE)?)?;
+            load::with_payloads(save)?;
             let values = &save.manifest.values;
             let items = values.iter().map(|it| Item { nbytes: it.stored.nbytes, group: None });
             let task = |places: &[usize]| {
@@ -170,13 +170,14 @@ pub(super) fn rehearse(employer: &Worker, directory: &Path, nbytes: u64) -> Resu
 
 /// The names as they are at one index of the log. If an edition is freed before it is held, they are
 /// listed again, and only those that have changed are read. Meanwhile old editions are made to linger.
+/// No long object is fetched until all are held.
 fn hold_names(
     employer: &Worker,
     prefix: &str,
     is_checkpoint: bool,
 ) -> Result<(Mark, Vec<(String, Object)>)> {
     let (began, mut outrun_for) = (awake_time(), Duration::ZERO);
-    let mut known = FxHashMap::<TicketId, Result<Object>>::default();
+    let mut known = FxHashMap::<TicketId, Result<HeldEdition>>::default();
     loop {
         let editions = employer.editions(prefix, outrun_for, UNTIL_CLOSED)?;
         if editions.len() > MOST_NAMES && !is_checkpoint {
@@ -197,16 +198,25 @@ fn hold_names(
         known = current;
         known.extend(in_parallel(CALLS_AT_ONCE, &unread, |(name, edition)| {
             note_step();
-            match employer.read(name, *edition, UNTIL_CLOSED) {
-                Err(error) if !is_about_the_edition(&error) => Err(error),
-                read => Ok((edition.0, read.map(|(body, handles)| (body.to_vec(), handles)))),
-            }
+            let held = if_about_the_edition(employer.hold_edition(name, *edition, UNTIL_CLOSED))?;
+            Ok((edition.0, held))
         })?);
         if known.values().all(Result::is_ok) {
-            let object = |(name, (ticket, _))| Some((name, known.remove(&ticket)?.ok()?));
-            let saved = Mark::saved(prefix, &editions);
-            let objects = editions.into_iter().map(object).collect::<Option<_>>();
-            return Ok((saved, objects.expect("all are held")));
+            let rests = in_parallel(CALLS_AT_ONCE, &editions, |(_, (ticket, _))| {
+                note_step();
+                let held = known[ticket].as_ref().map_err(Error::clone)?;
+                if_about_the_edition(held.fetch_rest(UNTIL_CLOSED))
+            })?;
+            if rests.iter().all(Result::is_ok) {
+                let saved = Mark::saved(prefix, &editions);
+                let objects = editions.into_iter().zip(rests).map(|((name, (ticket, _)), rest)| {
+                    Ok((name, known.remove(&ticket).expect("all are held")?.open(rest?)?))
+                });
+                return Ok((saved, objects.collect::<Result<_>>()?));
+            }
+            for ((_, (ticket, _)), rest) in editions.iter().zip(rests) {
+                known.extend(rest.err().map(|error| (*ticket, Err(error))));
+            }
         }
         outrun_for = awake_time() - began;
         if outrun_for > CATCH_UP_WITHIN {
@@ -215,6 +225,14 @@ fn hold_names(
                 format!("could not hold all the names at one moment ({error}); try again");
             return Err(Error::new(ErrorKind::Unavailable, message));
         }
+    }
+}
+
+/// Such a failure is kept, since the name may have moved on. Any other ends the save.
+fn if_about_the_edition<T>(outcome: Result<T>) -> Result<Result<T>> {
+    match outcome {
+        Err(error) if !is_about_the_edition(&error) => Err(error),
+        outcome => Ok(outcome),
     }
 }
 

@@ -10,7 +10,7 @@ use super::{
     UNTIL_CLOSED,
     crew::MOST_TASK_VALUES,
     files::{self, Opened},
-    manifest::Stored,
+    manifest::{OBJECTS_FILE, Stored},
     npy, progress,
 };
 use crate::{
@@ -29,8 +29,28 @@ pub(super) enum Task {
     Write { save: OsString, values: Vec<(usize, u64)> },
     /// Each value's file and `meta`. Their handles come with the report.
     Read { save: OsString, values: Vec<(Stored, Vec<u8>)> },
+    /// The handles of their bodies come with the report.
+    ReadObjects { save: OsString, objects: Vec<Object> },
     /// Files to read only for their checksums.
     Check { save: OsString, files: Vec<Stored> },
+}
+
+/// What a name is to mean.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Object {
+    pub name: String,
+    /// What its body has before the payload.
+    #[serde(with = "serde_bytes")]
+    pub start: Vec<u8>,
+    pub payload: Payload,
+}
+
+/// One name's part of the file of objects.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Payload {
+    pub offset: u64,
+    pub nbytes: usize,
+    pub crc32: u32,
 }
 
 /// The files that were written and synced. An empty message is no report, but a greeting or a sign of progress.
@@ -89,6 +109,9 @@ fn take_a_task(scribe: &Worker, employer: WorkerId) -> Result<()> {
         Task::Read { save, values } => (values.chunks(files_at_once()))
             .try_for_each(|some| read(scribe, save.as_ref(), some).map(|it| handles.extend(it)))
             .map(|()| Vec::new()),
+        Task::ReadObjects { save, objects } => read_objects(scribe, save.as_ref(), &objects)
+            .map(|it| handles = it)
+            .map(|()| Vec::new()),
         Task::Check { save, files } => (files.iter())
             .try_for_each(|it| Opened::new(save.as_ref(), it)?.check_every_byte())
             .map(|()| Vec::new()),
@@ -122,7 +145,7 @@ fn write(scribe: &Worker, save: &Path, values: &[(usize, u64)], handles: &[Handl
     let (mut unsynced, mut stored, most_open) = (Vec::new(), Vec::new(), files_at_once());
     for ((&(place, nbytes), handle), fetched) in values.iter().zip(handles).zip(fetched) {
         let (header, ending) = npy::header_and_ending(handle.meta())?;
-        let (file, offset) = (format!("{folder}/{place}.{ending}"), header.len() as u16);
+        let (file, offset) = (format!("{folder}/{place}.{ending}"), header.len() as u32);
         let (open, crc32) =
             files::write(&save.join(&file), &[&header, &fetched.buffer.truncate(nbytes)?])?;
         unsynced.push((open, save.join(&file)));
@@ -133,6 +156,15 @@ fn write(scribe: &Worker, save: &Path, values: &[(usize, u64)], handles: &[Handl
         }
     }
     files::sync_folder(&save.join(folder)).map(|()| stored)
+}
+
+fn read_objects(scribe: &Worker, save: &Path, objects: &[Object]) -> Result<Vec<Handle>> {
+    let file = files::open(save, OBJECTS_FILE)?;
+    let put = |Object { name, start, payload }: &Object| {
+        let payload = files::read_payload(save, &file, payload)?;
+        progress::awaiting_node(|| scribe.put_body(name, start, &payload, UNTIL_CLOSED))
+    };
+    objects.iter().map(put).collect()
 }
 
 fn read(scribe: &Worker, save: &Path, values: &[(Stored, Vec<u8>)]) -> Result<Vec<Handle>> {

@@ -6,6 +6,8 @@
 
 **Cause.** With no locks, `await_turn` takes a partial save that has not grown for 20 s for a killed one.
 
-**Open.**
+**Fixed in part.** A save that has no real lock now touches the lock's file twice a second, from a thread of its own. A job waits for one that does as for one that has the lock, so a slow sync or a lost host no longer lets it start early.
 
-**Test.** `test_with_no_locks_a_job_does_not_start_from_before_a_stalled_save` in `tests/operations/test_stalled_saves_without_locks.py`.
+**Given up** for a save whose whole process is suspended, or whose disk hangs for that thread too. The directory is then just as a killed save leaves it, for any time. Waiting for it would let one kill stop every later job (bug 3379). That save has not been confirmed, and whichever of the two is made second is set aside, and says so.
+
+**Test.** `test_with_no_locks_a_job_waits_for_a_save_that_stalls_but_lives` in `tests/operations/test_stalled_saves_without_locks.py`, and `test_with_no_locks_a_job_does_not_start_from_before_a_stalled_save` for what is open.

@@ -58,6 +58,19 @@ def test_room_for_two_saves_is_enough_and_less_fails_at_the_start(job, folder, t
     assert first.day == 0 and saved_day(folder) == 3
 
 
+@isolated
+def test_a_reader_cannot_keep_the_last_save_from_its_room(job, folder, monkeypatch):
+    monkeypatch.setenv("MOORINGS_SAVE_PATIENCE", "5")
+    (disk := folder.parent).mkdir()
+    shell(f"mount -t tmpfs -o size=4M none {disk}")
+    for _ in range(2):
+        job().end()
+    with open(folder / "save-000001" / "manifest.json") as manifest:
+        fcntl.flock(manifest, fcntl.LOCK_SH)
+        job().end()
+    assert saved_day(folder) == 3
+
+
 @pytest.mark.parametrize("lets_go", [True, pytest.param(False, marks=pytest.mark.slow)])
 def test_the_last_save_waits_for_the_lock_unless_its_holder_stands_still(job, folder, lets_go):
     running = job()

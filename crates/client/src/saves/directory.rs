@@ -7,14 +7,15 @@
 use std::{
     fs::{self, File, Permissions},
     io,
-    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
+    sync::mpsc,
     thread,
     time::Duration,
 };
 
 use rustix::{
-    fs::{FlockOperation, flock},
+    fs::{FlockOperation, Timespec, Timestamps, UTIME_NOW, flock, futimens},
     io::Errno,
 };
 
@@ -40,6 +41,9 @@ const STUCK_AFTER: Duration = Duration::from_secs(60);
 const WATCH_AT_START_FOR: Duration = Duration::from_secs(20);
 /// A last save may have only 30 s in all.
 const WATCH_AT_END_FOR: Duration = Duration::from_secs(3);
+
+/// On a disk with no locks, a save shows that it lives by touching the lock's file so often.
+const BEAT_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Listing {
@@ -154,6 +158,19 @@ impl Lock {
         (taken != Err(Errno::WOULDBLOCK)).then(|| Self { file, is_real: taken.is_ok() })
     }
 
+    /// If it is not real, its file is touched until the result is dropped.
+    fn beat(&self) -> Option<mpsc::Sender<()>> {
+        let file = (!self.is_real).then(|| self.file.try_clone())?.ok()?;
+        let (alive, ended) = mpsc::channel();
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        let beat = move || {
+            while ended.recv_timeout(BEAT_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
+                _ = futimens(&file, &Timestamps { last_access: now, last_modification: now });
+            }
+        };
+        thread::Builder::new().spawn(beat).ok().map(|_| alive)
+    }
+
     /// Keeps later saves from removing this one.
     pub fn to_read(save: &Path) -> Option<Self> {
         let manifest = super::files::open(save, manifest::FILE).ok()?;
@@ -178,13 +195,14 @@ pub(super) enum IfBusy {
 pub(super) struct Unfinished {
     pub path: PathBuf,
     pub earlier: Listing,
-    lock: Option<Lock>,
+    lock: Option<(Lock, Option<mpsc::Sender<()>>)>,
 }
 
 impl Unfinished {
     pub fn begin(directory: &Path, if_busy: IfBusy) -> Result<Self> {
         make_durably(directory)?;
-        let lock = Some(lock(directory, if_busy)?);
+        let lock = lock(directory, if_busy)?;
+        let beat = lock.beat();
         let path = directory.join(partial_name());
         let clear = || {
             let partial = Listing::of(directory)?.partial;
@@ -194,7 +212,7 @@ impl Unfinished {
         // Once for the room, and again for whoever has begun meanwhile: any later one will fail this.
         clear()?;
         folder_maker().create(&path).map_err(|why| cannot_write(&path, &why))?;
-        Ok(Self { earlier: clear()?, path, lock })
+        Ok(Self { earlier: clear()?, path, lock: Some((lock, beat)) })
     }
 
     /// Every file and inner folder must have been synced.
@@ -219,12 +237,24 @@ impl Unfinished {
 /// Removes these saves, but none in which somebody has left a file. One that is being loaded goes next time.
 pub(super) fn retire(saves: &[PathBuf]) {
     for old in saves.iter().filter(|it| is_removable(it)) {
-        let manifest = File::options().write(true).open(old.join(manifest::FILE)).ok();
         let how = FlockOperation::NonBlockingLockExclusive;
-        if manifest.and_then(|file| Lock::take(file, how)).is_some() {
+        if open_to_write(old).and_then(|file| Lock::take(file, how)).is_some() {
             remove(old);
         }
     }
+}
+
+/// The same, even if one is being loaded. Whoever can read a save can lock it, and for any time.
+pub(super) fn retire_despite_readers(saves: &[PathBuf]) {
+    saves
+        .iter()
+        .filter(|it| is_removable(it) && open_to_write(it).is_some())
+        .for_each(|it| remove(it));
+}
+
+/// Fails for another user's save.
+fn open_to_write(save: &Path) -> Option<File> {
+    File::options().write(true).open(save.join(manifest::FILE)).ok()
 }
 
 pub(super) fn is_removable(save: &Path) -> bool {
@@ -298,11 +328,12 @@ fn busy(directory: &Path) -> String {
     format!("another save to {} is under way", directory.display())
 }
 
-/// `None` if another save has the lock, and is stuck. With no locks, only its growth tells a save from
-/// what a killed one left, so that is watched for so long.
+/// `None` if another save has the lock, and is stuck. With no locks, only its growth and its beats tell
+/// a save from what a killed one left, so those are watched for so long.
 fn await_turn(directory: &Path, watch_for: Duration) -> Result<Option<Lock>> {
     let (path, mut standstill) = (directory.join(LOCK), Standstill::new());
     let (mut written_at_first, mut has_said) = (None, false);
+    let mut silence = Standstill::new();
     loop {
         let lock = lock_soon(&path).map_err(|why| cannot_write(&path, &why))?;
         let partial = Listing::of(directory)?.partial;
@@ -314,10 +345,15 @@ fn await_turn(directory: &Path, watch_for: Duration) -> Result<Option<Lock>> {
         if (lock.is_none() || has_grown) && !std::mem::replace(&mut has_said, true) {
             remark(&format!("waiting, since {}", busy(directory)));
         }
-        if standstill.length_at(written) > if lock.is_some() { watch_for } else { STUCK_AFTER } {
-            return Ok(lock);
+        let still_for = standstill.length_at(written);
+        if still_for > STUCK_AFTER {
+            return Ok(None);
         }
-        if lock.is_some() {
+        if let Some(Lock { file, .. }) = &lock {
+            let beaten_at = file.metadata().map_or(0, |it| it.mtime() as u64);
+            if silence.length_at(beaten_at).min(still_for) > watch_for {
+                return Ok(lock);
+            }
             thread::sleep(LOCK_WITHIN);
         }
         note_step();

@@ -10,7 +10,7 @@ use super::{
     crew::{Crew, IfStuck, Item},
     directory::{
         IfBusy, Listing, Unfinished, bytes_in, check_is_for_saves, is_removable, retire,
-        with_scratch,
+        retire_despite_readers, with_scratch,
     },
     family::{Family, Succession},
     files, in_parallel,
@@ -89,7 +89,12 @@ pub(super) fn save(
         ))));
     }
     retire(&grandparents);
-    let manifest = write(employer, &unfinished.path, objects, lineage)?;
+    let manifest = write(employer, &unfinished.path, objects, lineage).inspect_err(|error| {
+        // The next try may need their room.
+        if is_checkpoint && error.kind == ErrorKind::NotSaved {
+            retire_despite_readers(&grandparents);
+        }
+    })?;
     let path = unfinished.commit()?;
     if !is_checkpoint {
         retire(&parents);

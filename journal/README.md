@@ -133,6 +133,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Late parts and small loads](late-parts-and-small-loads.md): why the inbox lets go of a dropped team's parts, and a tenth off loads of small values.
 - [Sixteen megabytes](sixteen-megabytes.md): where that exchange's time goes, beside its roofline.
 - [A save's lineage](lineage-of-saves.md): what a save may remove, and what a load takes.
+- [A save carries its history](histories-of-saves.md): version vectors in place of guesses at which save follows which.
 - [A job's last save](last-saves.md): every host tries, and a wrong guess about `srun`.
 - [Saves](saves.md): who writes a save, how a load publishes all or none, and which signal reaches `moorings run`.
 - [Python messages](python-messages.md): four ways to find the handles in a body.

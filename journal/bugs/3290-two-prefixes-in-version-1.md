@@ -6,6 +6,6 @@
 
 **Cause.** Version 1 does not record its prefix. The same two saves are left by a job that removed one name and published the other.
 
-**Still open.** No fix was built. Merging would bring that job's removed names back, and refusing would stop it at the upgrade.
+**Given up.** Version 1 does not say whether a name that it lacks was removed. With cf8c3f30, one program saved `ocean/` and then `air/`; and two `--checkpoint` jobs ran, of which the second removed the ocean's name and published the air's. The two directories were the same in every name and byte. One must give both names, and the other only one, so no load is right for both. Loading only the newer is what that release documented. The changelog gives the step: load each by its path, and save again.
 
 **Test.** `test_a_load_takes_every_prefix_that_was_saved_in_version_1`, in `tests/api/test_lineage_of_saves.py`, is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** In `Found::follow`, a save of version 1 descends only from one that has no name that it lacks. That protects the two prefixes of bug 3290, but the changelog gives no step for it.
 
-**Open.**
+**Given up.** The directory can't be told from [that of two prefixes](3290-two-prefixes-in-version-1.md), whose older save is the only copy of its names. Keeping a save is the safe mistake. The changelog now gives the step.
 
 **Test.** `test_an_upgraded_run_keeps_only_two_saves` in `tests/operations/test_upgraded_checkpoints.py`.

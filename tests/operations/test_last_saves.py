@@ -59,7 +59,7 @@ def test_room_for_two_saves_is_enough_and_less_fails_at_the_start(job, folder, t
 
 
 @isolated
-def test_a_reader_cannot_keep_the_last_save_from_its_room(job, folder, monkeypatch):
+def test_a_reader_cannot_keep_the_last_save_from_its_room(job, folder, monkeypatch, tmp_path):
     monkeypatch.setenv("MOORINGS_SAVE_PATIENCE", "5")
     (disk := folder.parent).mkdir()
     shell(f"mount -t tmpfs -o size=4M none {disk}")

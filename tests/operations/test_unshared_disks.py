@@ -2,13 +2,10 @@
 
 import subprocess
 
-import pytest
-
 import moorings
 from support import MOORINGS, leave_out
 
 
-@pytest.mark.xfail(strict=False, raises=moorings.Refused, reason="bug 3569")
 def test_a_save_to_an_unshared_disk_is_refused_or_can_be_loaded(start, connect, tmp_path):
     unshare = ["unshare", "--map-root-user", "--mount"]
     if subprocess.run([*unshare, "true"]).returncode:

@@ -21,7 +21,7 @@ use super::{
     memory::{self, Memory},
     progress::note_step,
     remark,
-    scribe::Task,
+    scribe::{NOT_SHARED, Task},
 };
 use crate::{
     Error, ErrorKind, Handle, Result, Worker, awake_time,
@@ -78,7 +78,7 @@ pub(super) fn save(
     memory::remember_save(employer, &lineage, saved, &unfinished.path)?;
     if let Some(rival) = rival {
         let replaced = Family::read(&unfinished.earlier.aside).own_ancestors_of(&lineage);
-        write(employer, &unfinished.path, objects, lineage)?;
+        write(employer, &unfinished.path, objects, lineage, is_checkpoint)?;
         let path = unfinished.set_aside()?;
         retire(&replaced);
         return Ok(Checkpoint::SetAside(refused(format!(
@@ -89,12 +89,14 @@ pub(super) fn save(
         ))));
     }
     retire(&grandparents);
-    let manifest = write(employer, &unfinished.path, objects, lineage).inspect_err(|error| {
-        // The next try may need their room.
-        if is_checkpoint && error.kind == ErrorKind::NotSaved {
-            retire_despite_readers(&grandparents);
-        }
-    })?;
+    let manifest = write(employer, &unfinished.path, objects, lineage, is_checkpoint).inspect_err(
+        |error| {
+            // The next try may need their room.
+            if is_checkpoint && error.kind == ErrorKind::NotSaved {
+                retire_despite_readers(&grandparents);
+            }
+        },
+    )?;
     let path = unfinished.commit()?;
     if !is_checkpoint {
         retire(&parents);
@@ -129,6 +131,7 @@ fn write(
     path: &Path,
     objects: Vec<(String, Object)>,
     lineage: Lineage,
+    is_checkpoint: bool,
 ) -> Result<Manifest> {
     let (mut values, mut names, mut payloads) = (Values::default(), Vec::new(), Vec::new());
     for (name, (payload, handles)) in objects {
@@ -136,7 +139,12 @@ fn write(
         names.push(Name { name, nbytes: payload.len(), handles });
         payloads.extend(payload);
     }
-    let values = values.write(employer, path)?;
+    // A job's disk was shared at its start. Any other may be one host's own, which the next job would not have.
+    let if_stuck = IfStuck::MoveShare(match is_checkpoint {
+        true => &[ErrorKind::NotSaved, ErrorKind::StoreFull, NOT_SHARED],
+        false => &[ErrorKind::NotSaved, ErrorKind::StoreFull],
+    });
+    let values = values.write(employer, path, if_stuck).map_err(for_the_caller)?;
     let names_crc32 = files::write_synced(&path.join(manifest::OBJECTS_FILE), &payloads)?;
     let manifest =
         Manifest { lineage: Some(AnyLineage::Version3(lineage)), names_crc32, names, values };
@@ -171,6 +179,14 @@ pub(super) fn rehearse(employer: &Worker, directory: &Path, nbytes: u64) -> Resu
         }
         Crew::hire(employer)?.run_on_each(|| Task::Write { save: save.into(), values: Vec::new() })
     })
+    .map_err(for_the_caller)
+}
+
+fn for_the_caller(mut error: Error) -> Error {
+    if error.kind == NOT_SHARED {
+        error.kind = ErrorKind::NotSaved;
+    }
+    error
 }
 
 /// The names as they are at one index of the log. If an edition is freed before it is held, they are
@@ -277,13 +293,18 @@ impl Values {
         ids.iter().map(|id| self.places[id]).collect()
     }
 
-    fn write(self, employer: &Worker, save: &Path) -> Result<Vec<manifest::Value>> {
+    fn write(
+        self,
+        employer: &Worker,
+        save: &Path,
+        if_stuck: IfStuck,
+    ) -> Result<Vec<manifest::Value>> {
         let item = |(it, _): &(Handle, _)| Item {
             nbytes: it.nbytes(),
             group: Some(it.stored_as().group()),
         };
         let done = Crew::hire(employer)?.run(
-            IfStuck::MoveShare(&[ErrorKind::NotSaved, ErrorKind::StoreFull]),
+            if_stuck,
             &Vec::from_iter(self.all.iter().map(item)),
             |places| {
                 let values = places.iter().map(|&at| (at, self.all[at].0.nbytes())).collect();

@@ -20,6 +20,9 @@ use crate::{
 /// How many tasks it does at once.
 pub(super) const THREADS: usize = 8;
 
+/// What a scribe reports if it can't see the save's folder. The caller gets `NotSaved`.
+pub(super) const NOT_SHARED: ErrorKind = ErrorKind::NotFound;
+
 const TELL_OF_PROGRESS_EVERY: Duration = Duration::from_secs(2);
 
 /// Sent with a number, which comes back with the [`Report`].
@@ -138,7 +141,11 @@ fn write(scribe: &Worker, save: &Path, values: &[(usize, u64)], handles: &[Handl
     if let Err(why) = files::folder_maker().create(save.join(&folder))
         && why.kind() != io::ErrorKind::AlreadyExists
     {
-        return Err(files::cannot_write(save, &why));
+        let mut error = files::cannot_write(save, &why);
+        if why.kind() == io::ErrorKind::NotFound {
+            error.kind = NOT_SHARED;
+        }
+        return Err(error);
     }
     let fetched =
         progress::awaiting_node(|| scribe.fetch_many(&Vec::from_iter(handles), UNTIL_CLOSED))?;

@@ -6,6 +6,8 @@
 
 **Cause.** The worker's own thread is importing the library. `python/moorings/_forks.py` does not cover that import, and no fork waits for it.
 
-**Still open.** No fix has been tried. The suggested rule: one part owns forks and signals, and nothing that a child needs is set up lazily or waits for a thread.
+**Fix.** A fork waits for any module that another thread is importing to unpack a value. See [forks](../a-child-waits-for-no-thread.md).
 
-**Test.** `test_a_child_that_is_forked_beside_the_fetch_of_a_tensor_can_fetch_one`, in `tests/api/test_forks_during_calls.py`, is expected to fail.
+**Cost.** That fork takes as long as the rest of the import.
+
+**Test.** `test_a_child_that_is_forked_beside_the_fetch_of_a_tensor_can_fetch_one`, in `tests/api/test_forks_during_calls.py`.

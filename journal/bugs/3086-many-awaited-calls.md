@@ -6,6 +6,8 @@
 
 **Cause.** Each call maps a stack with a guard page, which is two mappings (`crates/client/src/task.rs`), and nothing stops short of `vm.max_map_count`. There the next allocation that needs a mapping fails.
 
-**Still open.** It is untried to refuse calls while mappings are still left.
+**Fix.** Calls are counted, and one that would leave under an eighth of `vm.max_map_count` raises `Unavailable` before it begins. By default that is at 28,665 calls.
 
-**Test.** `test_40_000_awaited_calls_each_return_or_raise_unavailable`, in `tests/api/test_many_calls.py`, is expected to fail. It needs Linux's default limit on mappings, and on two busy cores it passed once, so it is not strict.
+**Cost.** Up to about 4,000 more used to fit. A process that has used that eighth for other things can still run out.
+
+**Test.** `test_40_000_awaited_calls_each_return_or_raise_unavailable`, in `tests/api/test_many_calls.py`.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support import CORES, WrongAnswer, demand, installed_tool
+from support import demand, installed_tool
 from support.open_bugs import run_apart
 
 PRELUDE = """
@@ -31,8 +31,7 @@ def demand_no_hang(source, *arguments, **options):
     assert code == 0
 
 
-# Not strict: the fork must fall in one of a few microseconds, which nothing outside can lengthen.
-@pytest.mark.xfail(strict=False, reason="bug 3083")
+# The fork must fall in one of a few microseconds, which nothing outside can lengthen.
 def test_a_child_that_is_forked_beside_the_first_put_of_an_array_can_put_one(cluster):
     source = """
         def put_and_fetch(worker):
@@ -55,8 +54,6 @@ def test_a_child_that_is_forked_beside_the_first_put_of_an_array_can_put_one(clu
     demand_no_hang(source, cluster.nodes[0].address)
 
 
-# With one core, a put starts no threads.
-@pytest.mark.xfail(CORES > 1, strict=True, raises=WrongAnswer, reason="bug 3084")
 def test_a_child_that_is_forked_between_two_pieces_of_an_awaited_put_can_exit(start):
     source = """
         import asyncio, moorings.aio
@@ -83,7 +80,6 @@ def test_a_child_that_is_forked_between_two_pieces_of_an_awaited_put_can_exit(st
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3085")
 def test_a_child_that_is_forked_beside_the_fetch_of_a_tensor_can_fetch_one(cluster):
     publish = """
         import sys, moorings, torch

@@ -9,9 +9,7 @@ from support import WrongAnswer, demand
 from support.open_bugs import demand_soon, run_apart
 
 
-# Not strict: some allocation must need a new mapping just when Linux's default limit is reached.
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3086")
 def test_40_000_awaited_calls_each_return_or_raise_unavailable(start):
     source = """
         import asyncio, os, sys, moorings.aio

@@ -4,13 +4,23 @@
 //! So each call is written once, and cancelling one is the same as interrupting it.
 //!
 //! Invariant: a call advances only inside [`Task::resume`], so its result goes straight to its caller.
-//! No lock is held while it is paused, as none is while a thread sleeps.
+//! No lock is held while it is paused, as none is while a thread sleeps. A forked child never goes on with a call
+//! that its parent had paused, since that may wait for threads which the child lacks.
 
 #![allow(unsafe_code)]
 
-use std::{cell::Cell, ptr, sync::Arc, time::Duration};
+use std::{
+    cell::Cell,
+    fs, mem, ptr,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use corosensei::{Coroutine, CoroutineResult, Yielder, stack::DefaultStack};
+use moorings_shm::fork;
 
 use crate::{Error, ErrorKind, Result, Worker, session::Session};
 
@@ -51,39 +61,87 @@ pub enum Progress<T> {
 }
 
 /// One call. Dropping this cancels it.
-pub struct Task<T>(Option<Coroutine<Order, Pause, T>>);
+pub struct Task<T> {
+    coroutine: Option<Coroutine<Order, Pause, T>>,
+    /// Of the process that made it.
+    generation: u64,
+    _counted: Counted,
+}
+
+/// One of the process's tasks. Each takes two mappings, and any allocation aborts once those have run out.
+struct Counted(());
+
+static TASKS: AtomicUsize = AtomicUsize::new(0);
+
+impl Counted {
+    fn new() -> Result<Self> {
+        let (before, counted, most) = (TASKS.fetch_add(1, Relaxed), Self(()), most_tasks());
+        if before < most {
+            return Ok(counted);
+        }
+        let message =
+            format!("{most} calls are under way; await fewer at once, or raise vm.max_map_count");
+        Err(Error::new(ErrorKind::Unavailable, message))
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        TASKS.fetch_sub(1, Relaxed);
+    }
+}
+
+/// It leaves an eighth of the mappings to the rest of the process.
+fn most_tasks() -> usize {
+    const LINUX_DEFAULT: usize = 65530;
+    static MOST: AtomicUsize = AtomicUsize::new(0);
+    if MOST.load(Relaxed) == 0 {
+        let setting = fs::read_to_string("/proc/sys/vm/max_map_count").unwrap_or_default();
+        MOST.store(setting.trim().parse().unwrap_or(LINUX_DEFAULT) / 16 * 7, Relaxed);
+    }
+    MOST.load(Relaxed)
+}
 
 impl<T: 'static> Task<T> {
     /// `worker` is the one whose bell the caller listens to.
     pub fn new(worker: Option<&Worker>, call: impl FnOnce() -> T + 'static) -> Result<Self> {
+        let _counted = Counted::new()?;
         let stack = SPARE_STACK.take().map_or_else(|| DefaultStack::new(STACK_BYTES), Ok);
         let stack = stack.map_err(|error| {
             let message = format!("no memory for one more call ({error}); await fewer at once");
             Error::new(ErrorKind::Unavailable, message)
         })?;
         let session = worker.map_or(ptr::null(), |worker| Arc::as_ptr(worker.session()));
-        Ok(Self(Some(Coroutine::with_stack(stack, move |yielder, order| {
+        let coroutine = Coroutine::with_stack(stack, move |yielder, order| {
             let is_cancelled = Cell::new(matches!(order, Order::Cancel));
             let running = Running { yielder, session, is_cancelled };
             RUNNING.set(ptr::from_ref(&running).cast());
             call()
-        }))))
+        });
+        Ok(Self { coroutine: Some(coroutine), generation: fork::generation(), _counted })
     }
 }
 
 impl<T> Task<T> {
-    /// Panics if it is done.
+    /// Whether this is a forked child's copy, which can only be dropped.
+    pub fn is_inherited(&self) -> bool {
+        self.generation != fork::generation()
+    }
+
+    /// Panics if it is done or inherited.
     pub fn resume(&mut self) -> Progress<T> {
         self.give(Order::Run)
     }
 
     /// Whether the bell may have rung for this task. That is quicker to ask than to wake its caller.
     pub fn is_due(&mut self) -> bool {
-        !self.is_paused() || matches!(self.give(Order::Scout), Progress::Paused(Duration::ZERO))
+        !self.is_paused()
+            || self.is_inherited()
+            || matches!(self.give(Order::Scout), Progress::Paused(Duration::ZERO))
     }
 
     fn is_paused(&self) -> bool {
-        self.0.as_ref().is_some_and(|coroutine| coroutine.started() && !coroutine.done())
+        self.coroutine.as_ref().is_some_and(|coroutine| coroutine.started() && !coroutine.done())
     }
 
     fn give(&mut self, order: Order) -> Progress<T> {
@@ -95,11 +153,12 @@ impl<T> Task<T> {
             }
         }
         assert!(!is_running(), "a task resumes no other");
+        assert!(!self.is_inherited(), "a child does not resume its parent's call");
         let _leave = Leave;
-        match self.0.as_mut().expect("a task that is done is not resumed").resume(order) {
+        match self.coroutine.as_mut().expect("a task that is done is not resumed").resume(order) {
             CoroutineResult::Yield(pause) => Progress::Paused(pause),
             CoroutineResult::Return(result) => {
-                SPARE_STACK.set(self.0.take().map(Coroutine::into_stack));
+                SPARE_STACK.set(self.coroutine.take().map(Coroutine::into_stack));
                 Progress::Done(result)
             }
         }
@@ -108,7 +167,9 @@ impl<T> Task<T> {
 
 impl<T> Drop for Task<T> {
     fn drop(&mut self) {
-        if self.is_paused() {
+        if self.is_paused() && self.is_inherited() {
+            mem::forget(self.coroutine.take());
+        } else if self.is_paused() {
             let progress = self.give(Order::Cancel);
             assert!(matches!(progress, Progress::Done(_)), "a cancelled task pauses no more");
         }

@@ -10,7 +10,7 @@ use moorings_client::{self as client, Progress, Task, Wait};
 use pyo3::{IntoPyObjectExt, prelude::*};
 use send_wrapper::SendWrapper;
 
-use crate::errors::{duration, raise, raise_after};
+use crate::errors::{BadHandle, duration, raise, raise_after};
 
 /// Makes a task's result into Python's.
 type Ending = Box<dyn FnOnce(Python) -> PyResult<Py<PyAny>>>;
@@ -61,6 +61,12 @@ impl Call {
     /// The most seconds until the next resumption, or `None` if it has ended.
     fn resume(&mut self) -> Option<f64> {
         let open = &mut **self.0.as_mut().expect("a closed call is not resumed");
+        if open.task.is_inherited() {
+            let why =
+                "this call belongs to the process that this one was forked from; connect again";
+            open.ending = Some(Box::new(move |_| Err(BadHandle::new_err(why))));
+            return None;
+        }
         let progress = match &open.caller {
             Some(caller) => caller.act(|| open.task.resume()),
             None => open.task.resume(),

@@ -59,7 +59,6 @@ impl Name {
 }
 
 /// The fields are explained in `moorings._classes.Plan`.
-#[derive(FromPyObject)]
 pub struct Plan {
     pub name: Name,
     pub pickled_name: PyBackedBytes,
@@ -70,6 +69,36 @@ pub struct Plan {
     pub get_slots: Option<Py<PyAny>>,
     mro: Py<PyTuple>,
     hooks: Vec<Hook>,
+}
+
+/// As a tuple, since PyO3 would keep the fields' names in cells that a forked child can hang in.
+impl<'py> FromPyObject<'_, 'py> for Plan {
+    type Error = PyErr;
+
+    fn extract(plan: Borrowed<'_, 'py, PyAny>) -> PyResult<Self> {
+        let (
+            name,
+            pickled_name,
+            mro,
+            hooks,
+            is_called,
+            is_singleton,
+            is_tuple,
+            has_dict,
+            get_slots,
+        ) = plan.extract()?;
+        Ok(Self {
+            name,
+            pickled_name,
+            is_called,
+            is_singleton,
+            is_tuple,
+            has_dict,
+            get_slots,
+            mro,
+            hooks,
+        })
+    }
 }
 
 /// A namespace, a name, and what it had under that name.

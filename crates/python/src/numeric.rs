@@ -4,16 +4,19 @@
 //!
 //! Invariant: it gives what `moorings._values` would, or nothing.
 
+use std::sync::OnceLock;
+
 use moorings_client::{Description, Order};
 use pyo3::{
     buffer::PyUntypedBuffer,
-    intern,
     prelude::*,
-    sync::PyOnceLock,
     types::{PyDict, PyTuple},
 };
 
-use crate::buffers::Buffer;
+use crate::{
+    buffers::Buffer,
+    forks::{Found, intern},
+};
 
 /// The commonest first.
 const TYPE_CHARACTERS: [&str; 14] =
@@ -28,17 +31,16 @@ struct NumPy {
 impl NumPy {
     /// Only if the program has imported it.
     fn get(py: Python) -> Option<&'static Self> {
-        static NUMPY: PyOnceLock<NumPy> = PyOnceLock::new();
-        if NUMPY.get(py).is_none() {
-            _ = NUMPY.set(py, Self::find(py).ok()?);
+        static NUMPY: OnceLock<NumPy> = OnceLock::new();
+        if NUMPY.get().is_none() {
+            _ = NUMPY.set(Self::find(py).ok()?);
         }
-        NUMPY.get(py)
+        NUMPY.get()
     }
 
     /// It runs no Python code, so it swallows no interruption.
     fn find(py: Python) -> PyResult<Self> {
-        let numpy =
-            MODULES.get(py).expect("it is set on import").bind(py).as_any().get_item("numpy")?;
+        let numpy = MODULES.import(py, "sys", "modules")?.as_any().get_item("numpy")?;
         let dtype = |character| {
             let dtype = numpy.call_method1("dtype", (character,))?;
             let code = dtype.getattr("str")?.extract()?;
@@ -49,7 +51,8 @@ impl NumPy {
     }
 }
 
-static MODULES: PyOnceLock<Py<PyDict>> = PyOnceLock::new();
+/// It is found on import, since importing may run Python code.
+static MODULES: Found<PyDict> = Found::new();
 
 pub fn find_modules(py: Python) -> PyResult<()> {
     MODULES.import(py, "sys", "modules").map(drop)
@@ -85,7 +88,8 @@ pub fn unpacker<'py>(
 ) -> Option<impl FnOnce(Buffer) -> PyResult<Bound<'py, PyAny>> + use<'py>> {
     let description = Description::from_meta(meta).ok().filter(|it| it.to_meta() == meta)?;
     let Description::Array { dtype, shape, order } = description else { return None };
-    let numpy = NumPy::get(py)?;
+    // These may be pivots, which Python copies.
+    let numpy = NumPy::get(py).filter(|_| !(shape.len() == 1 && dtype.ends_with("i4")))?;
     let (dtype, _) = numpy.dtypes.iter().find(|(_, code)| code == dtype)?;
     let order = if order == Order::C { intern!(py, "C") } else { intern!(py, "F") };
     Some(move |buffer| {

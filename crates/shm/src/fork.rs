@@ -4,7 +4,10 @@ use std::{
     cell::{Cell, RefCell},
     io,
     mem::{self, ManuallyDrop},
-    sync::{Arc, Mutex, MutexGuard, Once, PoisonError, Weak},
+    sync::{
+        Arc, Mutex, MutexGuard, Once, PoisonError, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use rustix::{process::getpid, thread::gettid};
@@ -55,6 +58,14 @@ pub fn is_main_thread() -> bool {
         IS_MAIN.set(Some(is_main));
         is_main
     })
+}
+
+static GENERATION: AtomicU64 = AtomicU64::new(0);
+
+/// It is higher in a child than it ever was in its parent.
+pub fn generation() -> u64 {
+    install_handlers();
+    GENERATION.load(Relaxed)
 }
 
 /// No thread forks while this lives, so whoever has it must not wait for anything.
@@ -109,6 +120,7 @@ extern "C" fn in_parent() {
 
 extern "C" fn in_child() {
     IS_MAIN.set(None);
+    GENERATION.fetch_add(1, Relaxed);
     let Some(mut forking) = FORKING.with(|forking| forking.take()) else { return };
     // They are inert from here on, so the child's own forks need not hear of them.
     forking.registered.clear();

@@ -6,6 +6,9 @@
 
 **Cause.** `PyBytes::new` panics when Python has no memory. As that unwinds, the message is put back, which copies its whole body out of shared memory. That allocation fails too, and Rust aborts.
 
-**Open.**
+**Fix.** Copying a body raises `MemoryError`, and a message that can't be copied is put back as it lies in the store. `MemoryError` is no longer taken for a bad body: a long text had been discarded as one, with its handles.
+PyO3's `new_with_writer` was tried for the copy, and aborted too.
 
-**Test.** `test_a_recv_with_no_memory_for_its_body_does_not_abort`, in `tests/api/test_receivers_short_of_memory.py`, is expected to fail.
+**Cost.** A body that never fits raises `MemoryError` in each `recv` that matches it.
+
+**Test.** `test_a_recv_with_no_memory_for_its_body_does_not_abort`, in `tests/api/test_receivers_short_of_memory.py`, for bytes, a text and a pickle.

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from support import MB, WrongAnswer, demand, script
+from support import MB, demand, script
 
 RECEIVER = """
 import resource, sys, moorings
@@ -24,15 +24,15 @@ assert message.body[0].fetch() == bytes(100_000)
 """
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3208")
-def test_a_recv_with_no_memory_for_its_body_does_not_abort(start, connect, monkeypatch):
+@pytest.mark.parametrize("unit", [b"0", "0", bytearray(1)], ids=["bytes", "text", "a pickle"])
+def test_a_recv_with_no_memory_for_its_body_does_not_abort(start, connect, monkeypatch, unit):
     # Printing a backtrace needs memory too, and can hang in place of the abort.
     monkeypatch.setenv("RUST_BACKTRACE", "0")
     nodes = start(2, memory="256MiB").nodes
     sender = connect(nodes[0])
     with script(RECEIVER, nodes[1].address, 30 * MB) as receiver:
         receiver.stdout.readline()
-        sender.send("receiver", (sender.put(bytes(100_000)), bytes(100 * MB)))
+        sender.send("receiver", (sender.put(bytes(100_000)), unit * 100 * MB))
         sender.flush()
         receiver.communicate("\n", timeout=60)
         demand(receiver.returncode != -signal.SIGABRT, "the receiver aborted")

@@ -44,6 +44,22 @@ impl Body {
     pub(crate) fn pinned(buffer: Buffer, start: usize) -> Self {
         Self(Bytes::Pinned { buffer, start })
     }
+
+    /// Behind `packed`, and out of the store if this process has the memory.
+    fn into_content(self, mut packed: Vec<u8>) -> Content {
+        if packed.try_reserve_exact(self.len()).is_err() {
+            return Content::Uncopied { packed, body: Box::new(self) };
+        }
+        packed.extend_from_slice(&self);
+        Content::Inline(packed)
+    }
+
+    fn skip(&mut self, count: usize) {
+        match &mut self.0 {
+            Bytes::Copied(bytes) => drop(bytes.drain(..count)),
+            Bytes::Pinned { start, .. } => *start += count,
+        }
+    }
 }
 
 impl Deref for Body {
@@ -101,7 +117,7 @@ impl Worker {
         session.request(|outbox| {
             held.iter().try_for_each(|&held| outbox.push(&Request::Duplicate(held), false))
         })?;
-        let content = Content::Inline([&bytes, &*body].concat());
+        let content = body.into_content(bytes);
         let letter = Letter { sender, tag, handles: held.into(), layout, content };
         session.inbox().aside.put_back(place, letter);
         session.shared.wake_all();
@@ -236,15 +252,17 @@ impl Worker {
                 return not_yet.map(|_| Look::Fetching);
             }
         };
-        let Letter { sender, tag, handles, layout, .. } = letter;
+        let Letter { sender, tag, handles, layout, content } = letter;
         inbox.on_received(sender, self.session());
-        let body = body?;
-        let (handles, rest) = unpack(self, &handles, &body, layout)?;
-        let start = body.len() - rest.len();
-        let body = Body(match body.0 {
-            Bytes::Copied(bytes) => Bytes::Copied(SmallVec::from_slice(&bytes[start..])),
-            Bytes::Pinned { buffer, .. } => Bytes::Pinned { buffer, start },
-        });
+        let mut body = body?;
+        let (handles, start) = match content {
+            Content::Uncopied { packed, .. } if !packed.is_empty() => {
+                (unpack(self, &handles, &packed, layout)?.0, 0)
+            }
+            _ => unpack(self, &handles, &body, layout)
+                .map(|(it, rest)| (it, body.len() - rest.len()))?,
+        };
+        body.skip(start);
         Ok(Look::Found(Message { sender, tag, body, handles, place }))
     }
 }
@@ -260,6 +278,9 @@ impl Session {
         let session = self;
         let (wrapper, fetch) = match &mut letter.content {
             Content::Inline(bytes) => return Ok(Some(Body(Bytes::Copied(take(bytes).into())))),
+            Content::Uncopied { body, .. } => {
+                return Ok(Some(std::mem::replace(body, Body(Bytes::Copied(SmallVec::new())))));
+            }
             Content::Wrapped { wrapper, fetch } => (*wrapper, fetch),
         };
         let Some(call) = *fetch else {
@@ -285,11 +306,16 @@ impl Session {
                 Content::Wrapped { wrapper, .. } if wrapper.size > longest => Ok(None),
                 _ => self.body_of(&mut letter),
             };
-            if let Ok(Some(body)) = &body {
-                letter.content = Content::Inline(body.to_vec());
+            let is_awaited = matches!(body, Ok(None));
+            if let Ok(Some(body)) = body {
+                let packed = match letter.content {
+                    Content::Uncopied { packed, .. } => packed,
+                    _ => Vec::new(),
+                };
+                letter.content = body.into_content(packed);
             }
             inbox.aside.put_back(place, letter);
-            matches!(body, Ok(None))
+            is_awaited
         });
     }
 }

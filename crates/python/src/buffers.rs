@@ -1,4 +1,4 @@
-//! Python's buffer protocol, in both directions. Nothing here copies.
+//! Python's buffer protocol, in both directions. Only `copy_of` copies.
 
 #![allow(unsafe_code)]
 
@@ -225,4 +225,11 @@ impl Draft {
         self.sealed.store(true, Relaxed);
         self.draft.seal_for(to, meta, site, wait).map(Handle)
     }
+}
+
+/// In place of `PyBytes::new`, which panics for want of memory.
+pub fn copy_of<'py>(py: Python<'py>, bytes: &[u8]) -> PyResult<Bound<'py, PyAny>> {
+    let (start, len) = (bytes.as_ptr().cast(), bytes.len() as ffi::Py_ssize_t);
+    // SAFETY: it reads `len` bytes, and gives a new reference, or null with an error set.
+    unsafe { Bound::from_owned_ptr_or_err(py, ffi::PyBytes_FromStringAndSize(start, len)) }
 }

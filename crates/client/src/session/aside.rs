@@ -49,6 +49,12 @@ pub(crate) enum Content {
         wrapper: Handle,
         fetch: Option<CallId>,
     },
+    /// As it was taken, since this process had no memory for a copy.
+    Uncopied {
+        /// What describes its handles, unless that still starts the body.
+        packed: Vec<u8>,
+        body: Box<crate::Body>,
+    },
 }
 
 impl Letter {
@@ -57,7 +63,11 @@ impl Letter {
     }
 
     fn weight(&self) -> u64 {
-        let inline = if let Content::Inline(bytes) = &self.content { bytes.len() } else { 0 };
+        let inline = match &self.content {
+            Content::Inline(bytes) => bytes.len(),
+            Content::Uncopied { body, .. } => body.len(),
+            Content::Wrapped { .. } => 0,
+        };
         OVERHEAD_BYTES + inline as u64 + self.stored_bytes()
     }
 
@@ -96,7 +106,7 @@ impl Aside {
     }
 
     pub fn is_wrapped(&self, place: Place) -> bool {
-        !matches!(self.letters[&place].content, Content::Inline(_))
+        matches!(self.letters[&place].content, Content::Wrapped { .. })
     }
 
     /// The bytes that one sender's letters take, here and in the store.

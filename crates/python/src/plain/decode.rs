@@ -9,11 +9,12 @@ use moorings_client::plain::Token;
 use pyo3::{
     exceptions::PyTypeError,
     prelude::*,
-    types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple},
+    types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple},
 };
 
 use super::{Items, MAX_DEPTH, malformed};
 use crate::{
+    buffers::copy_of,
     classes,
     forks::{Found, intern},
     handle::Handle,
@@ -53,7 +54,7 @@ impl<'py> Decoder<'_, 'py> {
             Token::Int(int) => PyInt::new(py, int).into_any(),
             Token::Float(float) => PyFloat::new(py, float).into_any(),
             Token::Str(text) => PyString::from_bytes(py, text)?.into_any(),
-            Token::Bytes(bytes) => PyBytes::new(py, bytes).into_any(),
+            Token::Bytes(bytes) => copy_of(py, bytes)?,
             Token::Tuple(len) => {
                 let tuple = PyTuple::new(py, self.items(len, depth)?)?;
                 self.ended(tuple.into_any())

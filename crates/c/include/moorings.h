@@ -401,7 +401,8 @@ moorings_status moorings_iput(moorings_worker worker,
                               double timeout,
                               moorings_request *request);
 
-// Starts a `moorings_fetch`, which goes on even if the handle is dropped. Wait for it.
+// Starts a `moorings_fetch`, which goes on even if the handle is dropped. Wait for it. A wait
+// that finds it unfinished after this `timeout` ends it with MOORINGS_UNAVAILABLE.
 moorings_status moorings_ifetch(moorings_handle handle, double timeout, moorings_request *request);
 
 // Ends a request with the status of its put or fetch. After MOORINGS_TIMEOUT it is still open, so a

@@ -19,6 +19,8 @@ use crate::{
 /// A fetch ends with its bytes, and a put with none.
 pub struct Request {
     pub worker: Worker,
+    /// A fetch's own, in awake time.
+    deadline: Option<Duration>,
     end: Receiver<client::Result<Option<(Buffer, moorings_layout)>>>,
 }
 
@@ -50,12 +52,13 @@ pub unsafe extern "C" fn moorings_iput(
         put.then(move |saved| _ = ended.send(saved.map(|it| handle.replace(it)).map(|()| None)))
             .inspect_err(|_| drop(handle.take()))?;
         let request = moorings_request { number: handle.number, handle };
-        request.keep(Request { worker, end });
+        request.keep(Request { worker, deadline: None, end });
         Ok(request)
     })
 }
 
-/// Starts a `moorings_fetch`, which goes on even if the handle is dropped. Wait for it.
+/// Starts a `moorings_fetch`, which goes on even if the handle is dropped. Wait for it. A wait
+/// that finds it unfinished after this `timeout` ends it with MOORINGS_UNAVAILABLE.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn moorings_ifetch(
     handle: moorings_handle,
@@ -67,10 +70,11 @@ pub unsafe extern "C" fn moorings_ifetch(
     answer(request, || {
         let (handle, (ended, end)) = (handle.get()?, mpsc::channel());
         let layout = moorings_layout::of(&handle)?;
+        let deadline = limit(timeout).map(|it| awake_time().saturating_add(it.max(SHORTEST_FETCH)));
         handle.fetch_async(wait(timeout), move |fetched| {
             _ = ended.send(fetched.map(|fetched| Some((fetched.buffer, layout))));
         })?;
-        Ok(moorings_request::new(Request { worker: handle.worker().clone(), end }))
+        Ok(moorings_request::new(Request { worker: handle.worker().clone(), deadline, end }))
     })
 }
 
@@ -93,6 +97,13 @@ pub unsafe extern "C" fn moorings_wait(
         let end = loop {
             let left = limit.saturating_sub(awake_time().saturating_sub(began));
             match open.end.recv_timeout(left.min(LONGEST_SLEEP)) {
+                Err(mpsc::RecvTimeoutError::Timeout)
+                    if open.deadline.is_some_and(|it| it <= awake_time()) =>
+                {
+                    let message =
+                        "the fetch has run out of time; start it again, or allow more".into();
+                    return Err(Error { status: moorings_status::MOORINGS_UNAVAILABLE, message });
+                }
                 Err(mpsc::RecvTimeoutError::Timeout) if left.is_zero() => {
                     request.keep(open);
                     let message = "timed out waiting for a request; wait for it again".into();
@@ -110,3 +121,6 @@ pub unsafe extern "C" fn moorings_wait(
 
 /// The clock of a wait must be read this often, to tell sleep from suspension.
 const LONGEST_SLEEP: Duration = Duration::from_millis(50);
+
+/// Even a fetch that is given no time may hear from its own node.
+const SHORTEST_FETCH: Duration = Duration::from_millis(500);

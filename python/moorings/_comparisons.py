@@ -19,9 +19,9 @@ class Incomparable:
 
 
 def _comparison() -> FrameType | None:
-    """The frame of either function, if that is what has called this package."""
+    """The frame of either function, if that is what has called this package, or xarray."""
     frame: FrameType | None = sys._getframe().f_back
-    while frame and frame.f_globals.get("__name__", "").startswith("moorings."):
+    while frame and frame.f_globals.get("__name__", "").startswith(("moorings.", "xarray.")):
         frame = frame.f_back
     if frame and frame.f_code.co_name in ("array_equal", "array_equiv"):
         return frame if frame.f_globals.get("__name__", "").endswith("core.numeric") else None

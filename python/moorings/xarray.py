@@ -11,7 +11,7 @@ import xarray
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
-from . import Handle, Refused, Worker
+from . import Handle, Refused, Worker, _comparisons
 
 __all__ = ["store"]
 
@@ -62,6 +62,14 @@ class Assignable(indexing.CopyOnWriteArray):
     """xarray's deep copy would share the array that the first assignment has brought here."""
 
     __slots__ = ()
+
+    def __array__(self, *arguments: Any, **options: Any) -> Any:
+        try:
+            return super().__array__(*arguments, **options)
+        except Exception as error:
+            if not _comparisons.would_hide_an_error():
+                raise
+            return _comparisons.raising(error, self.shape)
 
     def __deepcopy__(self, memo: dict[int, Any]) -> Assignable:
         array: Any = self.array

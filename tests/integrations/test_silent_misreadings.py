@@ -33,14 +33,17 @@ def test_a_fetched_object_keeps_its_class_when_a_later_version_is_fetched(a):
     demand(older.dt == 600, f"it was put with a step of 600, and now has {older.dt}")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 1552")
 def test_a_lazy_variable_that_cannot_be_read_is_not_called_unequal(cluster, a):
     sst = np.arange(100_000.0)
     lazy = a.put(moorings.xarray.store(a, xr.DataArray(sst))).fetch()
     cluster.nodes[0].kill()
     eventually(lambda: not a.alive)
+    for index in ..., 5, np.s_[2::3], [1, 7]:
+        with contextlib.suppress(moorings.Error):
+            demand(np.array_equal(lazy[index], sst[index]), f"{index} is unequal to its elements")
     with contextlib.suppress(moorings.Error):
         demand(np.array_equal(lazy, sst), "it is unequal to its own elements")
+    pytest.raises(moorings.Error, lazy.load)
 
 
 @pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 856")

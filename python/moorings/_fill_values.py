@@ -105,7 +105,19 @@ def _fill_number(place: NDArray[Any], number: Any) -> bool:
     held = place.item()
     if isinstance(number, numbers.Integral):
         return int(held.real) == int(number)
+    if place.dtype.itemsize == 1 and _saturates(place, number):
+        return False
     return _is_rounding(held.real, number.real) and _is_rounding(held.imag, number.imag)
+
+
+def _saturates(place: NDArray[Any], number: Any) -> bool:
+    """Whether it is so far beyond a float of one byte that any with an infinity would overflow."""
+    import numpy
+
+    with numpy.errstate(all="ignore"):
+        every = numpy.arange(256, dtype="u1").view(place.dtype).astype(float)
+    *_, below, largest = numpy.unique(every[numpy.isfinite(every)])
+    return bool(largest + (largest - below) / 2 <= abs(float(number)) != abs(place.item()))
 
 
 def _is_rounding(held: Any, given: Any) -> bool:

@@ -6,6 +6,8 @@
 
 **Cause.** SciPy's wrapper of `getrs` adds 1 to the pivots and takes it off again, whatever their flag says, so it shares the blame. A fetched array's pages can't be written.
 
-**Still open.** No fix has been tried.
+**Fix.** An array that could be pivots is fetched as a read-only copy: one of `int32`, with one dimension and up to 65,536 elements. To map every fetch privately was rejected on paper: it takes a mapping for each, and a stray write would change that array in silence.
 
-**Test.** `test_scipy_solves_with_a_fetched_factorisation`, in `tests/api/test_read_only_pages.py`, is expected to fail.
+**Cost.** A copy of up to 256 KiB for such an array. Pivots that are fetched as a part of a larger array still need `writable=True`.
+
+**Test.** `test_scipy_solves_with_a_fetched_factorisation`, in `tests/api/test_read_only_pages.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `unpack_pickle`, in `python/moorings/_values.py`, takes the error for a write to a read-only array. It unpickles again with copies, and forgets the first error.
 
-**Still open.** No fix has been tried.
+**Fix.** Before it tries again, it looks for a handler's frame in the traceback, as a team's calls did already. That is now in `_signals.py`.
 
-**Test.** `test_a_handlers_runtime_error_in_a_fetch_is_not_taken_for_a_write`, in `tests/api/test_read_only_pages.py`, is expected to fail.
+**Test.** `test_a_handlers_runtime_error_in_a_fetch_is_not_taken_for_a_write`, in `tests/api/test_read_only_pages.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** Those errors are taken for a body that needs cloudpickle, which is tried next.
 
-**Still open.** No fix has been tried.
+**Fix.** As for [bug 3087](3087-a-fetch-swallows-a-handlers-error.md), here and where a put or a send tries another way with a class, a definition or another library's array.
 
-**Test.** `test_a_handlers_type_error_during_pickling_reaches_the_program`, in `tests/api/test_late_signals.py`, is expected to fail.
+**Cost.** A look at every signal's handler, for each body that needs cloudpickle.
+
+**Test.** `test_a_handlers_type_error_during_pickling_reaches_the_program`, in `tests/api/test_late_signals.py`.

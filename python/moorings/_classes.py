@@ -14,7 +14,7 @@ import pickle
 import types
 from typing import Any, NamedTuple
 
-from . import _notebook
+from . import _notebook, _signals
 
 # The ways in which a class or an instance can change how it is taken apart.
 HOOKS = (
@@ -88,14 +88,13 @@ def plan_for(value: Any) -> Plan | None:
     cls = type(value)
     if cls.__module__ == "__main__" and _notebook.is_interactive():
         return None  # Its definition has to go too.
-    try:
+    with _signals.suppress(pickle.PicklingError, TypeError, AttributeError):
         if type(cls) is enum.EnumType:
             return _plan_for_member(cls)
         if type(cls) not in (type, abc.ABCMeta):
             return None
         return _plan(cls, [], is_called=True) if cls in CALLED else _plan_for_instance(value)
-    except (pickle.PicklingError, TypeError, AttributeError):
-        return None  # Pickle will say what is wrong.
+    return None  # Pickle will say what is wrong.
 
 
 def _plan_for_member(cls: Any) -> Plan | None:

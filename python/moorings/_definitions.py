@@ -30,7 +30,7 @@ from cloudpickle.cloudpickle import (
     _make_skeleton_enum,
 )
 
-from . import _notebook, _pickling
+from . import _notebook, _pickling, _signals
 from ._namesakes import (
     CACHED,
     MAIN,
@@ -136,6 +136,8 @@ def why_unsendable(definition: Any) -> str | None:
     try:
         Trial().dump(definition)
     except (pickle.PicklingError, TypeError) as error:
+        if _signals.is_from_a_handler(error):
+            raise
         return str(error)
     return None
 

@@ -8,7 +8,6 @@ Saved values call `restore` and `set_writable_state` by name, and have `Origin.m
 
 from __future__ import annotations
 
-import contextlib
 import functools
 import importlib
 import sys
@@ -17,6 +16,7 @@ from array import ArrayType
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from . import _signals
 from ._native import Buffer, Piece, retype_dlpack
 from .errors import Refused
 
@@ -27,6 +27,8 @@ if TYPE_CHECKING:
 
 MARK = b"@"
 AXIS = "axis="
+# A tensor's axes from the slowest to the fastest, if that is neither C's order nor Fortran's.
+LAID = "laid="
 # DLPack's name for it.
 CPU = (1, 0)
 # Sequences that have no arrays in them.
@@ -72,6 +74,18 @@ class Origin(NamedTuple):
         """A named tensor's names, which are empty for axes that have none."""
         return [each.removeprefix(AXIS) for each in self.traits if each.startswith(AXIS)]
 
+    @property
+    def laid(self) -> list[int]:
+        traits = (each.removeprefix(LAID) for each in self.traits if each.startswith(LAID))
+        return [int(axis) for each in traits for axis in each.split(",")]
+
+    def laid_as(self, array: NDArray[Any]) -> Origin:
+        """PyTorch's fused optimizers pair two tensors' elements as they lie in memory."""
+        axes = sorted(range(array.ndim), key=lambda axis: -array.strides[axis])
+        if array.flags.forc or not array.transpose(axes).flags.c_contiguous:
+            return self
+        return self._replace(traits=(*self.traits, LAID + ",".join(map(str, axes))))
+
     def with_axes(self, names: Sequence[str | None]) -> Origin:
         others = (each for each in self.traits if not each.startswith(AXIS))
         axes = (AXIS + (name or "") for name in names if any(names))
@@ -79,6 +93,9 @@ class Origin(NamedTuple):
 
     def of_part(self, index: tuple[Any, ...]) -> Origin:
         """For a basic index that has an ellipsis."""
+        if laid := [each for each in self.traits if each.startswith(LAID)]:
+            others = tuple(each for each in self.traits if each not in laid)
+            return self._replace(traits=others).of_part(index)
         if not (axes := self.axes):
             return self
         at, skipped = index.index(...), len(axes) + 1 - sum(part is not None for part in index)
@@ -150,7 +167,7 @@ def take_apart(value: Any) -> tuple[NDArray[Any], Origin] | None:
         return from_jax(value)
     if cls is loaded("cupy", "ndarray"):
         return value.get(order="A"), Origin("numpy")
-    with contextlib.suppress(*DLPACK_ERRORS):
+    with _signals.suppress(*DLPACK_ERRORS):
         return from_any_library(value, package)
     return None
 
@@ -169,7 +186,8 @@ def from_any_library(value: Any, package: str) -> tuple[NDArray[Any], Origin] | 
 def from_torch(tensor: Any) -> tuple[NDArray[Any], Origin] | None:
     if not is_exactly_torchs(tensor) or vars(tensor) or not is_dense(tensor):
         return None
-    return memory_of(tensor), dtype_and_origin(tensor)[1].with_axes(getattr(tensor, "names", ()))
+    elements, origin = memory_of(tensor), dtype_and_origin(tensor)[1]
+    return elements, origin.laid_as(elements).with_axes(getattr(tensor, "names", ()))
 
 
 def is_exactly_torchs(tensor: Any) -> bool:
@@ -240,7 +258,7 @@ def from_jax(value: Any) -> tuple[NDArray[Any], Origin]:
 
 
 def is_on_a_device(value: Any) -> bool:
-    with contextlib.suppress(*DLPACK_ERRORS):  # One of JAX's that is on several has no answer.
+    with _signals.suppress(*DLPACK_ERRORS):  # One of JAX's that is on several has no answer.
         return bool(value.__dlpack_device__()[0] != CPU[0])
     return False
 
@@ -261,7 +279,7 @@ def exported(value: Any) -> NDArray[Any] | None:
         types = sys.modules["pyarrow"].types
         if value.null_count or not (types.is_integer(value.type) or types.is_floating(value.type)):
             return None  # NumPy would ask a second time, in a way that Arrow warns of.
-    with contextlib.suppress(*DLPACK_ERRORS):
+    with _signals.suppress(*DLPACK_ERRORS):
         source: Any = OnHost(value) if is_on_a_device(value) else value
         array = numpy.from_dlpack(source)
         # For an object that has no memory of its own, NumPy allocates some and leaves it unwritten.
@@ -284,6 +302,8 @@ def put_together(array: NDArray[Any], origin: Origin) -> Any:
 def to_torch(torch: Any, array: NDArray[Any], origin: Origin) -> Any:
     if origin.dtype and not hasattr(torch, origin.dtype):
         return array
+    if axes := origin.laid:
+        array = array.transpose(axes).copy().transpose([*map(axes.index, range(len(axes)))])
     own = array.copy() if min(array.strides, default=0) < 0 else writable(array)
     tensor = torch.from_numpy(own.view(f"i{own.itemsize}") if origin.dtype else own)
     if array.nbytes <= MOST_RESIZABLE_BYTES:
@@ -315,14 +335,14 @@ def to_jax(jax: Any, array: NDArray[Any], origin: Origin) -> Any:
         else:
             result = jax.device_put(array.copy(), cpu)
     # A committed array can't be used beside a GPU's. No public call undoes that without a copy.
-    with contextlib.suppress(AttributeError, TypeError):
+    with _signals.suppress(AttributeError, TypeError):
         kind = result.aval.update(weak_type="weak_type" in origin.traits)
         return type(result)(kind, result.sharding, [result], committed=False)
     return result
 
 
 def to_any_library(library: Any, array: NDArray[Any], _origin: Origin) -> Any:
-    with contextlib.suppress(*DLPACK_ERRORS):
+    with _signals.suppress(*DLPACK_ERRORS):
         result = library.from_dlpack(writable(array))
         back = None if is_on_a_device(result) else exported(result)
         if back is not None and (back.shape, back.dtype) == (array.shape, array.dtype):
@@ -391,7 +411,7 @@ def reduce_storage(storage: Any) -> Any:
 def reduce_arrow(array: Any) -> Any:
     """Arrow would pickle all that a slice was cut from. Tables are pickled as their arrays."""
     arrow = sys.modules["pyarrow"]
-    with contextlib.suppress(arrow.ArrowNotImplementedError, arrow.ArrowTypeError):
+    with _signals.suppress(arrow.ArrowNotImplementedError, arrow.ArrowTypeError):
         if (kind := str(array.type)) in ("string_view", "binary_view"):
             packed = array.cast("large_" + kind.removesuffix("_view"))
             array = arrow.concat_arrays([packed]).cast(array.type)
@@ -403,7 +423,7 @@ def reduce_arrow(array: Any) -> Any:
 def reduce_sparse(matrix: Any) -> Any:
     """SciPy sorts a matrix's indices in place, even to sum it."""
     reduced = matrix.__reduce_ex__(5)
-    if hasattr(matrix, "__setstate__") or len(reduced) != 5 or type(reduced[2]) is not dict:
+    if len(reduced) != 5 or type(reduced[2]) is not dict:
         return reduced
     return *reduced, set_writable_state
 
@@ -416,4 +436,5 @@ def set_writable_state(matrix: Any, state: dict[str, Any]) -> None:
             return tuple(map(own, part))
         return writable(part) if type(part) is numpy.ndarray else part
 
-    vars(matrix).update({name: own(part) for name, part in state.items()})
+    set_state = getattr(matrix, "__setstate__", None) or vars(matrix).update
+    set_state({name: own(part) for name, part in state.items()})

@@ -4,10 +4,9 @@ from __future__ import annotations
 
 import functools
 import operator
-import signal
 from typing import TYPE_CHECKING, Any, TypeAlias
 
-from . import _global_array, _native, _parts, _pickling, _values
+from . import _global_array, _native, _parts, _pickling, _signals, _values
 from ._fill_values import X87_BYTES, X87_FRACTION_BITS
 from ._global_array import GlobalArray, lengths
 from ._worker import _site
@@ -230,21 +229,9 @@ def _or_error(make: Callable[..., Any], *given: Any) -> Any:
     try:
         return make(*given)
     except Exception as error:
-        if isinstance(error, Timeout | Unavailable) or _is_from_a_handler(error):
+        if isinstance(error, Timeout | Unavailable) or _signals.is_from_a_handler(error):
             raise
         return error
-
-
-def _is_from_a_handler(error: Exception) -> bool:
-    """A signal's handler is known by its code, or by being given the frame that it interrupted."""
-    handlers = {getattr(signal.getsignal(n), "__code__", None) for n in signal.valid_signals()}
-    trace = error.__traceback__
-    while trace and (trace := trace.tb_next):
-        frame = trace.tb_frame
-        held = (it[-1] if type(it) is tuple and it else it for it in frame.f_locals.values())
-        if frame.f_code in handlers or any(it is frame.f_back is not None for it in held):
-            return True
-    return False
 
 
 @functools.lru_cache(64)

@@ -31,7 +31,6 @@ class SignalsWhenPickled:
         return int, ()
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3271")
 def test_a_handlers_type_error_during_pickling_reaches_the_program(a, b):
     with raising_once(TypeError("from the handler")), contextlib.suppress(TypeError):
         a.send(b, SignalsWhenPickled())

@@ -4,27 +4,26 @@ import contextlib
 import signal
 
 import numpy as np
-import pytest
 
 from support import WrongAnswer, demand
 from support.open_bugs import SignalsWhenLoaded, raising_once, run_apart
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3082")
 def test_scipy_solves_with_a_fetched_factorisation(cluster):
     source = """
         import sys, moorings, numpy as np
         from scipy.linalg import lu_factor, lu_solve
 
-        factors = moorings.connect(sys.argv[1]).put(lu_factor(2 * np.eye(300))).fetch()
-        assert np.allclose(lu_solve(factors, np.ones(300)), 0.5)
+        put, made = moorings.connect(sys.argv[1]).put, lu_factor(2 * np.eye(300))
+        for factors in put(made).fetch(), [put(it).fetch() for it in made], [*map(put, made)]:
+            assert np.allclose(lu_solve(factors, np.ones(300)), 0.5)
+            assert not np.asarray(factors[1]).flags.writeable
     """
     code, _ = run_apart(source, cluster.nodes[0].address)
     demand(code != -signal.SIGSEGV, "a segmentation fault")
     assert code == 0
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3087")
 def test_a_handlers_runtime_error_in_a_fetch_is_not_taken_for_a_write(a):
     handle = a.put({"sst": np.zeros(9), "meanwhile": SignalsWhenLoaded()})
     with raising_once(RuntimeError("preempted")), contextlib.suppress(RuntimeError):

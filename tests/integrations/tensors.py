@@ -1,6 +1,7 @@
 """PyTorch's and JAX's arrays. test_libraries.py runs this file, in a Python that has them."""
 
 import asyncio
+import itertools
 import os
 import random
 
@@ -405,3 +406,22 @@ def test_every_way_in_and_out_gives_what_pytorch_or_jax_says(workers, tmp_path, 
     rng = random.Random(seed)
     draws = [drawn_from_pytorch] * 30 + [drawn_from_jax] * 10
     check_every_way(rng, [draw(rng) for draw in draws], *workers, tmp_path / "saves")
+
+
+@pytest.mark.parametrize("dtype, most", [("4_e2m1fn", 6), ("6_e2m3fn", 7.5), ("6_e3m2fn", 28)])
+def test_a_fill_value_beyond_a_small_float_is_refused(workers, dtype, most):
+    tiles = [(0, workers[0].put(np.zeros(1, f"float{dtype}")))]
+    for sign in 1, -1:
+        assert moorings.GlobalArray(2, tiles, fill_value=sign * most * 1.01)[1] == sign * most
+        with pytest.raises(moorings.Refused):
+            moorings.GlobalArray(2, tiles, fill_value=sign * most * 1.3)
+
+
+def test_a_dense_tensor_keeps_its_strides_in_any_order_of_its_axes(workers):
+    for axes in itertools.permutations(range(4)):
+        for side in 2, 200:
+            tensor = torch.arange(60.0 * side).reshape(side, 3, 4, 5).permute(axes)
+            handle = workers[0].put(tensor)
+            for found in handle.fetch(), workers[0].put([tensor]).fetch()[0]:
+                assert found.stride() == tensor.stride() and found.equal(tensor)
+            assert handle[1].equal(tensor[1])

@@ -35,3 +35,5 @@ That now holds for a function's enumeration too, which used to be trusted.
 A narrower contract did not end this, so it is in the known issues again. There is one copy of a class, which each load fills in. So an object that was fetched changes when another version of its class is. Plain cloudpickle does the same. A passing test still records today's behaviour, and must go with a fix.
 
 `test_a_fetched_object_keeps_its_class_when_a_later_version_is_fetched`, in `tests/integrations/test_silent_misreadings.py`, is expected to fail.
+
+**Given up.** The two attempts and the argument above still hold, and no third was made. Telling editions apart needs a digest of the class, which made equal classes unequal in six bugs. `test_an_older_instance_follows_the_latest_load_as_with_plain_cloudpickle` shows the same with no Moorings.

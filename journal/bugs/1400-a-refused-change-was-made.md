@@ -22,3 +22,5 @@ The call could only ignore Ctrl-C until the registry answers, or raise another e
 A narrower contract did not end this, so it is in the known issues again. The reference now says that such a change may have happened.
 
 `test_a_publish_that_is_interrupted_is_undone`, in `tests/api/test_late_signals.py`, is expected to fail. It pauses the log under a loop of such calls, since only a call's last step shows it.
+
+**Given up.** The argument above was read again, and holds. Nothing further was tried.

@@ -34,3 +34,5 @@ At first only an instruction that had asked for the array got the element. But `
 One case is left in which a handle passes in silence for its element. Handles are compared by identity, so `handle != handle` is False for a NaN.
 
 `test_a_handle_to_nan_does_not_pass_for_a_number`, in `tests/integrations/test_silent_misreadings.py`, is expected to fail.
+
+**Given up.** No fix is possible. `x != x` makes the same call, with the same operands, as `if newest != last:` does when nothing has changed. The reference promises that handles to one value are equal, so that must be False, and must not raise.

@@ -28,3 +28,5 @@ NumPy makes the same call of the handle as `if handle:` or `print(handle)` does,
 A narrower contract did not end this, so it is in the known issues again. `bool` now raises, but an array of text still stores a handle's printed form, as it does any object's. A passing test still records today's behaviour, and must go with a fix.
 
 `test_an_array_of_text_does_not_take_a_handles_printed_form_for_its_value`, in `tests/integrations/test_silent_misreadings.py`, is expected to fail.
+
+**Given up.** NumPy calls `str(handle)`, just as `print(handle)` does, which must describe the handle with no fetch. The one attempt to tell those callers apart caused bug 1530. No further attempt was made. NumPy stores any other object's printed form too.

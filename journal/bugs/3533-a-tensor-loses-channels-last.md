@@ -8,6 +8,8 @@
 
 **Cause.** `pack_foreign` and `reduce_array` store every array in C or Fortran order, and nothing records another order of its axes. PyTorch's fused kernels walk a parameter and its state in memory order, and don't compare their strides.
 
-**Fix.** Open.
+**Fix.** A dense tensor's mark has the order of its axes, if that is neither C's nor Fortran's. Its elements are still stored in C order, for other readers, and a fetch lays them out again.
 
-**Test.** `test_training_goes_on_unchanged_from_a_checkpoint_in_channels_last` in `tests/integrations/test_memory_formats_of_tensors.py`, which is expected to fail.
+**Cost.** Each fetch of such a tensor copies it. One that an earlier release saved has no such mark.
+
+**Test.** `test_training_goes_on_unchanged_from_a_checkpoint_in_channels_last` in `tests/integrations/test_memory_formats_of_tensors.py`.

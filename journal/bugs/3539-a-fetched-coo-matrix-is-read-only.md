@@ -8,6 +8,6 @@
 
 **Cause.** `_foreign.reduce_sparse` passes over any class that has a `__setstate__`, and SciPy's `coo_matrix` has one.
 
-**Fix.** Open.
+**Fix.** The state is made writable first, and then given to any `__setstate__`.
 
-**Test.** `test_a_fetched_coo_matrix_can_be_written` in `tests/integrations/test_coo_matrices.py`, which is expected to fail.
+**Test.** `test_a_fetched_coo_matrix_can_be_written` in `tests/integrations/test_coo_matrices.py`.

@@ -2,9 +2,7 @@
 
 import subprocess
 
-import pytest
-
-from support import WrongAnswer, demand, installed_tool
+from support import demand, installed_tool
 
 SOURCE = """
 import sys, moorings, torch
@@ -31,7 +29,6 @@ print(train(*first), train(*second))
 """
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3533")
 def test_training_goes_on_unchanged_from_a_checkpoint_in_channels_last(start, connect):
     python = installed_tool("libraries") / "bin" / "python"
     address = start(2, memory="64MiB").nodes[0].address

@@ -130,6 +130,8 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Arrays that span hosts](arrays-that-span-hosts.md): why a plan sends one aimed value to each host, and the transpose beside `Alltoallv`.
 - [Reading arrays and saves](reading-arrays-and-saves.md): their promises under kills and pauses, and seven faults.
 - [Keeping teams in step](teams-in-step.md): when a collective call is over, what ends a team, and what only a program can know.
+- [A team's identity](team-identity.md): matching teams by counting, and the spare teams that can't be told from correct programs.
+- [A child waits for no thread](a-child-waits-for-no-thread.md): what a fork finishes first, and what its child leaves alone.
 - [Late parts and small loads](late-parts-and-small-loads.md): why the inbox lets go of a dropped team's parts, and a tenth off loads of small values.
 - [Sixteen megabytes](sixteen-megabytes.md): where that exchange's time goes, beside its roofline.
 - [A save's lineage](lineage-of-saves.md): what a save may remove, and what a load takes.

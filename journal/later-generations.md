@@ -11,6 +11,7 @@
 | A node remembers that it has heard of one. | It used to stop voting, and still count its own sealed log as enough. Now only `moorings recover` can go on from there, in doubt. |
 | The roster lists the voters that a recovery left out, and voters call on them every second. | The returning host knows only the address of the node that is being restarted. The call is a survey, since an invitation would capture a new node at that address. |
 | A recovery that nobody asked for waits 1.75 s after a proof of death. | The cut may heal just as the successor starts. A call comes each second, and a dial may have to be repeated. |
+| A node keeps the ids of such generations in a file beside its socket, for its successor. | No node of the later generation may be within reach ([bug 3283](bugs/3283-an-unheard-generation-is-forked.md)). The file only ever refuses a recovery, so no old state comes back from it. |
 
 We first waited 2 s, which missed the 5 s that a test allows two hosts for a restart. Never recovering unasked would be safe, but two hosts are promised to survive a restart.
 
@@ -22,5 +23,5 @@ We first waited 2 s, which missed the 5 s that a test allows two hosts for a res
 
 ## What is left
 
-If the returning host reaches the successor, and no node of the later generation reaches either in time, it still recovers alone ([bug 3283](bugs/3283-an-unheard-generation-is-forked.md)). Nothing is on a disk, so neither can know.
+If the successor has another `--socket`, or its folder was emptied, it recalls nothing. The returning host then recovers alone, unless a node of the later generation reaches either in time.
 That takes a false `--dead` or `--without`, as do two clusters whose voters were only cut apart.

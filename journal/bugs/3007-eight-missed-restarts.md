@@ -6,6 +6,7 @@
 
 **Cause.** With two voters each restart is a recovery. The roster keeps eight generations (`crates/protocol/src/table/roster.rs`), and a packet whose lineage lacks this node's is from a stranger. Recoveries that lost nothing count towards those eight.
 
-**Still open.** No fix has been tried. The suggested rule: no verdict makes a live node destroy or withhold a last copy.
+**Fix.** The roster keeps 4,096 generations. A packet still names eight, since every entry and heartbeat carries them. For 10 s after a node has been heard from further back, it names all since that node's.
+A node that misses more than 4,096 recoveries is still a stranger.
 
-**Test.** `test_paused_keepers_come_back_after_eight_restarts_of_another_host`, in `tests/faults/test_stranded_copies.py`, is expected to fail.
+**Test.** `test_paused_keepers_come_back_after_eight_restarts_of_another_host`, in `tests/faults/test_stranded_copies.py`, and `a_paused_host_returns_after_many_recoveries` in `crates/control/tests/log`.

@@ -6,6 +6,12 @@
 
 **Cause.** The evidence is weighed only before the entry is appended (`crates/protocol/src/table/sequencer/orders.rs`). Once that is committed the group is lost, and the host wipes its copies.
 
-**Still open.** No fix has been tried. The suggested rule: no verdict makes a live node destroy or withhold a last copy. A death takes effect only if the host is still silent after it is committed.
+**Fix, in part.** The leader appends a death only just after a majority has taken another entry, which it makes for the purpose, and only if the host is still silent then.
+The majority used to have half a second, since the last beat, in which to go. Now it must go within one round trip.
 
-**Test.** `test_an_expel_dead_that_failed_spares_a_host_that_is_back`, in `tests/faults/test_stranded_copies.py`, is expected to fail. It tries four moments for the pause, and all may miss, so it is not strict.
+**Given up** for that round trip. The suggested rule was that a death takes effect only if the host is still silent after it is committed. That is what we built, and it only moves the question to the second entry.
+Some entry has to be the last. Say that the voters have it in their sockets as they are paused. When they wake, it may have been committed: a leader that has died since may have had their answers, and its workers `ValueLost`, which is final.
+So they must commit it, though the host is back. The command then says that its outcome is unknown. What is left to try is to salvage a struck host's bytes under new ids, which would mend no name or handle.
+
+**Test.** `no_death_is_appended_once_the_majority_has_been_gone_for_a_round_trip`, in `crates/control/tests/log`, tries the pause at each millisecond. `a_death_is_not_committed_after_its_host_has_returned` shows what is left, and is expected to fail.
+`test_an_expel_dead_that_failed_spares_a_host_that_is_back`, in `tests/faults/test_stranded_copies.py`, could still hit that moment, so it keeps its mark.

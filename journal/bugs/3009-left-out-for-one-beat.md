@@ -6,6 +6,6 @@
 
 **Cause.** `crates/control/src/control/mod.rs` halts a node that has applied any entry beyond the fork, even a beat, which changes no group or name. Beats come every 0.5 s.
 
-**Still open.** No fix has been tried. The suggested rule: no verdict makes a live node destroy or withhold a last copy.
+**Fix.** Such a node [goes back](../going-back.md): it ends its workers, takes the new generation's table, and joins again with its copies.
 
-**Test.** `test_a_node_that_a_recovery_left_out_serves_its_copies_despite_lost_beats`, in `tests/faults/test_stranded_copies.py`, is expected to fail.
+**Test.** `test_a_node_that_a_recovery_left_out_serves_its_copies_despite_lost_beats`, in `tests/faults/test_stranded_copies.py`. Views are lost too in `test_hosts_that_ran_on_bring_their_copies_once_the_cut_heals`, and in `hosts_that_were_left_out_and_went_on_join_the_recovered_log` in `crates/control/tests/log`.

@@ -6,6 +6,9 @@
 
 **Cause.** A new leader counts a voter's silence only from its own election, unless that voter was the last leader (`crates/control/src/voter.rs`). So the second dead voter is dropped after 2.5 to 3.5 s, and until then one more death leaves no majority.
 
-**Still open.** No fix has been tried.
+**Fix.** A leader whose predecessor fell silent counts the second before its election towards each voter's silence. So one that it has never heard is replaced after 0.5 s.
+In 400 simulated clusters, five voters became three after 2.3 to 3.3 s before, and after 1.3 to 2.3 s now. An election with a split vote takes a second or two longer.
 
-**Test.** `test_five_hosts_survive_two_deaths_and_a_third_3_s_later`, in `tests/faults/test_stopped_logs.py`, is expected to fail. It tries five clusters, and so misses more often than not. It is not strict.
+**Cost.** A live voter that is silent for the first half second after an election is replaced, and gets a vote again later.
+
+**Test.** `test_five_hosts_survive_two_deaths_and_a_third_3_s_later`, in `tests/faults/test_stopped_logs.py`, and `five_hosts_survive_two_deaths_and_a_third_three_seconds_later` in `crates/control/tests/log`.

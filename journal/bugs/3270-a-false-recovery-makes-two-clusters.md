@@ -6,6 +6,9 @@
 
 **Cause.** A node can't tell hosts that are cut off from dead ones, so it takes the operator's word. The others still have a majority, and never hear of it.
 
-**Still open.** No fix has been tried. While the cut lasts, nothing can reach the other side to stop it.
+**Given up,** since no fix is possible. Take three histories. In the first the two others have died, and the lone host must answer after `--accept`. In the second the lone host has died, and the two must go on publishing.
+In the third there is only the cut. The lone host gets exactly the inputs of the first, and the two those of the second, so both sides answer. Only something that both can reach could tell them apart, and a cut may leave nothing.
+
+Once the cut heals there is one cluster again: the others [go back](../going-back.md) to the recovered log.
 
 **Test.** `test_a_recovery_without_hosts_that_run_on_gives_no_older_edition`, in `tests/faults/test_two_clusters.py`, is expected to fail.

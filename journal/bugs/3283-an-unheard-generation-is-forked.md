@@ -6,6 +6,7 @@
 
 **Cause.** The new process proves the old one dead, so one voter of two recovers by itself. Only a node of the [later generation](../later-generations.md) could tell it not to, since nothing is on a disk.
 
-**Open.** Never recovering unasked would be safe, but two hosts are promised to survive a restart.
+**Fix.** That proof holds only until the machine boots again, so a small file lasts long enough. A node whose generation has left voters out writes the id of the one before beside its socket, before it acts on the new one.
+Its successor tells whoever asks from such a generation, and that node's recovery is then never whole. See [later generations](../later-generations.md).
 
-**Test.** `tests/faults/test_unheard_generations.py`.
+**Test.** `tests/faults/test_unheard_generations.py`, and `a_restarted_node_recalls_that_it_had_gone_on_without_the_other` in `crates/control/tests/log`, whose judge sees two clusters without the file.

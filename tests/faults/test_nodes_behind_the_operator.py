@@ -5,10 +5,8 @@ import subprocess
 import time
 from types import SimpleNamespace
 
-import pytest
-
 import moorings
-from support import MOORINGS, WrongAnswer, command, demand, eventually, free_port
+from support import MOORINGS, command, demand, eventually, free_port
 from support.faults import paused
 
 
@@ -25,7 +23,6 @@ def test_an_acceptance_that_succeeds_ends_the_doubt(start, connect):
     demand(accepted.returncode != 0 or not connect(first).stats()["in_doubt"], accepted.stdout)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3230")
 def test_a_node_of_an_earlier_cluster_captures_no_restarted_node(tmp_path):
     port = free_port()
 

@@ -12,7 +12,7 @@ import pytest
 
 import moorings
 from operations.test_founding import Node, found
-from support import WrongAnswer, command, demand
+from support import command, demand
 from support.faults import leader
 from support.network import cut_off, heal, isolated
 from support.open_bugs import must_not_raise, side_by_side
@@ -25,7 +25,6 @@ def demand_a_running_log(node):
         moorings.connect(node.address, name="later").close()
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3012")
 @isolated
 def test_three_hosts_survive_a_death_after_a_restart_during_a_short_cut(start, tmp_path):
     cluster = start(3, voters=5, memory="64MiB")
@@ -43,8 +42,6 @@ def test_three_hosts_survive_a_death_after_a_restart_during_a_short_cut(start, t
         demand_a_running_log(here)
 
 
-# Not strict: about one such restart in 24 has the order that shows it.
-@pytest.mark.xfail(strict=False, reason="bug 3013")
 def test_nodes_that_restart_together_carry_on_or_can_be_founded_anew(tmp_path):
     def attempt(gap_seconds):
         def launch(listen, join):
@@ -68,8 +65,6 @@ def test_nodes_that_restart_together_carry_on_or_can_be_founded_anew(tmp_path):
     side_by_side(attempt, [milliseconds / 1000 for milliseconds in range(6, 54, 6)])
 
 
-# Not strict: only a slow election shows it, in about one cluster of 25.
-@pytest.mark.xfail(strict=False, reason="bug 3014")
 def test_five_hosts_survive_two_deaths_and_a_third_3_s_later(start):
     def attempt(_):
         with start(5, voters=5, memory="16MiB") as cluster:

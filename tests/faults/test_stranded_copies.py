@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 import moorings
-from support import MB, MOORINGS, WrongAnswer, arbiter, command, eventually
+from support import MB, MOORINGS, arbiter, command, eventually
 from support.faults import Saved, leader, pause, paused
 from support.network import cut_off, heal, isolated
 from support.open_bugs import begin, demand_soon, must_not_raise, publish_on, side_by_side
@@ -32,7 +32,6 @@ def demand_the_checkpoint(reader):
     assert reading.result() == DATA
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3007")
 @pytest.mark.filterwarnings("ignore:don't restart another node yet")
 def test_paused_keepers_come_back_after_eight_restarts_of_another_host(start, connect):
     cluster = start(5, voters=5, memory="64MiB", expel_after=120)
@@ -87,7 +86,6 @@ def test_an_expel_dead_that_failed_spares_a_host_that_is_back(start, connect, tm
     side_by_side(attempt, [3.7, 3.8, 3.9, 4.0])
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3009")
 @isolated
 def test_a_node_that_a_recovery_left_out_serves_its_copies_despite_lost_beats(
     start, connect, tmp_path

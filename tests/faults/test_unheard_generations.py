@@ -7,13 +7,12 @@ import signal
 import pytest
 
 import moorings
-from support import WrongAnswer, command, demand, eventually
+from support import command, demand, eventually
 from support.faults import paused
 from support.network import cut_off, heal, isolated, shell
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3283")
 @isolated
 def test_a_host_that_hears_of_no_later_generation_gives_no_older_edition(start, connect, tmp_path):
     cluster = start(2, voters=5, copies=1, memory="64MiB", expel_after=120)

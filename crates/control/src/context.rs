@@ -1,15 +1,26 @@
 //! What every part may use: this node's own facts, its copy of the log, and the way out.
 
+use std::{collections::BTreeSet, time::Duration};
+
 use moorings_protocol::{
-    Profile, Settings, Time,
-    table::{FromLog, Table, roster::Roster},
+    Flaw, Profile, Settings, Time,
+    table::{
+        FromLog, Table,
+        roster::{Generation, Roster},
+    },
 };
 
 use crate::{
     Halt, Outcome, Refusal,
-    packet::{Body, Here, Lead, Packet, Record, Terms, encode},
+    packet::{Body, Here, Kin, Lead, Packet, Record, Terms, encode},
     replica::Replica,
 };
+
+/// A packet names this many generations, and for a while any since that of a node which is further behind.
+const GENERATIONS_NAMED: usize = 8;
+const NAME_MORE_FOR: Duration = Duration::from_secs(10);
+/// A node with no leader asks for the cluster's nodes three times in this long.
+const FREE_AFTER: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -20,6 +31,10 @@ pub struct Config {
     pub settings: Settings,
     /// Random. The ids of clusters and generations come from it, and the timing of elections.
     pub seed: u64,
+    /// When this process started, since 1970.
+    pub started_at: Duration,
+    /// What earlier processes at this place had from [`crate::Control::outlived_generation`].
+    pub outlived: Vec<u64>,
 }
 
 /// The way to another process.
@@ -57,6 +72,15 @@ pub struct Context {
     pub lead: Option<Lead>,
     /// The last of its generations that it has heard a later one of.
     pub superseded: Option<u64>,
+    /// Its table names it, or once did.
+    pub belongs: bool,
+    /// Until then it has lately had a leader, or heard from a node that belongs to its cluster.
+    bound_until: Time,
+    /// The join addresses at which it has met a cluster that was founded after its own. It invites nobody there.
+    pub ceded: BTreeSet<Route>,
+    /// The earliest fork that a node has lately been heard from behind, and until when packets go back to that.
+    laggard: Option<(u64, Time)>,
+    pub is_stopping: bool,
     pub halt: Option<Halt>,
     pub outputs: Vec<Output>,
     random: u64,
@@ -71,6 +95,11 @@ impl Context {
             replica: None,
             lead: None,
             superseded: None,
+            belongs: false,
+            bound_until: Time::ZERO,
+            ceded: BTreeSet::new(),
+            laggard: None,
+            is_stopping: false,
             halt: None,
             outputs: Vec::new(),
             random,
@@ -107,15 +136,51 @@ impl Context {
         mix(self.random)
     }
 
+    /// Whether it has no cluster, or only a copy of the table of one that it never joined and no longer hears.
+    pub fn is_free(&self) -> bool {
+        self.replica.is_none()
+            || !self.belongs && self.lead.is_none() && self.bound_until <= self.now
+    }
+
+    pub fn note_cluster_lives(&mut self) {
+        self.bound_until = self.now + FREE_AFTER;
+    }
+
+    /// Whether this node has applied entries that a recovery on the way to the sender's generation has lost.
+    pub fn is_beyond(&self, kin: Kin) -> bool {
+        matches!(kin, Kin::Newer { fork, .. } if self.is_lost(self.applied(), fork))
+    }
+
+    pub fn is_lost(&self, applied: Option<u64>, fork: u64) -> bool {
+        applied > Some(fork) && !self.config.settings.has(Flaw::FollowAnyFork)
+    }
+
+    pub fn note_laggard(&mut self, fork: u64) {
+        if self.laggard.is_none_or(|(earliest, until)| fork <= earliest || until <= self.now) {
+            self.laggard = Some((fork, self.now + NAME_MORE_FOR));
+        }
+    }
+
+    fn line(&self, Roster { generations: all, .. }: &Roster) -> Vec<Generation> {
+        let mut first = all.len().saturating_sub(GENERATIONS_NAMED);
+        if let Some((fork, _)) = self.laggard.filter(|(_, until)| self.now < *until) {
+            first = first.min(all.partition_point(|it| it.fork < fork).saturating_sub(1));
+        }
+        all[first..].to_vec()
+    }
+
     pub fn send(&mut self, route: Route, body: Body) {
-        let lineage = self.table().map(|it| (it.view.cluster, it.roster.generations.clone()));
+        let lineage = self.table().map(|it| (it.view.cluster, self.line(&it.roster)));
         self.outputs.push(Output::Send(route, encode(&Packet { from: self.me(), lineage, body })));
     }
 
     pub fn send_here(&mut self, route: Route, wants_answer: bool) {
         let (terms, lead) = (self.terms(), self.offered_lead());
         let applied = self.applied().unwrap_or(0);
-        self.send(route, Body::Here(Here { wants_answer, terms, applied, lead }));
+        let (invites, belongs) = (!self.ceded.contains(&route), self.belongs);
+        let founded_at = self.roster().map(|roster| roster.founded_at);
+        let here = Here { wants_answer, invites, belongs, founded_at, terms, applied, lead };
+        self.send(route, Body::Here(here));
     }
 
     /// Applies the next committed entry, and hands it to the host.

@@ -21,11 +21,20 @@ struct Partial {
     index: u64,
     bytes: Vec<u8>,
     heard: Time,
+    /// It takes the place of entries that a recovery has lost, whatever their numbers.
+    goes_back: bool,
 }
 
 impl Download {
-    pub fn on_page(&mut self, cx: &mut Context, from: u64, route: Route, page: Page) {
-        if Some(page.index) <= cx.applied() {
+    pub fn on_page(
+        &mut self,
+        cx: &mut Context,
+        from: u64,
+        route: Route,
+        goes_back: bool,
+        page: Page,
+    ) {
+        if Some(page.index) <= cx.applied() && !goes_back {
             return cx.send(route, Body::Follow(cx.applied()));
         }
         let is_same = |partial: &Partial| (partial.from, partial.index) == (from, page.index);
@@ -33,7 +42,13 @@ impl Download {
             cx.now >= partial.heard + STALLED_AFTER || (partial.from == from && !is_same(partial))
         });
         if page.offset == 0 && may_begin {
-            self.0 = Some(Partial { from, index: page.index, bytes: Vec::new(), heard: cx.now });
+            self.0 = Some(Partial {
+                from,
+                index: page.index,
+                bytes: Vec::new(),
+                heard: cx.now,
+                goes_back,
+            });
         }
         let is_next =
             |partial: &&mut Partial| is_same(partial) && partial.bytes.len() == page.offset;
@@ -42,6 +57,13 @@ impl Download {
         partial.heard = cx.now;
         if page.is_last {
             match postcard::from_bytes(&partial.bytes) {
+                Ok(table)
+                    if goes_back
+                        && !cx.table().is_some_and(|own| own.may_yield_to(&table, cx.me())) =>
+                {
+                    // Its search asks again.
+                    return self.0 = None;
+                }
                 Ok(table) => cx.install(table, page.term),
                 Err(_) => cx.halt = Some(Halt::BadEntry(page.index)),
             }
@@ -52,7 +74,7 @@ impl Download {
 
     /// Asks that node for whatever comes next: a page, or entries.
     pub fn ask(&mut self, cx: &mut Context, store: u64, route: Route) {
-        self.0.take_if(|partial| Some(partial.index) <= cx.applied());
+        self.0.take_if(|partial| Some(partial.index) <= cx.applied() && !partial.goes_back);
         let body = match self.0.as_ref().filter(|partial| partial.from == store) {
             Some(partial) => Body::Pull { index: partial.index, offset: partial.bytes.len() },
             None => Body::Follow(cx.applied()),

@@ -124,7 +124,10 @@ impl Follower {
             source.lead = feed.lead;
         }
         let last = feed.after + feed.records.len() as u64;
-        if feed.after > applied || matches!(kin, Kin::Newer { begun, .. } if last < begun) {
+        if feed.after > applied
+            || cx.is_beyond(kin)
+            || matches!(kin, Kin::Newer { begun, .. } if last < begun)
+        {
             return self.ask_again(cx, from, route);
         }
         let new = feed.records.into_iter().skip((applied - feed.after) as usize);
@@ -137,7 +140,7 @@ impl Follower {
     pub fn on_page(&mut self, cx: &mut Context, from: u64, route: Route, kin: Kin, page: Page) {
         // Only the source's settings have been compared with this node's.
         if self.heard(cx.now, from).is_some() || kin != Kin::Inviter {
-            self.download.on_page(cx, from, route, page);
+            self.download.on_page(cx, from, route, cx.is_beyond(kin), page);
         }
     }
 

@@ -16,7 +16,7 @@ use moorings_protocol::{
 use crate::{
     Outcome, Refusal, Route,
     context::Context,
-    packet::{Body, Kin, Report},
+    packet::{Body, Report},
 };
 
 /// Long enough for a cluster that has lost all of these nodes to invite them back.
@@ -27,11 +27,11 @@ const ROUNDS_BELIEVED: u64 = 6;
 
 pub struct Init {
     pub command: u64,
-    voters: usize,
+    pub voters: usize,
     ends: Time,
     ask_at: Time,
     round: u64,
-    answers: BTreeMap<String, (Kin, Report)>,
+    answers: BTreeMap<String, Report>,
 }
 
 impl Init {
@@ -40,21 +40,21 @@ impl Init {
         Self { command, voters, ends, ask_at: cx.now, round, answers: BTreeMap::new() }
     }
 
-    pub fn on_report(&mut self, route: &Route, kin: Kin, report: &Report) {
+    pub fn on_report(&mut self, route: &Route, report: &Report) {
         if let Route::Address(address) = route
             && self.is_fresh(report)
         {
-            self.answers.insert(address.clone(), (kin, report.clone()));
+            self.answers.insert(address.clone(), report.clone());
         }
     }
 
+    /// If it says that the cluster is founded, the caller must see to that.
     pub fn poll(&mut self, cx: &mut Context) -> Option<Result<Outcome, Refusal>> {
-        if cx.replica.is_some() {
+        if !cx.is_free() {
             return Some(Err(Refusal::InCluster));
         }
         if cx.now >= self.ends {
-            let verdict = self.check(cx).map(|()| found(cx, self.voters));
-            return Some(verdict.map(|()| Outcome::Founded));
+            return Some(self.check(cx).map(|()| Outcome::Founded));
         }
         if cx.now >= self.ask_at {
             (self.round, self.ask_at) = (self.round + 1, cx.now + ASK_EVERY);
@@ -78,14 +78,13 @@ impl Init {
         let was_paused = cx.now > self.ask_at + ASK_EVERY * ROUNDS_BELIEVED as u32;
         let mut silent = Vec::new();
         for (place, address) in cx.config.join.iter().enumerate() {
-            let answer =
-                self.answers.get(address).filter(|(_, it)| self.is_fresh(it) && !was_paused);
-            let Some((kin, report)) = answer else {
+            let answer = self.answers.get(address).filter(|it| self.is_fresh(it) && !was_paused);
+            let Some(report) = answer else {
                 silent.push(address.clone());
                 continue;
             };
             let is_me = report.profile.store == cx.me();
-            let refusal = if *kin != Kin::Waiting {
+            let refusal = if !report.is_free {
                 Refusal::ClusterAt
             } else if place == 0 && !is_me {
                 Refusal::NotFirst
@@ -106,6 +105,7 @@ impl Init {
 /// Makes a new cluster, with this node as its only voter.
 pub fn found(cx: &mut Context, wanted: usize) {
     let mut table = Table::new(ClusterId(cx.random()), &cx.config.settings);
+    table.roster.founded_at = cx.config.started_at;
     let generation = Generation { id: cx.random(), fork: 0 };
     let me = cx.config.profile.clone();
     let first = match cx.config.is_arbiter {

@@ -120,6 +120,10 @@ impl Leader {
         if std::mem::take(&mut self.is_asked_to_accept) && table.is_in_doubt {
             return vec![Entry::Accepted];
         }
+        if cx.is_stopping {
+            // A joiner might be left alone, with no vote.
+            self.sequencer.drop_joins();
+        }
         self.sequencer.poll(cx.now, table)
     }
 }
@@ -143,7 +147,15 @@ mod tests {
             store_bytes: u64::MAX,
         };
         let settings = Settings::default();
-        let config = Config { profile, is_arbiter: true, join: Vec::new(), settings, seed: 1 };
+        let config = Config {
+            profile,
+            is_arbiter: true,
+            join: Vec::new(),
+            settings,
+            seed: 1,
+            started_at: Time::ZERO,
+            outlived: Vec::new(),
+        };
         let cx = &mut Context::new(Time::ZERO, config);
         founding::found(cx, 1);
         let mut voter = Voter::new(cx, 1);

@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //!
-//! - It votes only under an id that the roster gives to its own store, and takes each id up once.
+//! - It votes only under an id that the roster gives to its own store, and takes each id up once
+//!   in a generation.
 //! - A voter that has been sealed never votes again under that id. It keeps its log, to report.
 
 use std::time::Duration;
@@ -37,8 +38,7 @@ impl Office {
         let Some(roster) = cx.roster() else { return };
         if self.generation != roster.generation() {
             let recoveries = self.recoveries + u64::from(self.generation.is_some());
-            let (generation, last_id) = (roster.generation(), self.last_id);
-            *self = Self { generation, last_id, recoveries, ..Self::default() };
+            *self = Self { generation: roster.generation(), recoveries, ..Self::default() };
         }
         if cx.lead.is_some() && cx.now >= self.sealed_at + FORGET_SEALERS_AFTER {
             self.sealers.clear();
@@ -86,6 +86,8 @@ impl Office {
             profile: cx.config.profile.clone(),
             terms: cx.terms(),
             is_founding: false,
+            is_free: cx.is_free(),
+            recalls_later: false,
             has_leader: cx.lead.is_some(),
             applied: cx.applied().unwrap_or(0),
             seal: self.seal.clone(),

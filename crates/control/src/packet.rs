@@ -7,7 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use moorings_protocol::{
     ClusterId, Profile, Settings,
-    table::{Entry, ReadId, Request, Table, roster::Generation},
+    table::{
+        Entry, ReadId, Request, Table,
+        roster::{Generation, fork_from},
+    },
 };
 use serde::{Deserialize, Serialize};
 
@@ -58,10 +61,15 @@ pub enum Body {
     Report(Box<Report>),
 }
 
-/// How the sender stands. To a node that waits for a cluster, it is an invitation.
+/// How the sender stands.
 #[derive(Serialize, Deserialize)]
 pub struct Here {
     pub wants_answer: bool,
+    /// A node that waits for a cluster may follow it.
+    pub invites: bool,
+    /// Its table names it, or once did.
+    pub belongs: bool,
+    pub founded_at: Option<Duration>,
     pub terms: Terms,
     pub applied: u64,
     pub lead: Option<Lead>,
@@ -169,6 +177,10 @@ pub struct Report {
     pub profile: Profile,
     pub terms: Terms,
     pub is_founding: bool,
+    /// It has no cluster, or one that it may give up for another.
+    pub is_free: bool,
+    /// An earlier process at its place knew of a later generation than the asker's.
+    pub recalls_later: bool,
     pub has_leader: bool,
     pub applied: u64,
     pub seal: Option<Seal>,
@@ -197,8 +209,10 @@ pub enum Kin {
     /// The sender has a cluster, and this node has none.
     Inviter,
     Same,
-    /// The sender is in a generation that this node's comes from.
-    Older,
+    /// The sender is in a generation that this node's comes from, and shares up to `fork`.
+    Older {
+        fork: u64,
+    },
     /// The sender's generation comes from this node's, which it shares up to `fork`. Its own first
     /// entries end at `begun`.
     Newer {
@@ -218,10 +232,10 @@ impl Packet {
             Kin::Stranger
         } else if our == their {
             Kin::Same
-        } else if ours.contains(their) {
-            Kin::Older
-        } else if let Some(pair) = theirs.windows(2).find(|pair| pair[0] == *our) {
-            Kin::Newer { fork: pair[1].fork, begun: begun(their) }
+        } else if let Some(fork) = fork_from(ours, their) {
+            Kin::Older { fork }
+        } else if let Some(fork) = fork_from(theirs, our) {
+            Kin::Newer { fork, begun: begun(their) }
         } else {
             Kin::Stranger
         }

@@ -96,9 +96,12 @@ impl Recovery {
         self.seal.is_some()
     }
 
-    pub fn on_report(&mut self, now: Time, kin: Kin, report: Report) {
-        let sender = &report.profile;
+    pub fn on_report(&mut self, cx: &mut Context, kin: Kin, report: Report) {
+        let (now, sender) = (cx.now, &report.profile);
         let is_timely = |asked: &Asked| (asked.first_round..=self.round).contains(&report.round);
+        if report.recalls_later && self.asked.values().any(is_timely) {
+            cx.superseded = self.generation;
+        }
         // The sender ran after that one had bound the port, and no two live processes share a seat.
         let predecessors = self.asked.values_mut().filter(|asked| {
             (asked.seat, &asked.party.address) == (sender.seat, &sender.address)

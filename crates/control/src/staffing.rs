@@ -4,6 +4,7 @@
 //!
 //! - A learner votes only once it has caught up and dialled the leader, and every voter that
 //!   answers has dialled it.
+//! - A learner that fails gives way to any other change. Until there is one it stays, and may yet pass.
 //! - No voter is dropped unless most of the rest have just been heard.
 //! - A draining member keeps or takes a vote while nobody who stays can, since it may have the last copies.
 //! - A leader that is on its way out hands over first, so the log is not left without one.
@@ -22,16 +23,18 @@ use moorings_protocol::{
 use crate::{
     choice::{Candidate, Incumbent, Kind, State, choose},
     context::Context,
-    voter::{TICK, Voter},
+    voter::{ELECTION_TICKS, TICK, Voter},
 };
 
 const SILENT_TICKS: u64 = 15;
-/// How long a learner has to prove itself, and for how long one that fails is passed over.
+/// How long a learner has to prove itself, and for how long one that fails is the last resort.
 const TRIAL_TICKS: u64 = 20;
 const SHUNNED_TICKS: u64 = 300;
 
 pub struct Staffing {
     began: u64,
+    /// A voter's silence counts from then. One that is not heard after a leader has fallen silent probably fell with it.
+    listened_since: u64,
     /// The tick of the last review, unless there has been news since.
     reviewed: Option<u64>,
     is_settled: bool,
@@ -60,8 +63,10 @@ struct Trial {
 
 impl Staffing {
     pub fn new(voter: &Voter) -> Self {
+        let leaderless = voter.silent_predecessor().map_or(0, |_| ELECTION_TICKS as u64);
         Self {
             began: voter.ticks,
+            listened_since: voter.ticks.saturating_sub(leaderless),
             reviewed: None,
             is_settled: false,
             knew_all_spares: false,
@@ -138,7 +143,7 @@ impl Staffing {
             || listed.all(|it| it.store == cx.me() || self.heard.contains_key(&it.store));
         let voting = roster.voting().map(|(id, _)| id);
         self.counted_on =
-            voting.filter(|id| voter.silence(*id, self.began) < SILENT_TICKS).collect();
+            voting.filter(|id| voter.silence(*id, self.listened_since) < SILENT_TICKS).collect();
         change.inspect(|_| self.review_soon())
     }
 
@@ -154,20 +159,20 @@ impl Staffing {
         let members = (table.view.members.values())
             .map(|it| (&it.profile, if it.draining { Kind::Draining } else { Kind::Member }));
         let listed = arbiters.chain(members);
+        let is_shunned = |store: u64| self.shunned_until.contains_key(&store);
         let may_serve = |store: u64| {
             let heard = self.heard.get(&store).map_or(self.began, |heard| heard.tick);
-            voter.ticks - heard < SILENT_TICKS
-                && !self.is_leaving(store)
-                && !self.shunned_until.contains_key(&store)
+            voter.ticks - heard < SILENT_TICKS && !self.is_leaving(store)
         };
-        let has_heir =
-            listed.clone().any(|(it, kind)| kind < Kind::Draining && may_serve(it.store));
+        let has_heir = listed.clone().any(|(it, kind)| {
+            kind < Kind::Draining && may_serve(it.store) && !is_shunned(it.store)
+        });
         let is_relieved = |kind| kind == Kind::Draining && has_heir;
         let incumbent = |(id, profile): (u64, _)| {
             let profile: &Profile = profile;
             let listing = listed.clone().find(|(other, _)| other.store == profile.store);
             let kind = listing.map_or(Kind::Outsider, |(_, kind)| kind);
-            let state = match voter.silence(id, self.began) {
+            let state = match voter.silence(id, self.listened_since) {
                 0..SILENT_TICKS if self.is_leaving(profile.store) => State::Leaving,
                 0..SILENT_TICKS if is_relieved(kind) => State::Draining,
                 0..SILENT_TICKS => State::Fit,
@@ -187,8 +192,11 @@ impl Staffing {
                 && voters.iter().all(|incumbent| incumbent.candidate.profile.store != store)
         });
         let mut spares = Vec::from_iter(willing.map(|(profile, kind)| Candidate { profile, kind }));
+        let untried =
+            Vec::from_iter(spares.iter().copied().filter(|it| !is_shunned(it.profile.store)));
+        let best = choose(roster.wanted, &voters, &untried);
         let Some(learner) = roster.with_role(Role::Learner).next() else {
-            let swap = choose(roster.wanted, &voters, &spares)?;
+            let swap = best.or_else(|| choose(roster.wanted, &voters, &spares))?;
             return Some(match swap.incoming {
                 Some(it) => Change::AddLearner { id: roster.next_voter_id(), profile: it.clone() },
                 None if !would_have_quorum(now, table, voter, swap.outgoing) => {
@@ -212,12 +220,17 @@ impl Staffing {
             Some(swap) if has_passed => {
                 Some(Change::BeginSwap { learner: Some(learner), outgoing: swap.outgoing })
             }
-            Some(_) if voter.ticks - trial.began < TRIAL_TICKS => None,
-            Some(_) => {
-                self.shunned_until.insert(store, voter.ticks + SHUNNED_TICKS);
-                Some(Change::DropLearner(learner))
+            Some(_) if !is_shunned(store) => {
+                if voter.ticks - trial.began >= TRIAL_TICKS {
+                    self.shunned_until.insert(store, voter.ticks + SHUNNED_TICKS);
+                }
+                None
             }
-            None => Some(Change::DropLearner(learner)),
+            Some(_) if best.is_none() => {
+                self.is_settled = true;
+                None
+            }
+            _ => Some(Change::DropLearner(learner)),
         }
     }
 

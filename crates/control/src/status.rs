@@ -51,11 +51,6 @@ pub enum Halt {
     )]
     Settings(String),
     #[error(
-        "the cluster was recovered without this node, which has acted on entries that the recovery \
-         lost; it keeps its memory, but serves nothing until it is restarted"
-    )]
-    LeftOut,
-    #[error(
         "entry {0} of the log could not be applied, which is a bug in Moorings; this node keeps \
          its memory, but follows the log no further"
     )]

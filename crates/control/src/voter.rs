@@ -38,7 +38,7 @@ use crate::{
 
 pub const TICK: Duration = Duration::from_millis(100);
 /// An election begins after this many ticks with no leader, or up to twice as many.
-const ELECTION_TICKS: usize = 10;
+pub const ELECTION_TICKS: usize = 10;
 
 pub struct Voter {
     pub id: u64,

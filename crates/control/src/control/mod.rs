@@ -7,20 +7,20 @@ mod tasks;
 use std::{collections::BTreeSet, time::Duration};
 
 use moorings_protocol::{
-    Flaw, Time,
+    Time,
     table::{Entry, FromLog, ReadId, Table, ToLog},
 };
 
 use self::tasks::Task;
 use crate::{
-    Config, Halt, MOST_VOTERS, Output, Refusal, Route,
+    Config, MOST_VOTERS, Output, Refusal, Route,
     context::Context,
     feed::Feed,
     follower::Follower,
     founding,
     leader::Leader,
     office::Office,
-    packet::{Body, Kin, Packet, Question, Report},
+    packet::{Body, Here, Kin, Packet, Question, Report},
 };
 
 const INVITE_EVERY: Duration = Duration::from_secs(1);
@@ -44,7 +44,6 @@ pub struct Control {
     is_listed: bool,
     is_settled: bool,
     has_resigned: bool,
-    is_stopping: bool,
     stranger: Option<String>,
     /// What the status was last made from.
     shown: Vec<u64>,
@@ -68,7 +67,6 @@ impl Control {
             is_listed: false,
             is_settled: false,
             has_resigned: false,
-            is_stopping: false,
             stranger: None,
             shown: Vec::new(),
         }
@@ -86,11 +84,14 @@ impl Control {
     pub fn on_packet(&mut self, now: Time, route: Route, bytes: &[u8]) {
         let Ok(packet) = postcard::from_bytes::<Packet>(bytes) else { return };
         if self.advance(now) {
+            if let (Body::Here(here), Some((cluster, _))) = (&packet.body, &packet.lineage)
+                && self.cx.table().is_some_and(|table| table.view.cluster != *cluster)
+            {
+                self.meet_other_cluster(&route, here);
+            }
             let kin = packet.kin(self.cx.table());
             self.meet(&route, kin);
-            if self.cx.halt.is_none() {
-                self.dispatch(packet.from, route, kin, packet.body);
-            }
+            self.dispatch(route, kin, packet);
             self.settle();
         }
     }
@@ -126,7 +127,7 @@ impl Control {
     /// Resigns, and takes in no newcomer. If all the nodes are being restarted, that one would be left
     /// alone in a cluster that has ended.
     pub fn begin_to_stop(&mut self, now: Time) {
-        self.is_stopping = true;
+        self.cx.is_stopping = true;
         self.resign(now);
     }
 
@@ -191,6 +192,13 @@ impl Control {
         self.cx.table()
     }
 
+    /// The generation before this node's, if voters that were left out may still be in it. Keep it for the next
+    /// process at this place, before acting on a poll's outputs. That process proves this one dead to them.
+    pub fn outlived_generation(&self) -> Option<u64> {
+        let roster = self.cx.roster().filter(|roster| !roster.left_out.is_empty())?;
+        roster.generations.iter().nth_back(1).map(|parent| parent.id)
+    }
+
     /// The id under which this node takes part in Raft.
     pub fn voter_id(&self) -> Option<u64> {
         self.office.voter.as_ref().map(|voter| voter.id)
@@ -211,6 +219,7 @@ impl Control {
     /// Follows up anything that may have changed the table, or Raft's state.
     fn settle(&mut self) {
         let cx = &mut self.cx;
+        cx.belongs = cx.belongs || cx.table().is_some_and(|table| names(table, cx.me()));
         let recoveries = self.office.recoveries;
         if cx.halt.is_none() {
             self.office.sync(cx);
@@ -243,6 +252,9 @@ impl Control {
         // What another says of this node is older than what it knows itself.
         let lead = own.or(self.follower.lead(cx.now).filter(|lead| lead.leader != cx.me()));
         self.cx.lead = lead.filter(|_| cx.replica.is_some() && cx.halt.is_none());
+        if self.cx.lead.is_some() {
+            self.cx.note_cluster_lives();
+        }
     }
 
     /// Whether this node takes part in Raft, and has a leader there.
@@ -253,40 +265,70 @@ impl Control {
     /// What follows from who the sender is, whatever it says.
     fn meet(&mut self, route: &Route, kin: Kin) {
         match (kin, route) {
-            (Kin::Newer { fork, .. }, _) => {
+            (Kin::Newer { .. }, _) => {
                 self.office.stop_voting();
                 self.cx.superseded = self.cx.roster().and_then(|roster| roster.generation());
-                let may_differ = self.cx.config.settings.has(Flaw::FollowAnyFork);
-                if self.cx.applied() > Some(fork) && !may_differ {
-                    self.cx.halt = Some(Halt::LeftOut);
-                }
             }
-            (Kin::Older, _) => _ = self.greeters.insert(route.clone()),
+            (Kin::Older { fork }, _) => {
+                self.cx.note_laggard(fork);
+                self.greeters.insert(route.clone());
+            }
             (Kin::Stranger, Route::Address(address)) => self.stranger = Some(address.clone()),
-            (Kin::Same, Route::Address(address)) => _ = self.stranger.take_if(|it| it == address),
+            (Kin::Same, Route::Address(address)) => {
+                self.stranger.take_if(|it| it == address);
+                self.cx.ceded.remove(route);
+            }
             _ => {}
         }
     }
 
-    fn dispatch(&mut self, from: u64, route: Route, kin: Kin, body: Body) {
+    /// A join address is the later cluster's. A free node starts afresh, to follow one that has a leader.
+    fn meet_other_cluster(&mut self, route: &Route, here: &Here) {
+        let own = self.cx.roster().map(|roster| roster.founded_at);
+        let is_join_address =
+            matches!(route, Route::Address(it) if self.cx.config.join.contains(it));
+        let is_at_join_address = self.follower.is_at_join_address;
+        if here.founded_at < own {
+            self.greeters.extend((!is_join_address).then(|| route.clone()));
+        } else if here.founded_at > own && is_join_address {
+            self.cx.ceded.insert(route.clone());
+        }
+        let is_invited = here.invites && (is_join_address || is_at_join_address);
+        if is_invited && here.lead.is_some() && here.founded_at >= own && self.cx.is_free() {
+            self.forget_cluster();
+        }
+    }
+
+    fn forget_cluster(&mut self) {
+        let is_at_join_address = self.follower.is_at_join_address;
+        (self.cx.replica, self.office, self.follower, self.feed) = Default::default();
+        self.follower.is_at_join_address = is_at_join_address;
+        self.cx.ceded.clear();
+    }
+
+    fn dispatch(&mut self, route: Route, kin: Kin, Packet { from, lineage, body }: Packet) {
         let cx = &mut self.cx;
         let may_follow_it = matches!(kin, Kin::Same | Kin::Inviter | Kin::Newer { .. });
-        let may_feed_it = matches!(kin, Kin::Same | Kin::Waiting | Kin::Older);
+        let may_feed_it = matches!(kin, Kin::Same | Kin::Waiting | Kin::Older { .. });
         // A leader has every committed entry in its own log.
         let is_elected = self.office.voter.as_ref().is_some_and(|voter| voter.is_elected());
         match body {
-            Body::Here(_) | Body::Follow(_) if kin == Kin::Waiting && self.is_stopping => {}
+            Body::Here(_) | Body::Follow(_) if kin == Kin::Waiting && cx.is_stopping => {}
             Body::Here(_) if from == cx.me() => self.follower.is_at_join_address = true,
             Body::Here(here) => {
                 if here.wants_answer && cx.replica.is_some() {
                     self.greeters.insert(route.clone());
                 }
-                if may_follow_it {
+                if may_follow_it && (here.invites || kin != Kin::Inviter) {
+                    if here.belongs {
+                        cx.note_cluster_lives();
+                    }
                     self.follower.on_here(cx, from, route, kin, &here);
                 }
             }
             Body::Follow(applied) if may_feed_it && cx.replica.is_some() => {
-                self.feed.on_follow(cx.now, from, route, applied);
+                let is_lost = matches!(kin, Kin::Older { fork } if cx.is_lost(applied, fork));
+                self.feed.on_follow(cx.now, from, route, applied.filter(|_| !is_lost));
                 self.feed.hurry(cx.now, from);
             }
             Body::Pull { index, offset } if may_feed_it => {
@@ -296,6 +338,10 @@ impl Control {
                 self.follower.on_feed(cx, from, route, kin, feed);
             }
             Body::Page(page) if may_follow_it && !is_elected => {
+                if cx.is_beyond(kin) {
+                    // Its snapshots, and what it has sent, go by numbers that will be used again.
+                    self.feed = Feed::default();
+                }
                 self.follower.on_page(cx, from, route, kin, page);
             }
             Body::Survey { round, seal } => {
@@ -303,12 +349,14 @@ impl Control {
                     self.office.on_seal(cx.now, seal);
                 }
                 let is_founding = matches!(self.task, Some(Task::Init(_)));
-                let report = Report { is_founding, ..self.office.report(cx, round) };
+                let theirs = lineage.as_ref().and_then(|(_, line)| line.last());
+                let recalls_later = theirs.is_some_and(|it| cx.config.outlived.contains(&it.id));
+                let report = Report { is_founding, recalls_later, ..self.office.report(cx, round) };
                 cx.send(route, Body::Report(Box::new(report)));
             }
             Body::Report(report) => match &mut self.task {
-                Some(Task::Init(init)) => init.on_report(&route, kin, &report),
-                Some(Task::Recovery(recovery)) => recovery.on_report(cx.now, kin, *report),
+                Some(Task::Init(init)) => init.on_report(&route, &report),
+                Some(Task::Recovery(recovery)) => recovery.on_report(cx, kin, *report),
                 _ => {}
             },
             _ if kin != Kin::Same => {}
@@ -351,4 +399,10 @@ impl Control {
             self.cx.send_here(route, false);
         }
     }
+}
+
+fn names(table: &Table, store: u64) -> bool {
+    table.roster.voter_id(store).is_some()
+        || table.roster.arbiter_id(store).is_some()
+        || table.view.known().any(|(_, profile)| profile.store == store)
 }

@@ -48,7 +48,7 @@ impl Control {
     fn may_stop(&self) -> bool {
         let (me, has_leader) = (self.cx.me(), self.cx.lead.is_some());
         let is_needed = self.cx.roster().is_some_and(|roster| {
-            let is_irreplaceable = roster.voters.len() == 1
+            let is_irreplaceable = roster.voting().map(|(_, it)| it.store).eq([me])
                 && self.leader.as_ref().is_some_and(|leader| leader.staffing.has_no_choice());
             let is_listed =
                 roster.voter_id(me).is_some() || (has_leader && roster.arbiter_id(me).is_some());

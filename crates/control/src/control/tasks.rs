@@ -5,7 +5,11 @@ use std::time::Duration;
 use moorings_protocol::Time;
 
 use super::Control;
-use crate::{Command, MOST_VOTERS, Outcome, Output, Refusal, founding::Init, recovery::Recovery};
+use crate::{
+    Command, MOST_VOTERS, Outcome, Output, Refusal,
+    founding::{Init, found},
+    recovery::Recovery,
+};
 
 /// A voter with no leader for this long looks whether a whole recovery is possible.
 const RECOVER_AFTER: Duration = Duration::from_secs(1);
@@ -51,10 +55,10 @@ impl Control {
         }
         let may_lose = matches!(command, Command::Recover { .. });
         match command {
-            Command::Init { .. } if cx.replica.is_some() && cx.lead.is_none() => {
+            Command::Init { .. } if !cx.is_free() && cx.lead.is_none() => {
                 Err(Refusal::InLeaderlessCluster)
             }
-            Command::Init { .. } if cx.replica.is_some() => Err(Refusal::InCluster),
+            Command::Init { .. } if !cx.is_free() => Err(Refusal::InCluster),
             Command::Init { voters: voters @ 1..=MOST_VOTERS } => {
                 Ok(Task::Init(Init::new(cx, number, voters)))
             }
@@ -87,6 +91,13 @@ impl Control {
             },
         };
         if let Some(result) = result {
+            if let (Ok(Outcome::Founded), Some(Task::Init(Init { voters, .. }))) =
+                (&result, &self.task)
+            {
+                let voters = *voters;
+                self.forget_cluster();
+                found(&mut self.cx, voters);
+            }
             self.end_task(result);
         }
         self.settle();

@@ -150,3 +150,71 @@ fn followers_refuse_a_new_cluster_at_their_arbiters_address() {
     assert_eq!(world.table(1).view.cluster, before.cluster);
     assert!(world.table(0).view.members.is_empty());
 }
+
+/// Bug 3230.
+#[test]
+fn a_node_of_an_earlier_cluster_invites_nobody_where_it_has_met_a_later_one() {
+    for old in [1..2, 1..3] {
+        let mut world = World::new(1, None).launch(old.end, 5);
+        (world.join, world.judge.allows_other_clusters) = (vec![address(0)], true);
+        old.clone().for_each(|machine| world.at(machine).is_paused = true);
+        [0, 4, 5].into_iter().for_each(|machine| world.start(machine));
+        assert_eq!(world.command(0, INIT), Ok(Outcome::Founded));
+        old.for_each(|machine| world.at(machine).is_paused = false);
+        world.run(seconds(10));
+        world.cut(&[0], &[4, 5]);
+        world.start(0);
+        world.run(seconds(10));
+        world.cuts.clear();
+        world.until(seconds(5), |world| world.status(0).is_settled);
+        assert_eq!(world.table(0).view.cluster, world.table(4).view.cluster);
+    }
+}
+
+/// Bug 3013.
+#[test]
+fn nodes_that_only_copied_the_table_of_an_ended_cluster_can_found_another() {
+    let mut world = waiting(3, None);
+    world.command(0, INIT).unwrap();
+    world.until(seconds(3), World::is_settled);
+    world.start(2);
+    world.until(seconds(3), |world| world.status(2).has_cluster);
+    world.cut_off(&[2]);
+    (0..2).for_each(|machine| world.start(machine));
+    world.run(seconds(1));
+    world.cuts.clear();
+    world.run(seconds(1));
+    assert!((0..3).all(|machine| world.status(machine).has_cluster));
+    world.judge.forget_cluster();
+    assert_eq!(world.command(0, INIT), Ok(Outcome::Founded));
+    world.until(seconds(3), World::is_settled);
+    (0..3).for_each(|machine| _ = world.claim(machine, &machine.to_string()));
+}
+
+/// Bug 3013.
+#[test]
+fn nodes_that_restart_together_carry_on_or_can_be_founded_anew() {
+    for gap in 0..40 {
+        let mut world = waiting(3, None);
+        world.command(0, INIT).unwrap();
+        world.until(seconds(3), World::is_settled);
+        let mut old = vec![0, 1, 2];
+        for tick in 0..3000 {
+            for machine in old.clone() {
+                let (now, since) = (world.now, tick - gap * machine as i64);
+                if since == 0 {
+                    world.at(machine).control.begin_to_stop(now);
+                } else if world.status(machine).may_stop || since == 2000 {
+                    world.end_process(machine);
+                    world.start(machine);
+                    old.retain(|it| *it != machine);
+                }
+            }
+            world.run(crate::world::millis(1));
+        }
+        world.run(seconds(2));
+        world.judge.forget_cluster();
+        _ = world.command(0, INIT);
+        world.until(seconds(10), World::is_settled);
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use moorings_protocol::{Change, Flaw};
+use moorings_protocol::{Change, Flaw, table::ToLog};
 
 use crate::{
     judge::Violation,
@@ -373,4 +373,73 @@ fn a_restarted_voter_is_a_stranger() {
     };
     assert_eq!(restart(None), None);
     assert_eq!(restart(Some(Flaw::VoteAsPredecessor)), Some(Violation::SharedVoterId));
+}
+
+/// Bug 3012.
+#[test]
+fn a_host_that_failed_its_trial_in_a_cut_votes_as_soon_as_that_heals() {
+    for hosts in [3, 5] {
+        let mut world = World::with_voters(1, hosts);
+        for machine in 2..hosts.min(4) {
+            world.cut(&[machine], &[1]);
+            world.start(machine);
+            world.until(seconds(10), World::is_settled);
+        }
+        world.run(seconds(3));
+        world.cuts.clear();
+        world.until(seconds(1), |world| has_live_voters(world, hosts));
+    }
+}
+
+/// Bug 3014.
+#[test]
+fn five_hosts_survive_two_deaths_and_a_third_three_seconds_later() {
+    let shrink = |seed| {
+        let mut world = World::with_voters(seed, 5);
+        world.run(millis(seed * 13 % 500));
+        let first = leader(&world);
+        [first, (first + 1) % 5].into_iter().for_each(|machine| world.kill(machine));
+        world.until(seconds(9), |world| has_live_voters(world, 3))
+    };
+    assert!(spread("shrink", (0..400).map(shrink).collect()) < seconds(3));
+}
+
+/// The log has three arbiters. Host 4 is paused and said to be dead, two arbiters are paused after so many
+/// milliseconds, and the host returns before they do. Says whether it is struck only then.
+fn is_struck_late(pause_after: u64) -> bool {
+    let mut world = World::new(1, None);
+    world.arbiters.extend(0..3);
+    let mut world = world.launch(5, 3);
+    let keeper = world.processes[&4].id().unwrap();
+    world.at(4).is_paused = true;
+    world.run(seconds(3));
+    for tick in 0..pause_after {
+        if tick % 20 == 0 {
+            let (now, order) = (world.now, world.table(3).order(keeper, true));
+            world.at(3).control.on_host(now, ToLog::Request(order));
+        }
+        world.run(millis(1));
+    }
+    (1..3).for_each(|machine| world.at(machine).is_paused = true);
+    world.run(seconds(5));
+    let has_failed = world.table(0).may_run(keeper);
+    for machines in [4..5, 1..3] {
+        machines.for_each(|machine| world.at(machine).is_paused = false);
+        world.run(seconds(4));
+    }
+    has_failed && !world.table(0).may_run(keeper)
+}
+
+/// Bug 3008. A packet takes a millisecond.
+#[test]
+fn no_death_is_appended_once_the_majority_has_been_gone_for_a_round_trip() {
+    let late = Vec::from_iter((1900..2100).filter(|after| is_struck_late(*after)));
+    assert!(late.len() <= 2, "{late:?}");
+}
+
+/// What is left of bug 3008.
+#[test]
+#[should_panic = "struck late"]
+fn a_death_is_not_committed_after_its_host_has_returned() {
+    assert!(!(1990..2100).any(is_struck_late), "struck late");
 }

@@ -43,6 +43,8 @@ pub struct World {
     pub packets_sent: usize,
     pub largest_packet: usize,
     pub judge: Judge,
+    /// What each machine's processes have left for the next.
+    pub outlived: BTreeMap<usize, BTreeSet<u64>>,
     flying: BTreeMap<Time, Vec<Flight>>,
     /// By number: the machine and store that dialled, and what it dialled.
     connections: Vec<(usize, u64, String)>,
@@ -75,6 +77,7 @@ impl World {
             packets_sent: 0,
             largest_packet: 0,
             judge: Judge::default(),
+            outlived: BTreeMap::new(),
             flying: BTreeMap::new(),
             connections: Vec::new(),
             numbers: BTreeMap::new(),
@@ -130,7 +133,17 @@ impl World {
         };
         let (join, settings) = (self.join.clone(), self.settings.clone());
         let is_arbiter = self.arbiters.contains(&machine);
-        Config { profile, is_arbiter, join, settings, seed: self.random(u64::MAX) }
+        let (started_at, outlived) = (self.now, self.outlived.get(&machine).cloned());
+        let outlived = outlived.into_iter().flatten().collect();
+        Config {
+            profile,
+            is_arbiter,
+            join,
+            settings,
+            seed: self.random(u64::MAX),
+            started_at,
+            outlived,
+        }
     }
 
     pub fn kill(&mut self, machine: usize) {
@@ -281,7 +294,12 @@ impl World {
             let process = self.processes.get_mut(&machine).expect("it runs");
             if process.due <= now || !process.inbox.is_empty() {
                 let store = process.profile.store;
-                for (route, packet) in process.work(now, &mut self.judge) {
+                let packets = process.work(now, &mut self.judge);
+                self.outlived
+                    .entry(machine)
+                    .or_default()
+                    .extend(process.control.outlived_generation());
+                for (route, packet) in packets {
                     self.send(machine, store, route, packet);
                 }
             }

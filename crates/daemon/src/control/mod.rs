@@ -2,6 +2,7 @@
 //!
 //! It has a thread of its own, so that a busy loop delays no vote. All its decisions are `Control`'s.
 
+mod outlived;
 mod standing;
 pub mod stops;
 mod thread;
@@ -9,7 +10,7 @@ mod thread;
 use std::{
     io,
     sync::{Arc, Mutex, mpsc},
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use moorings_control::{Command, Control, Outcome, Refusal};
@@ -75,19 +76,23 @@ impl Unstarted {
         transport: Arc<Transport>,
         tell: impl Fn(Vec<News>) + Send + 'static,
     ) -> io::Result<Log> {
+        let outlived = outlived::Outlived::beside(&config.socket);
         let own = moorings_control::Config {
             profile,
             is_arbiter: config.is_arbiter,
             join: config.join.clone(),
             settings: config.settings.clone(),
             seed: crate::startup::random()?,
+            started_at: UNIX_EPOCH.elapsed().unwrap_or_default(),
+            outlived: outlived.generations.clone(),
         };
         let seeds = thread::Seeds::new(&own);
         let control = match config.start {
             Start::Join => Control::new(boottime(), own),
             Start::Found { voters } => Control::found(boottime(), own, voters),
         };
-        let driver = thread::Driver::new(control, seeds, transport, Box::new(tell), &self.log);
+        let driver =
+            thread::Driver::new(control, seeds, outlived, transport, Box::new(tell), &self.log);
         std::thread::Builder::new().name("control".into()).spawn(|| driver.run(self.orders))?;
         Ok(self.log)
     }

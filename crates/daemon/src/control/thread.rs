@@ -16,7 +16,7 @@ use moorings_shm::{READ_AWAKE_TIME_EVERY, boottime};
 use moorings_transport::{self as transport, ControlEvent, DialFailure, Transport};
 use tracing::{error, info, warn};
 
-use super::{Log, Order, Standing, Verdict};
+use super::{Log, Order, Standing, Verdict, outlived::Outlived};
 use crate::control::News;
 
 /// Taken between two polls, so that a flood of packets holds up no timer.
@@ -36,6 +36,7 @@ pub fn survives_panic() -> bool {
 pub struct Driver {
     control: Control,
     seeds: Seeds,
+    outlived: Outlived,
     transport: Arc<Transport>,
     tell: Box<dyn Fn(Vec<News>) + Send>,
     standing: Arc<Mutex<Standing>>,
@@ -75,12 +76,13 @@ impl Driver {
     pub fn new(
         control: Control,
         seeds: Seeds,
+        outlived: Outlived,
         transport: Arc<Transport>,
         tell: Box<dyn Fn(Vec<News>) + Send>,
         log: &Log,
     ) -> Self {
         let (standing, (last, commands, last_command)) = (log.standing.clone(), Default::default());
-        Self { control, seeds, transport, tell, standing, last, commands, last_command }
+        Self { control, seeds, outlived, transport, tell, standing, last, commands, last_command }
     }
 
     pub(super) fn run(mut self, orders: mpsc::Receiver<Order>) {
@@ -141,7 +143,11 @@ impl Driver {
 
     fn poll(&mut self) {
         let mut for_host = Vec::new();
-        for output in self.control.poll(boottime()) {
+        let outputs = self.control.poll(boottime());
+        if let Some(generation) = self.control.outlived_generation() {
+            self.outlived.add(generation);
+        }
+        for output in outputs {
             match output {
                 Output::Send(to, packet) => {
                     let to = match to {

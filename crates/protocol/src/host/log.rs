@@ -109,6 +109,14 @@ impl Host {
     }
 
     pub fn on_log(&mut self, input: FromLog) {
+        if let FromLog::Snapshot(new) = &input
+            && self.table.take_if(|old| new.departs_from(old)).is_some()
+        {
+            self.membership.end(new);
+            if self.node.is_some() {
+                self.end_membership(HostEvent::Expelled);
+            }
+        }
         match (input, &mut self.table) {
             (FromLog::Snapshot(new), Some(table)) if new.index < table.index => {}
             (FromLog::Snapshot(new), table) => {

@@ -178,12 +178,17 @@ impl Membership {
                 return Finding::Member(me);
             }
         }
+        self.end(table);
+        Finding::Expelled
+    }
+
+    /// If the table still has this host as a member, it resigns.
+    pub fn end(&mut self, table: &Table) {
         self.me = None;
         self.rejoin = (!self.settings.has(Flaw::RejoinStranded)).then(Rejoin::default);
         self.profile.token = self.profile.token.wrapping_add(1);
         self.lease.reset(&table.liveness);
         self.hurry();
-        Finding::Expelled
     }
 
     pub fn next_request_at(&self) -> Option<Time> {

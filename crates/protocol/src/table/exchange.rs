@@ -20,6 +20,7 @@ pub enum ToLog {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum FromLog {
     /// Takes the place of every entry up to its index. It is the first thing that a host is given.
+    /// One that [departs from](Table::departs_from) the host's table ends its membership.
     Snapshot(Box<Table>),
     /// The next committed entry, with its index.
     Entry(u64, Arc<Entry>),

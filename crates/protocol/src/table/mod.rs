@@ -24,7 +24,7 @@ pub use proposer::{OpId, Proposer, ReadId};
 pub use sequencer::Sequencer;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, NodeId, Settings, View};
+use crate::{ClusterId, Group, GroupId, NodeId, Settings, View};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Table {
@@ -152,6 +152,29 @@ impl Table {
     /// What was made in such a view rests on lost entries.
     pub fn has_lost_view(&self, number: u64) -> bool {
         self.lost_views.iter().any(|lost| lost.contains(&number))
+    }
+
+    /// Whether this is of another cluster than that earlier table, or a recovery has lost some of its entries.
+    pub fn departs_from(&self, old: &Table) -> bool {
+        let fork = |parent| roster::fork_from(&self.roster.generations, parent);
+        self.view.cluster != old.view.cluster
+            || old.roster.generations.last().and_then(fork).is_some_and(|fork| fork < old.index)
+    }
+
+    /// Whether the process with this store may give this table up for one that departs from it.
+    ///
+    /// Lost views may have had it discard a group. While the new table still counts on it for that, it could
+    /// become the owner, and have the other keepers discard their copies too.
+    pub fn may_yield_to(&self, new: &Table, store: u64) -> bool {
+        let keeps = |view: &View, group: &Group| {
+            group.keepers.iter().any(|it| view.profile_of(*it).is_some_and(|it| it.store == store))
+        };
+        let could_overrule = |(id, group): (&GroupId, &Group)| {
+            group.keepers.len() > 1
+                && keeps(&new.view, group)
+                && self.view.groups.get(id).is_some_and(|own| !keeps(&self.view, own))
+        };
+        self.view.number < new.view.number && !new.view.groups.iter().any(could_overrule)
     }
 
     pub fn changes_settled(&self, node: NodeId) -> u64 {

@@ -5,21 +5,23 @@
 //! - A voter's id is given out once, and stands for one process.
 //! - One change of voters is under way at a time, and none leaves the log without a voter.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use crate::Profile;
 
 /// A node that has missed more recoveries than this can't tell whether it may follow the log.
-const GENERATIONS_KEPT: usize = 8;
+const GENERATIONS_KEPT: usize = 4096;
 const LEFT_OUT_KEPT: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Roster {
     /// How many voters there should be. It is fixed at founding.
     pub wanted: usize,
-    /// The latest few, oldest first. Each forked from the one before.
+    /// When the founder's process started, by its calendar. It only tells which of two clusters is the later.
+    pub founded_at: Duration,
+    /// Oldest first. Each forked from the one before.
     pub generations: Vec<Generation>,
     pub arbiters: BTreeMap<ArbiterId, Profile>,
     /// By the ids that Raft knows them by. It includes a learner.
@@ -38,6 +40,11 @@ pub struct Generation {
     pub id: u64,
     /// The last entry that it shares with its parent.
     pub fork: u64,
+}
+
+/// The last entry of that generation which is in this line of generations, if the line goes on from it.
+pub fn fork_from(line: &[Generation], parent: &Generation) -> Option<u64> {
+    line.windows(2).rfind(|pair| pair[0] == *parent).map(|pair| pair[1].fork)
 }
 
 /// A node with no store or workers, which is there to vote.

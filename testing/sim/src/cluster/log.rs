@@ -264,7 +264,15 @@ impl Cluster {
         self.stores[place] = Some(profile.store);
         let join = seeds.map(|seed| seed.to_string()).collect();
         let (settings, seed) = (self.settings.clone(), self.rng.u64(..));
-        let config = Config { profile, is_arbiter, join, settings, seed };
+        let config = Config {
+            profile,
+            is_arbiter,
+            join,
+            settings,
+            seed,
+            started_at: self.now,
+            outlived: Vec::new(),
+        };
         let clock_ahead = Duration::from_millis(self.rng.u64(..1_000_000));
         let now = self.now + clock_ahead;
         let control =

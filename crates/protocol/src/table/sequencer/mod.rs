@@ -74,6 +74,11 @@ impl Sequencer {
         }
     }
 
+    /// Their senders ask again.
+    pub fn drop_joins(&mut self) {
+        self.views.drop_joins();
+    }
+
     /// The entries to append. Ask only while `table` has every entry that has been appended so far.
     pub fn poll(&mut self, now: Time, table: &Table) -> Vec<Entry> {
         self.beats.note_running(now);
@@ -87,14 +92,21 @@ impl Sequencer {
         heard.for_each(|node| self.orders.note_life(now, *node));
         let marked = beat.iter().flat_map(|beat| &beat.marked);
         marked.for_each(|node| self.views.decide(Change::Expel(*node)));
+        for node in self.orders.take_deaths(now) {
+            self.views.decide(Change::Dead(node));
+            self.views.end_rest();
+        }
         let view = self.views.poll(now, table, || self.orders.take_due());
         entries.extend(beat.map(Entry::Beat).into_iter().chain(view));
+        if self.orders.begin_check(now) && entries.is_empty() {
+            entries.push(Entry::Nothing);
+        }
         entries
     }
 
     /// When [`Self::poll`] next has something to append.
     pub fn next_timer(&self) -> Option<Time> {
-        let batches = (!self.batches.is_empty()).then_some(Time::ZERO);
+        let batches = (!self.batches.is_empty() || self.orders.has_deaths()).then_some(Time::ZERO);
         let view = self.views.next_timer(self.orders.are_due());
         [batches, self.beats.next_timer(), view].into_iter().flatten().min()
     }

@@ -8,6 +8,8 @@
 //!   command has ended is not carried out by a leader that wakes.
 //! - A death is appended only after `repair_after` of beats in which the node has not renewed, and
 //!   no member has reached it.
+//! - And only just after a majority has taken another entry. With none, it would wait in the leader's log, and
+//!   be committed when they return, whatever had become of the node.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,6 +27,8 @@ pub(super) struct Orders {
     accusations: BTreeMap<NodeId, Accusation>,
     expulsions: BTreeSet<NodeId>,
     deaths: BTreeSet<NodeId>,
+    /// When the entries were appended whose commit the deaths wait for.
+    checked_at: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -36,7 +40,7 @@ struct Accusation {
 impl Orders {
     pub fn new(settings: &Settings) -> Self {
         let (accusations, expulsions, deaths) = Default::default();
-        Self { settings: settings.clone(), accusations, expulsions, deaths }
+        Self { settings: settings.clone(), accusations, expulsions, deaths, checked_at: None }
     }
 
     pub fn hear(&mut self, now: Time, table: &Table, order: Order, unbroken_since: Option<u64>) {
@@ -80,11 +84,30 @@ impl Orders {
     }
 
     pub fn are_due(&self) -> bool {
-        !self.expulsions.is_empty() || !self.deaths.is_empty()
+        !self.expulsions.is_empty()
     }
 
     pub fn take_due(&mut self) -> Vec<Change> {
-        let expulsions = take(&mut self.expulsions).into_iter().map(Change::Expel);
-        expulsions.chain(take(&mut self.deaths).into_iter().map(Change::Dead)).collect()
+        take(&mut self.expulsions).into_iter().map(Change::Expel).collect()
+    }
+
+    pub fn has_deaths(&self) -> bool {
+        !self.deaths.is_empty()
+    }
+
+    /// Says whether some entry must be appended now, for the sake of a death.
+    pub fn begin_check(&mut self, now: Time) -> bool {
+        self.checked_at = self.has_deaths().then_some(now);
+        self.has_deaths()
+    }
+
+    /// Those that waited for the entries that have just been committed.
+    pub fn take_deaths(&mut self, now: Time) -> BTreeSet<NodeId> {
+        let is_fresh = |at| now <= at + self.settings.timing().gap();
+        if self.checked_at.take().is_some_and(is_fresh) {
+            take(&mut self.deaths)
+        } else {
+            BTreeSet::new()
+        }
     }
 }

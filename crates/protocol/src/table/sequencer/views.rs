@@ -56,6 +56,15 @@ impl Views {
         }
     }
 
+    pub fn drop_joins(&mut self) {
+        self.joins.clear();
+    }
+
+    /// The next view is made at once.
+    pub fn end_rest(&mut self) {
+        self.rests_until = Time::ZERO;
+    }
+
     pub fn leave(&mut self, view: &View, store: u64) {
         self.joins.remove(&store);
         let own = view.known().filter(|(_, profile)| profile.store == store);

@@ -1,0 +1,46 @@
+//! The generations that processes with this socket have left voters behind in. See journal/later-generations.md.
+//!
+//! A restart proves the last process dead only until the machine boots again, so the file need not last longer.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use tracing::warn;
+
+const MOST_KEPT: usize = 4096;
+
+pub struct Outlived {
+    path: PathBuf,
+    pub generations: Vec<u64>,
+}
+
+impl Outlived {
+    pub fn beside(socket: &Path) -> Self {
+        let path = socket.with_added_extension("recovered");
+        let text = fs::read_to_string(&path).unwrap_or_default();
+        Self { generations: text.lines().filter_map(|line| line.parse().ok()).collect(), path }
+    }
+
+    pub fn add(&mut self, generation: u64) {
+        if self.generations.last() == Some(&generation) {
+            return;
+        }
+        self.generations.push(generation);
+        self.generations.drain(..self.generations.len().saturating_sub(MOST_KEPT));
+        if let Err(error) = self.write() {
+            warn!(
+                "can't write {} ({error}); before you restart this node, make sure that those \
+                 which the recovery left out have ended",
+                self.path.display()
+            );
+        }
+    }
+
+    fn write(&self) -> io::Result<()> {
+        let draft = self.path.with_added_extension("new");
+        fs::write(&draft, String::from_iter(self.generations.iter().map(|id| format!("{id}\n"))))?;
+        fs::rename(draft, &self.path)
+    }
+}

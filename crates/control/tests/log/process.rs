@@ -125,7 +125,7 @@ impl Process {
         match (&input, &mut self.table) {
             (FromLog::Snapshot(new), table) => {
                 judge.require(
-                    table.as_ref().is_none_or(|old| old.index < new.index),
+                    table.as_ref().is_none_or(|old| old.index < new.index || new.departs_from(old)),
                     Violation::Gap,
                 );
                 judge.on_table(table.insert((**new).clone()));

@@ -1,6 +1,6 @@
 //! New generations, by an operator's command or by proof of death.
 
-use moorings_control::{Command, Halt, Outcome, Refusal};
+use moorings_control::{Command, Outcome, Refusal};
 use moorings_protocol::Flaw;
 
 use crate::{
@@ -166,9 +166,13 @@ fn left_out(flaw: Option<Flaw>) -> (World, usize, usize) {
 }
 
 #[test]
-fn a_node_that_was_left_out_returns_only_if_it_had_applied_nothing_that_was_lost() {
+fn a_node_that_was_left_out_keeps_its_workers_only_if_it_had_applied_nothing_that_was_lost() {
     let (world, ahead, behind) = left_out(None);
-    assert_eq!((world.status(ahead).halt, world.leader(ahead)), (Some(Halt::LeftOut), None));
+    let returned = &world.processes[&ahead];
+    assert!(returned.expulsions == 1 && returned.id().is_some() && world.leader(ahead).is_some());
+    for table in [world.table(ahead), returned.host.as_ref().unwrap().table().unwrap()] {
+        assert_eq!((table.names.holder("lost"), table.is_in_doubt), (None, true));
+    }
     assert!(world.leader(behind).is_some() && world.processes[&behind].expulsions == 0);
     let (mut world, ..) = left_out(Some(Flaw::FollowAnyFork));
     assert_eq!(world.judge.violation.take(), Some(Violation::Disagreement));
@@ -317,4 +321,60 @@ fn a_host_that_was_left_out_hears_of_it_from_voters_that_it_never_knew() {
     let mut world = two_hosts_after_a_false_death(1);
     world.cuts.clear();
     world.until(seconds(3), |world| world.table(1).names.holder("after").is_some());
+}
+
+/// Bug 3283.
+#[test]
+fn a_restarted_node_recalls_that_it_had_gone_on_without_the_other() {
+    let scene = |recalls: bool| {
+        let mut world = two_hosts_after_a_false_death(1);
+        world.at(2).is_paused = true;
+        world.cuts.clear();
+        world.outlived.retain(|_, _| recalls);
+        world.start(0);
+        world.run(seconds(15));
+        assert!(!recalls || world.leader(1).is_none());
+        world.at(2).is_paused = false;
+        world.until(seconds(5), |it| (0..2).all(|m| it.table(m).names.holder("after").is_some()));
+        world.judge.violation.take()
+    };
+    assert_eq!(scene(true), None);
+    assert!(matches!(scene(false), Some(Violation::Split | Violation::LostEntry)));
+}
+
+/// Bug 3007.
+#[test]
+fn a_paused_host_returns_after_many_recoveries() {
+    let mut world = World::new(1, None).launch(3, 2);
+    let voters = world.voters(0);
+    let sleeper = world.all_but(&voters)[0];
+    world.at(sleeper).is_paused = true;
+    for _ in 0..20 {
+        world.start(voters[1]);
+        world.until(seconds(10), World::is_settled);
+    }
+    assert_eq!(world.status(voters[0]).recoveries, 20);
+    world.at(sleeper).is_paused = false;
+    world.run(seconds(5));
+    world.claim(sleeper, "after");
+}
+
+/// Bug 3009. Those that go on are soon far ahead, in entries, views and voters' ids.
+#[test]
+fn hosts_that_were_left_out_and_went_on_join_the_recovered_log() {
+    for seed in 0..10 {
+        let (mut world, [.., e, _, g]) = seven(seed, None);
+        let others = world.all_but(&[e, g]);
+        world.cut_off(&[e, g]);
+        world.run(seconds(3 + seed * 5));
+        assert_eq!(world.command(e, recover(&others)), IN_DOUBT);
+        world.cuts.clear();
+        world.run(seconds(45));
+        for machine in others {
+            assert!(world.table(machine).is_in_doubt, "{}", world.describe());
+            world.claim(machine, &machine.to_string());
+        }
+        let votes = |voter: &usize| world.processes[voter].control.voter_id().is_some();
+        assert_eq!(world.voters(e).into_iter().filter(votes).count(), 5);
+    }
 }

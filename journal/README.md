@@ -20,6 +20,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Placing by room](placing-by-room.md): half a store for a host's own workers, and backups that give way to last copies.
 - [Who may have the last copy](who-may-keep.md): why the ready line warns of every silent node.
 - [Hearing of a later generation](later-generations.md): what keeps a returning voter from recovering into a second cluster.
+- [Going back to a recovered log](going-back.md): how a node that had applied lost entries returns with its copies.
 - [Repairs in few round trips](repairs-in-few-round-trips.md): a wait that was blamed on elections, and bundles of short values.
 - [Reading the log](reading-the-log.md): eight faults in starting and stopping, and what held.
 - [Simulating the log](simulating-the-log.md): a real log for seeds and a perfect one for searches.

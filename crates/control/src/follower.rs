@@ -107,7 +107,8 @@ impl Follower {
         {
             self.download.ask(cx, from, route.clone());
             let silent_at = cx.now + SILENT_AFTER;
-            self.source = Some(Source { store: from, route, silent_at, lead: here.lead });
+            let lead = here.lead.filter(|_| !cx.is_beyond(kin));
+            self.source = Some(Source { store: from, route, silent_at, lead });
         }
     }
 
@@ -121,7 +122,7 @@ impl Follower {
     pub fn on_feed(&mut self, cx: &mut Context, from: u64, route: Route, kin: Kin, feed: Feed) {
         let Some(applied) = cx.applied() else { return };
         if let Some(source) = self.heard(cx.now, from) {
-            source.lead = feed.lead;
+            source.lead = feed.lead.filter(|_| !cx.is_beyond(kin));
         }
         let last = feed.after + feed.records.len() as u64;
         if feed.after > applied

@@ -179,7 +179,7 @@ pub struct Report {
     pub is_founding: bool,
     /// It has no cluster, or one that it may give up for another.
     pub is_free: bool,
-    /// An earlier process at its place knew of a later generation than the asker's.
+    /// It, or an earlier process at its place, has known of a later generation than the asker's.
     pub recalls_later: bool,
     pub has_leader: bool,
     pub applied: u64,

@@ -29,6 +29,8 @@ pub struct Status {
     pub weak_spot: Option<String>,
     /// An address that this node has tried, and where another cluster or generation answers.
     pub stranger: Option<String>,
+    /// It knows of a later generation, and is not in that.
+    pub is_left_out: bool,
     /// How many recoveries this node has seen, or made.
     pub recoveries: u64,
 }

@@ -328,8 +328,11 @@ impl Control {
             }
             Body::Follow(applied) if may_feed_it && cx.replica.is_some() => {
                 let is_lost = matches!(kin, Kin::Older { fork } if cx.is_lost(applied, fork));
-                self.feed.on_follow(cx.now, from, route, applied.filter(|_| !is_lost));
-                self.feed.hurry(cx.now, from);
+                // It keeps what it has until an operator has accepted the loss.
+                if !(is_lost && cx.table().is_some_and(|table| table.is_in_doubt)) {
+                    self.feed.on_follow(cx.now, from, route, applied.filter(|_| !is_lost));
+                    self.feed.hurry(cx.now, from);
+                }
             }
             Body::Pull { index, offset } if may_feed_it => {
                 self.feed.on_pull(cx, route, index, offset)
@@ -350,7 +353,9 @@ impl Control {
                 }
                 let is_founding = matches!(self.task, Some(Task::Init(_)));
                 let theirs = lineage.as_ref().and_then(|(_, line)| line.last());
-                let recalls_later = theirs.is_some_and(|it| cx.config.outlived.contains(&it.id));
+                let recalls_later = theirs.is_some_and(|it| {
+                    cx.superseded == Some(it.id) || cx.config.outlived.contains(&it.id)
+                });
                 let report = Report { is_founding, recalls_later, ..self.office.report(cx, round) };
                 cx.send(route, Body::Report(Box::new(report)));
             }

@@ -21,6 +21,7 @@ impl Control {
             voters,
             arbiters: roster.arbiters.values().map(|it| Party::new(table, it)).collect(),
             weak_spot: choice::weak_spot(roster),
+            is_left_out: cx.superseded == roster.generation(),
             recoveries: self.office.recoveries,
             ..status
         }
@@ -33,7 +34,12 @@ impl Control {
         let mut inputs: Vec<u64> = flags.map(u64::from).into();
         if let Some(table) = cx.table() {
             let leader = cx.lead.map_or(0, |lead| lead.leader);
-            inputs.extend([table.view.number, self.office.recoveries, leader]);
+            inputs.extend([
+                table.view.number,
+                self.office.recoveries,
+                leader,
+                cx.superseded.unwrap_or(0),
+            ]);
             inputs.extend(table.roster.arbiters.values().map(|arbiter| arbiter.store));
             let voters = table.roster.voting();
             inputs.extend(voters.flat_map(|(id, it)| [id, self.misses(it.store).into()]));

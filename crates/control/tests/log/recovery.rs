@@ -167,11 +167,14 @@ fn left_out(flaw: Option<Flaw>) -> (World, usize, usize) {
 
 #[test]
 fn a_node_that_was_left_out_keeps_its_workers_only_if_it_had_applied_nothing_that_was_lost() {
-    let (world, ahead, behind) = left_out(None);
+    let (mut world, ahead, behind) = left_out(None);
+    assert_eq!((world.status(ahead).is_left_out, world.leader(ahead)), (true, None));
+    assert_eq!(world.command(behind, Command::Accept), Ok(Outcome::Accepted));
+    world.run(seconds(5));
     let returned = &world.processes[&ahead];
     assert!(returned.expulsions == 1 && returned.id().is_some() && world.leader(ahead).is_some());
     for table in [world.table(ahead), returned.host.as_ref().unwrap().table().unwrap()] {
-        assert_eq!((table.names.holder("lost"), table.is_in_doubt), (None, true));
+        assert_eq!((table.names.holder("lost"), table.roster.generations.len()), (None, 2));
     }
     assert!(world.leader(behind).is_some() && world.processes[&behind].expulsions == 0);
     let (mut world, ..) = left_out(Some(Flaw::FollowAnyFork));
@@ -369,9 +372,17 @@ fn hosts_that_were_left_out_and_went_on_join_the_recovered_log() {
         world.run(seconds(3 + seed * 5));
         assert_eq!(world.command(e, recover(&others)), IN_DOUBT);
         world.cuts.clear();
+        world.run(seconds(seed % 2 * 10));
+        let verdict = world.command(e, Command::Accept);
+        assert_eq!(
+            (verdict, world.judge.violation),
+            (Ok(Outcome::Accepted), None),
+            "{seed} {}",
+            world.describe()
+        );
         world.run(seconds(45));
         for machine in others {
-            assert!(world.table(machine).is_in_doubt, "{}", world.describe());
+            assert_eq!(world.status(machine).recoveries, 1, "{}", world.describe());
             world.claim(machine, &machine.to_string());
         }
         let votes = |voter: &usize| world.processes[voter].control.voter_id().is_some();

@@ -3,6 +3,7 @@
 //! A restart proves the last process dead only until the machine boots again, so the file need not last longer.
 
 use std::{
+    ffi::OsString,
     fs, io,
     path::{Path, PathBuf},
 };
@@ -18,7 +19,7 @@ pub struct Outlived {
 
 impl Outlived {
     pub fn beside(socket: &Path) -> Self {
-        let path = socket.with_added_extension("recovered");
+        let path = with_suffix(socket, ".recovered");
         let text = fs::read_to_string(&path).unwrap_or_default();
         Self { generations: text.lines().filter_map(|line| line.parse().ok()).collect(), path }
     }
@@ -39,8 +40,12 @@ impl Outlived {
     }
 
     fn write(&self) -> io::Result<()> {
-        let draft = self.path.with_added_extension("new");
+        let draft = with_suffix(&self.path, ".new");
         fs::write(&draft, String::from_iter(self.generations.iter().map(|id| format!("{id}\n"))))?;
         fs::rename(draft, &self.path)
     }
+}
+
+fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
+    OsString::from_iter([path.as_os_str(), suffix.as_ref()]).into()
 }

@@ -43,6 +43,11 @@ impl Standing {
                  `moorings init`"
                     .into()
             }
+            _ if self.status.is_left_out => {
+                "the cluster was recovered without this node, which keeps its memory until it can \
+                 follow; that may need `moorings recover --accept` on one of the others"
+                    .into()
+            }
             _ if missing.is_empty() => "the cluster's log has no leader just now".into(),
             _ => format!(
                 "the cluster's log has no leader that this host can reach, and there is no answer \

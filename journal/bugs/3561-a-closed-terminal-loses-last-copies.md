@@ -6,6 +6,6 @@
 
 **Cause.** `stop_when_asked` in `crates/cli/src/node.rs` does not handle SIGHUP, so the node dies of it.
 
-**Open.**
+**Fix.** It is [bug 3601](3601-a-hang-up-kills-a-node.md), which had just been fixed.
 
 **Test.** `test_a_closed_terminal_loses_no_last_copy` in `tests/operations/test_closed_terminals.py`.

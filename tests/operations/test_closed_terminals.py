@@ -10,7 +10,6 @@ import moorings
 from support import SETTLE_SECONDS, noise
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.Error, reason="bug 3561")
 def test_a_closed_terminal_loses_no_last_copy(start, connect):
     # The nodes would inherit what `nohup` has set.
     before = signal.signal(signal.SIGHUP, signal.SIG_DFL)

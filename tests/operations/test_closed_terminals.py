@@ -20,4 +20,4 @@ def test_a_closed_terminal_loses_no_last_copy(start, connect):
     (worker := connect(goes)).publish("sst", worker.put(sst := noise(100_000)))
     os.kill(goes.pid, signal.SIGHUP)
     time.sleep(SETTLE_SECONDS)
-    assert connect(stays).lookup("sst", timeout=5).fetch(timeout=5) == sst
+    assert (connect(stays).lookup("sst", timeout=5).fetch(timeout=5) == sst).all()

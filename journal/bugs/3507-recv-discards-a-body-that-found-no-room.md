@@ -6,6 +6,6 @@
 
 **Cause.** Such a fetch now raises `StoreFull`, and `has_waited_in_vain` in `crates/python/src/errors.rs` knows only `Unavailable` and `Timeout`.
 
-**Open.**
+**Fix.** `StoreFull` leaves the message to be received again. The exception is a value that is larger than the whole store, whose message would block every later one for good. Only the error's text tells the two apart.
 
-**Test.** `test_a_message_whose_own_code_found_no_room_can_be_received_again` in `tests/api/test_bodies_that_fetch.py`.
+**Test.** `tests/api/test_bodies_that_fetch.py` has both.

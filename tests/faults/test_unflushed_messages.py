@@ -5,7 +5,8 @@ import time
 import pytest
 
 import moorings
-from support import WrongAnswer
+from api.test_direct import open_way
+from support import WrongAnswer, await_empty
 from support.faults import paused
 from support.open_bugs import must_not_raise, publish_on
 
@@ -25,3 +26,21 @@ def test_a_long_message_to_a_paused_host_outlives_its_senders_host(start, connec
     here.restart(repaired=False)
     with must_not_raise(moorings.PeerGone):
         assert receiver.recv(sender=sender.id, timeout=60).body[1].fetch() == b"tide" * 25_000
+
+
+def test_a_direct_message_with_a_handle_waits_for_no_window(start, connect):
+    here, there, *keepers = start(4, memory="64MiB", window=1.9).nodes
+    sender, receiver = connect(here), connect(there)
+    publish_on(*keepers, "field", b"tide" * 25_000)
+    with sender.lookup("field") as handle:
+        sender.unpublish("field")
+        open_way(sender, receiver)
+        sender.flush()
+        sender.send(receiver.id, handle)
+    time.sleep(1)
+    here.kill()
+    here.restart(repaired=False)
+    assert receiver.watch(sender.id).result(60)
+    with receiver.recv(sender=sender.id, timeout=60).body as handle:
+        assert handle.fetch() == b"tide" * 25_000
+    await_empty(receiver)

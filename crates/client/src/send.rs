@@ -151,12 +151,12 @@ impl Worker {
             }
             loop {
                 session.check()?;
-                let (is_throttled, doubts_now) = {
+                let (is_throttled, is_gone, doubts_now) = {
                     let peers = &session.notices().peers;
-                    (peers.throttled.contains(&to), peers.doubts())
+                    (peers.throttled.contains(&to), !peers.live.contains(&to), peers.doubts())
                 };
                 // A receiver on a silent host never catches up, but its name may be taken over.
-                if mem::replace(&mut doubts, doubts_now) != doubts_now {
+                if mem::replace(&mut doubts, doubts_now) != doubts_now || is_gone {
                     to = self.resolve(addressee, wait)?;
                     continue;
                 }
@@ -252,7 +252,12 @@ impl Worker {
                     true => stage.offer(outbox, (to, held, bytes.clone())),
                     false => self
                         .session()
-                        .offer_message(outbox, (to, number), held, &bytes)
+                        .offer_message(
+                            outbox,
+                            (to, number),
+                            (held, !parcel.handles.is_empty()),
+                            &bytes,
+                        )
                         .map(Offer::of),
                 }
             } else {

@@ -84,13 +84,13 @@ fn may_go_direct(handle: &Handle) -> bool {
 }
 
 impl Session {
-    /// Like [`Outbox::offer`], for a message whose body has this number in it.
+    /// Like [`Outbox::offer`], for a message whose body has this number in it, and perhaps carried handles.
     #[inline]
     pub fn offer_message(
         &self,
         outbox: &mut Outbox,
         (to, number): (WorkerId, u64),
-        handles: Handles,
+        (handles, has_handles): (Handles, bool),
         body: &[u8],
     ) -> Result<bool> {
         let (directory, me) = (&self.directory, self.welcome.worker);
@@ -100,7 +100,8 @@ impl Session {
             (is_fit && outbox.departures.has_time_for_one(to, self.doorway.sleeps(), is_heard))
                 .then_some(())?;
             self.port()?;
-            Some((view, address, is_heard, directory.key(me.node.0)?))
+            // While a copy waits, the death of this host would lose it, and free what only it holds.
+            Some((view, address, is_heard && !has_handles, directory.key(me.node.0)?))
         });
         let Some((view, address, may_wait, key)) = way else {
             return outbox.offer(&Request::Send { to, handles, body, staged_as: None });

@@ -69,7 +69,7 @@ async def attach(client: Any, worker: Worker) -> None:
     await client.run(_locality.tell_host, on_error="ignore")
 
 
-def install(address: str) -> None:
+def install(address: str | None) -> None:
     _pickles.install(address)
     _calls.install()
     _exceptions.install()
@@ -124,7 +124,8 @@ class OnWorker(WorkerPlugin):
         self.idle_ticks = 0
 
     def setup(self, worker: Any) -> None:
-        install(_current_worker(self.address).address)
+        install(None)
+        _pickles.last_resort = self.address
         self.worker = worker
         worker.handlers[FIND_MAILBOX] = self.find_mailbox
         worker.loop.add_callback(_locality.tell_host, worker)
@@ -135,6 +136,8 @@ class OnWorker(WorkerPlugin):
         worker._deque_handler.emit = lambda record: worker.logs.append(without_frames(record))
         self.ticker = PeriodicCallback(self.tick, TICK_MS)
         self.ticker.start()
+        # This comes last. If it raises, Dask runs on, and never sets the plugin up again.
+        _pickles.install(_current_worker(self.address).address)
 
     def tick(self) -> None:
         self.idle_ticks += 1

@@ -1,12 +1,15 @@
 !> Handles in MPI messages. Each call matches its namesake in Python's `moorings.mpi`, so one
 !> communicator can have ranks in both languages. See docs/guide/mpi.md.
 module moorings_mpi
-  use, intrinsic :: iso_c_binding, only: c_int8_t
+  use, intrinsic :: iso_c_binding, only: c_double, c_int8_t
   use mpi_f08
   use moorings
   implicit none
   private
   public :: moorings_mpi_connect, moorings_mpi_send, moorings_mpi_recv, moorings_mpi_bcast
+
+  !> A message ends with its receiver, however late that is, so `--ticket-ttl` is not for it.
+  real(c_double), parameter :: no_deadline = huge(1.0_c_double)
 
   !> A communicator whose ranks each have a worker.
   type, public, extends(moorings_ranks) :: moorings_team
@@ -59,7 +62,7 @@ contains
       return
     end if
     call moorings_dumps(team%worker, ticket, handles, text, team%ids(dest:dest), stat=stat, &
-                        short=.true.)
+                        ttl=no_deadline, short=.true.)
     if (.not. failed(stat)) call MPI_Send(ticket, size(ticket), MPI_BYTE, dest, tag, team%comm)
   end subroutine
 
@@ -103,7 +106,7 @@ contains
     integer(MPI_COUNT_KIND) :: nbytes
 
     if (team%rank == root) then
-      call moorings_dumps(team%worker, ticket, handles, text, team%ids, stat=stat)
+      call moorings_dumps(team%worker, ticket, handles, text, team%ids, ttl=no_deadline, stat=stat)
       nbytes = size(ticket)
     end if
     call MPI_Bcast(nbytes, 1, MPI_COUNT, root, team%comm)

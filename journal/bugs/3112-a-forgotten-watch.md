@@ -6,6 +6,6 @@
 
 **Cause.** Every call adds a completion that holds its future until the peer goes (`crates/client/src/session/background.rs`). The future is marked as running, so `cancel` does nothing.
 
-**Still open.** No fix has been tried.
+**Fix.** All the futures for one peer share one native watch, which refers to them weakly. One that has a callback is kept until it is done or cancelled, and `cancel` now works.
 
-**Test.** `test_watches_that_are_cancelled_and_forgotten_do_not_pile_up`, in `tests/api/test_many_calls.py`, is expected to fail.
+**Test.** `test_watches_that_are_cancelled_and_forgotten_do_not_pile_up`, in `tests/api/test_many_calls.py`, and `tests/api/test_many_watches.py`.

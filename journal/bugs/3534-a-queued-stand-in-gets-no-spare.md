@@ -8,6 +8,6 @@
 
 **Cause.** `UnloadedHandle.drop` abandons its ticket at once. Only a real `Handle` gets a spare from `_queues.before_drop`, so the fix of bug 3102 misses it.
 
-**Fix.** Open.
+**Fix.** A stand-in gets a spare too, which takes its ticket over. If the process has no node for 10 s, the queue sends that ticket itself, and the stand-in counts as dropped. To wait on would hang a process whose cluster has ended.
 
-**Test.** `test_a_stand_in_may_be_dropped_once_a_queue_has_it` in `tests/integrations/test_queued_stand_ins.py`, which is expected to fail.
+**Test.** `tests/integrations/test_queued_stand_ins.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** Whenever `_queues.may_have_items()`, even if no item has a handle, `aio.Worker.close` runs the blocking `close` in the loop's default executor. There it waits behind the calls that only it would end. That came with the fix of bug 3102.
 
-**Fix.** Open.
+**Fix.** That `close` has a thread of its own.
 
-**Test.** `test_an_asyncio_close_needs_no_thread_of_the_default_executor` in `tests/integrations/test_closing_beside_busy_threads.py`, which is expected to fail.
+**Test.** `test_an_asyncio_close_needs_no_thread_of_the_default_executor` in `tests/integrations/test_closing_beside_busy_threads.py`.

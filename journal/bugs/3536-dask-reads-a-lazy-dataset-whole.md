@@ -8,6 +8,8 @@
 
 **Cause.** Dask's `sizeof` of an xarray `Variable` takes its `data`, which fetches a `StoredArray` whole. `attach` registers no measure for it.
 
-**Fix.** Open.
+**Fix.** `moorings.xarray` gives Dask a measure that counts nothing for a stored variable. Every process that has such a variable has imported that module.
 
-**Test.** `test_a_lazy_dataset_that_a_task_returns_moves_no_numbers` in `tests/integrations/test_lazy_datasets_in_dask.py`, which is expected to fail.
+**Cost.** It imports Dask, if that is installed.
+
+**Test.** `test_a_lazy_dataset_that_a_task_returns_moves_no_numbers` in `tests/integrations/test_lazy_datasets_in_dask.py`.

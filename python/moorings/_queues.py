@@ -38,9 +38,9 @@ _leaving: dict[str, threading.Event] = {}
 
 def spare_of(handle: object) -> Any:
     """Only a queue's own thread gets it."""
-    if type(handle) is not Handle or not _waiting.is_pickler(threading.current_thread()):
+    if not _waiting.is_pickler(threading.current_thread()):
         return None
-    if has_left := _leaving.get(handle.holder):
+    if type(handle) is Handle and (has_left := _leaving.get(handle.holder)):
         has_left.wait()
     return _spares.get(id(handle), (None, None))[1]
 
@@ -49,7 +49,7 @@ def before_drop(handle: Handle) -> None:
     """A search for each drop would take the square of a queue's length, so that comes later."""
     if _waiting.may_have_items():
         with contextlib.suppress(Error):
-            _keep(handle, handle.__copy__())
+            keep(handle, handle.__copy__())
 
 
 def before_close(worker: Worker) -> bool:
@@ -59,7 +59,8 @@ def before_close(worker: Worker) -> bool:
     pairs = []
     for handle in {id(it): it for it in _waiting.handles()}.values():
         with contextlib.suppress(Error):
-            if (held := _spares.get(id(handle), (None, handle))[1]).holder == worker.id:
+            _, held = _spares.get(id(handle), (None, handle))
+            if type(held) is Handle and held.holder == worker.id:
                 # A copy, since the program may yet drop the handle of its closed worker.
                 pairs.append((handle, held.__copy__()))
     if not pairs:
@@ -100,10 +101,10 @@ def _pass_on(pairs: list[tuple[Handle, Handle]], worker: Worker, heir: Worker) -
             _pass_on([pair], worker, heir)
     else:
         for (handle, _), spare in zip(pairs, spares, strict=True):
-            _keep(handle, spare)
+            keep(handle, spare)
 
 
-def _keep(handle: Handle, spare: Handle) -> None:
+def keep(handle: Any, spare: Any) -> None:
     _spares[id(handle)] = weakref.ref(handle, functools.partial(_spares.pop, id(handle))), spare
     if not _sweeping.locked():
         # An interpreter that is ending starts no thread, and lets go of everything.

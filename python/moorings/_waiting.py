@@ -28,6 +28,10 @@ _COLLECTIONS = list, tuple, set, frozenset, dict, *map(type, ({}.keys(), {}.valu
 _POLL_SECONDS = 0.001
 
 
+class StandIn:
+    """It is found as a handle is."""
+
+
 def may_have_items() -> bool:
     for thread in threading.enumerate():
         if arguments := feeders_arguments(thread):
@@ -66,7 +70,7 @@ def _tasks_of(thread: Any) -> dict[int, Any]:
     return thread.pending_work_items if is_manager else {}
 
 
-def handles() -> list[Handle]:
+def handles() -> list[Any]:
     """It follows references as the garbage collector does, and so runs none of the items' code."""
     while (objects := _waiting_items()) is None:
         time.sleep(_POLL_SECONDS)
@@ -77,7 +81,7 @@ def handles() -> list[Handle]:
     return found
 
 
-def _handles_in(objects: list[Any], chunk: int | None = None) -> list[Handle]:
+def _handles_in(objects: list[Any], chunk: int | None = None) -> list[Any]:
     """With `chunk`, what an iterator gave before its last so many does not count."""
     numpy = sys.modules.get("numpy")
     seen: dict[int, Any] = {}
@@ -89,7 +93,7 @@ def _handles_in(objects: list[Any], chunk: int | None = None) -> list[Handle]:
             for kind in (numpy.ndarray, numpy.void) if numpy else ():
                 if issubclass(type(found), kind) and found.dtype.hasobject:
                     objects.append(kind.tolist(found))
-    return [it for it in seen.values() if type(it) is Handle]
+    return [it for it in seen.values() if issubclass(type(it), Handle | StandIn)]
 
 
 def _rest_of_iterator(found: Any, chunk: int) -> list[Any]:

@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import contextlib
 import copy
+import sys
 from collections.abc import Iterable, Iterator
 from typing import Any, TypeVar
 
@@ -144,3 +146,22 @@ class StoredArray(BackendArray):
         axes = zip(index, map(range, self.shape), strict=True)
         is_whole = all(isinstance(part, slice) and axis[part] == axis for part, axis in axes)
         return self.handle.fetch() if is_whole else self.handle[(*index, ...)]
+
+
+def _spare_from_dasks_measuring() -> None:
+    """Dask reads all of a variable to learn its size."""
+    from dask.sizeof import sizeof
+
+    plain = sizeof.dispatch(xarray.Variable)
+
+    def size(labelled: Any) -> int:
+        array = getattr(labelled, "variable", labelled)._data
+        while isinstance(array, indexing.ExplicitlyIndexed) and hasattr(array, "array"):
+            array = array.array
+        return sys.getsizeof(labelled) if isinstance(array, StoredArray) else plain(labelled)
+
+    sizeof.register((xarray.Variable, xarray.DataArray), size)
+
+
+with contextlib.suppress(ImportError):
+    _spare_from_dasks_measuring()

@@ -33,7 +33,6 @@ def test_40_000_awaited_calls_each_return_or_raise_unavailable(start):
     demand(code == 0, f"the process ended with {code}")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3112")
 def test_watches_that_are_cancelled_and_forgotten_do_not_pile_up(a, b):
     futures = weakref.WeakSet()
     for _ in range(1000):

@@ -5,14 +5,11 @@ import multiprocessing
 import time
 from concurrent.futures import ProcessPoolExecutor
 
-import pytest
-
 import moorings
 import moorings.aio
-from support import WrongAnswer, demand
+from support import demand
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3535")
 def test_an_asyncio_close_needs_no_thread_of_the_default_executor(start, connect):
     blocking = connect(start(2, memory="64MiB").nodes[0])
 

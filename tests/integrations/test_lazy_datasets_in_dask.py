@@ -5,12 +5,11 @@ import subprocess
 import sys
 
 import numpy as np
-import pytest
 import xarray as xr
 
 import moorings
 import moorings.xarray
-from support import WrongAnswer, demand
+from support import demand
 
 SOURCE = """
 import sys, time, moorings, moorings.dask
@@ -26,7 +25,6 @@ with Client(n_workers=1, dashboard_address="127.0.0.1:0") as client:
 """
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3536")
 def test_a_lazy_dataset_that_a_task_returns_moves_no_numbers(start, connect):
     cluster = start(2, memory="256MiB")
     model = connect(cluster.nodes[0])

@@ -69,6 +69,27 @@ def test_a_collective_at_the_limit_of_recursion_raises(tools, cluster):
     assert tools.run("mpirun", "--timeout", 20, *ranks) == "ended\n"
 
 
+LATE = """
+import sys, time, moorings.mpi
+
+with moorings.mpi.connect(address=sys.argv[1]) as team:
+    if team.rank == 0:
+        team.send(team.worker.put(bytes(50_000)), 1)
+        team.isend(team.worker.put(bytes(60_000)), 1).wait()
+        team.bcast(team.worker.put(bytes(70_000)))
+    else:
+        time.sleep(4)
+        print([len(it.fetch()) for it in (team.recv(source=0), team.recv(source=0), team.bcast())])
+"""
+
+
+def test_a_message_outlasts_the_nodes_deadline_for_tickets(tools, start, connect):
+    node = start(2, ticket_ttl=1).nodes[0]
+    ranks = ["-n", 2, sys.executable, "-m", "mpi4py", "-c", LATE, node.address]
+    assert tools.run("mpirun", "--timeout", 60, *ranks) == "[50000, 60000, 70000]\n"
+    await_empty(connect(node))
+
+
 EXECUTOR = """
 import sys, moorings
 from mpi4py.futures import MPICommExecutor

@@ -32,3 +32,5 @@ Another read the argument for giving up, and agrees: two owners of one object ma
 A narrower contract did not end this, so it is in the known issues again. Plain Dask also gives every reader the same object. A passing test still records today's behaviour, and must go with a fix.
 
 `test_in_threads_a_handle_that_both_ends_had_is_dropped_like_any_other`, in `tests/integrations/test_dask_side_paths.py`, is expected to fail.
+
+**Given up.** Two owners have one object, and its `drop` can't tell which is calling. To obey it would free a value under the other. The value goes when neither refers to the handle.

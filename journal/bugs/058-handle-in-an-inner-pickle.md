@@ -105,3 +105,5 @@ The one value must now be freed, and the other must stay for a second put, which
 A narrower contract did not end this, so it is in the known issues again. Moorings no longer looks inside bytes, so a cached pickle is an ordinary open ticket. The first fetch of its container spends it, and the value is freed while the container lives. A passing test still records today's behaviour, and must go with a fix.
 
 `test_an_object_that_has_cached_its_pickle_can_be_fetched_twice`, in `tests/api/test_unfinished_pickles.py`, is expected to fail.
+
+**Given up.** The search through bytes was the attempt, and [it failed](../never-inside-bytes.md). Without it, such a put shows Moorings only bytes, so it can neither hold the handle nor refuse it.

@@ -45,3 +45,5 @@ A process that has no worker by then, and never again, counts as one that died w
 A narrower contract did not end this, so it is in the known issues again. `--ticket-ttl` bounds it, but there is none by default.
 
 `test_a_ticket_is_ended_if_its_makers_host_dies_in_dumps`, in `tests/api/test_unfinished_pickles.py`, is expected to fail.
+
+**Given up,** by the two pairs of histories above. A default deadline would free the values of tickets that are only late, which is worse. The same goes for a pool that is terminated with pickles in its pipe, and a Dask client that is killed just after a submit.

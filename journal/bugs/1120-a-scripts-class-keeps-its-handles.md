@@ -17,3 +17,5 @@
 A narrower contract did not end this, so it is in the known issues again. Plain cloudpickle also replaces the class's attributes. A passing test still records today's behaviour, and must go with a fix.
 
 `test_the_dropped_handle_of_a_scripts_class_lets_go_once_its_task_has`, in `tests/integrations/test_dask_side_paths.py`, is expected to fail.
+
+**Given up.** As in bug 56, the user and the scheduler have one handle between them, so to obey the drop could free a task's argument.

@@ -30,3 +30,5 @@ Nor is it plainly right. The user may still have that very object, which would t
 A narrower contract did not end this, so it is in the known issues again. Plain Dask does the same with a file that is closed. A passing test still records today's behaviour, and must go with a fix.
 
 `test_a_handle_in_a_results_list_outlives_the_worker_that_put_it`, in `tests/integrations/test_dask_side_paths.py`, is expected to fail.
+
+**Given up.** Copying the result caused four worse bugs. Moving the handle in place would keep it alive through the `close` that promises to drop it. The value stays held, and the error is explicit.

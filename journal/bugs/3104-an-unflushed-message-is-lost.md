@@ -6,6 +6,17 @@
 
 **Cause.** Until it arrives, a message is only in its sender's node. The copy of a direct one waits there for up to a `--window`, and its datagram is void in the next view. A long body has no backup, and is pulled from the sender's node.
 
-**Still open.** No fix has been tried. The suggested rule: a message with handles outlives its sender's host as soon as the network allows, whatever its length or its receiver's state. Perhaps only a `send` that waits can close the last instant.
+**Fixed: the window.** The copy of a direct message waits only if it has no handles. So such a message leaves its host at once. That gives up the nodes' batching of those copies, which is what [direct delivery](../direct-delivery.md) had saved them.
+`test_a_direct_message_with_a_handle_waits_for_no_window` shows it.
+
+**Given up: a receiver that is paused or cut off, and the last instant.** When `send` returns, the message is on one host. If that dies before another has the bytes, no survivor has them. So only a `send` that waits can close the gap.
+
+| option | result |
+| --- | --- |
+| Push a long body, as a short one is pushed. | We tried what that could give, with short ones. Of 300 messages of 30 KB to a paused node, 7 outlived their sender's: what the sockets held. It would only move the limit from 32 KiB to about 200 KB, so it was not built. |
+| Every `send` waits for the receiver's host. | Tried as `send` and `flush`, on loopback and a busy machine. The median went from 29 and 31 µs to 315 and 365. It also stops each sender for as long as any receiver's node is paused, and one that timed out there could not say that it had sent nothing, as promised. |
+| Keep unconfirmed messages on a third host. | Not built. It would work, but it is a replicated mailbox, with its own order, holds and part in expulsions. |
+
+The guides now say that only `flush` confirms a message.
 
 **Test.** `test_a_long_message_to_a_paused_host_outlives_its_senders_host`, in `tests/faults/test_unflushed_messages.py`, is expected to fail. It has the paused receiver, since the short gap is a race.

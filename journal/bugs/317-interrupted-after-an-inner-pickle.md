@@ -71,3 +71,6 @@ So we tried reading them whatever the code. That passed this case. But before Py
 A narrower contract did not end this, so it is in the known issues again. The hook and the tracing above have been removed. An interrupted `pickle.loads` has spent the tickets that it reached, and their values are held for only 3 s more. A passing test still records today's behaviour, and must go with a fix.
 
 `test_a_pickle_can_be_loaded_again_long_after_its_interruption`, in `tests/api/test_unfinished_pickles.py`, is expected to fail.
+
+**Given up.** Each attempt above still freed values early, or filled the store. What is left to try is to keep a value whose handle is collected while an exception is being raised.
+But `pickle.loads(data)` and `pickle.loads(socket.recv(n))` look the same to a handle. After an interruption the first must keep its value, and the second, whose bytes are gone, would keep it for good. `worker.loads` takes the late side, and says so.

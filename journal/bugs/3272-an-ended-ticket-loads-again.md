@@ -6,6 +6,6 @@
 
 **Cause.** Such a ticket has the value's bytes in it and holds nothing, so its load asks nobody.
 
-**Still open.** No fix has been tried.
+**Given up.** Such a load gives the right bytes, and the reference allows an ended ticket to give valid handles. To refuse it, every such ticket would need a record on two hosts, and so a backup and a way to leak.
 
 **Test.** `test_a_ticket_of_carried_handles_cannot_be_loaded_once_it_is_cancelled`, in `tests/api/test_unfinished_pickles.py`, is expected to fail. It has only the carried handle.

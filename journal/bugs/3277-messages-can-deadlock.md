@@ -6,6 +6,6 @@
 
 **Cause.** `send` waits while its receiver has 16 MiB unread, or has passed over 32 MiB of this sender's. Nothing notices that such a wait can't end.
 
-**Still open.** It is untried to raise in place of a wait that can't end.
+**Given up.** No wait here is known to be endless: a worker is thread-safe, so another thread may receive at any time. To raise would break programs whose receiver is only slow, and to go on would end the promised limit on memory. A `timeout` ends both waits.
 
 **Test.** `test_two_workers_that_only_send_to_each_other_finish_or_raise` and `test_a_recv_by_tag_behind_many_other_messages_finishes_or_raises`, in `tests/faults/test_endless_waits.py`, are expected to fail.

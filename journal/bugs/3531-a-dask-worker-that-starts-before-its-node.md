@@ -8,6 +8,6 @@
 
 **Cause.** `OnWorker.setup` raises `Unavailable` before it has installed anything. Dask logs that, and lets the worker run. The first handle that it loads installs only `_pickles`, whose tickets hold nothing, and `transition` fails for every result. Each of those tracebacks keeps its result alive, until it leaves the worker's log.
 
-**Fix.** Open.
+**Fix.** `setup` installs everything first, and looks for the node last. If that raises, the worker looks again when it first needs one.
 
-**Test.** `test_a_dask_worker_that_starts_before_its_node_holds_its_results` in `tests/integrations/test_dask_workers_before_their_nodes.py`, which is expected to fail.
+**Test.** `test_a_dask_worker_that_starts_before_its_node_holds_its_results` in `tests/integrations/test_dask_workers_before_their_nodes.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** `OnWorker` is `idempotent`, and the scheduler has kept it from the call that failed. So the second `register_plugin` does nothing. The rest is as in bug 3531.
 
-**Fix.** Open.
+**Fix.** That of [bug 3531](3531-a-dask-worker-that-starts-before-its-node.md): the call that raised has set the worker up all the same.
 
-**Test.** `test_an_attach_that_is_repeated_after_a_fault_sets_up_every_worker` in `tests/integrations/test_attaching_again.py`, which is expected to fail.
+**Test.** `test_an_attach_that_is_repeated_after_a_fault_sets_up_every_worker` in `tests/integrations/test_attaching_again.py`.

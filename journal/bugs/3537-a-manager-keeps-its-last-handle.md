@@ -8,6 +8,6 @@
 
 **Cause.** The manager's process loads each handle. Its `serve_client` keeps each connection's last request and reply in local variables, where the program can't drop them.
 
-**Fix.** Open.
+**Given up.** The manager keeps any object in this way, as we saw with a plain one and no Moorings. Its handle can't tell a queue, which has let go of it, from a manager's list, which has not. So to drop it after a reply would free values early. It is at most one request and one reply for each connection.
 
 **Test.** `test_a_value_that_has_left_a_managers_queue_is_freed` in `tests/integrations/test_idle_managers.py`, which is expected to fail.

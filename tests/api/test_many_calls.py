@@ -5,7 +5,7 @@ import weakref
 
 import pytest
 
-from support import WrongAnswer, demand
+from support import demand
 from support.open_bugs import demand_soon, run_apart
 
 

@@ -4,9 +4,7 @@ import os
 import subprocess
 import sys
 
-import pytest
-
-from support import WrongAnswer, demand
+from support import await_empty, demand
 
 SOURCE = """
 import gc, os, subprocess, sys, time
@@ -51,7 +49,6 @@ with Client(n_workers=0, dashboard_address="127.0.0.1:0") as client:
 """
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3532")
 def test_an_attach_that_is_repeated_after_a_fault_sets_up_every_worker(start, connect):
     clients, _, workers = start(3, memory="64MiB").nodes
     workers.kill()
@@ -67,3 +64,4 @@ def test_an_attach_that_is_repeated_after_a_fault_sets_up_every_worker(start, co
         answer, _ = program.communicate("\n")
     assert program.returncode == 0
     demand(answer == "100000.0\n", answer.strip())
+    await_empty(connect(clients))

@@ -4,9 +4,7 @@ import os
 import subprocess
 import sys
 
-import pytest
-
-from support import WrongAnswer, demand
+from support import await_empty, demand
 
 SOURCE = """
 import gc, os, subprocess, sys, time
@@ -47,7 +45,6 @@ with Client(n_workers=0, dashboard_address="127.0.0.1:0") as client:
 """
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3531")
 def test_a_dask_worker_that_starts_before_its_node_holds_its_results(start, connect):
     clients, _, workers = start(3, memory="64MiB").nodes
     workers.kill()
@@ -63,3 +60,4 @@ def test_a_dask_worker_that_starts_before_its_node_holds_its_results(start, conn
         answer, _ = program.communicate("\n")
     assert program.returncode == 0
     demand(answer == "100000.0\n", answer.strip())
+    await_empty(connect(clients))

@@ -1,0 +1,11 @@
+# 3570: added hosts inherit a blocked SIGTERM
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** A program blocks SIGTERM, as for `sigwait`, and then starts a `LocalCluster(join=)`. Its `close` never returns, and the nodes outlive the program. The fix of bug 3002 caused it: cf8c3f30 closes.
+
+**Cause.** The nodes inherit the mask, and nothing unblocks it. Their supervisor sends only SIGTERM, and waits with no limit.
+
+**Open.**
+
+**Test.** `test_added_hosts_close_though_their_program_blocks_sigterm` in `tests/operations/test_blocked_signals.py`.

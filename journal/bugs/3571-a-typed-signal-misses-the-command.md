@@ -6,6 +6,6 @@
 
 **Cause.** `run_command` passes on no typed signal, taking it that the terminal has sent it to the command too. It does not compare their process groups.
 
-**Open.**
+**Fix.** A typed signal is passed on if the command has another process group.
 
 **Test.** `test_ctrl_c_reaches_a_command_that_has_its_own_process_group` in `tests/operations/test_commands_in_their_own_group.py`.

@@ -60,6 +60,9 @@ def main(launcher: str, directory: str, ending: str) -> None:
         signal.signal(warning, signal.SIG_IGN)
     signal.signal(signal.SIGCHLD, lambda *_: [node.poll() for node in nodes])
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    if ending == "hand-over":
+        # Only these stop such nodes, which would inherit the launcher's mask.
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM, signal.SIGQUIT])
     try:
         serve(int(launcher), nodes)
     finally:

@@ -1,9 +1,6 @@
 """Hosts that are added by a program which blocks signals, as one that uses `sigwait` must."""
 
-import subprocess
-
 import psutil
-import pytest
 
 from support import is_gone, script
 
@@ -16,7 +13,6 @@ SERVICE = """
 """
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="bug 3570")
 def test_added_hosts_close_though_their_program_blocks_sigterm(cluster):
     with script(SERVICE, cluster.join, cluster.secret_file) as service:
         added = psutil.Process(int(service.stdout.readline()))

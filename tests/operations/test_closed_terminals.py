@@ -4,9 +4,6 @@ import os
 import signal
 import time
 
-import pytest
-
-import moorings
 from support import SETTLE_SECONDS, noise
 
 

@@ -5,12 +5,9 @@ import pty
 import signal
 import subprocess
 
-import pytest
-
 from support import MOORINGS
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="bug 3571")
 def test_ctrl_c_reaches_a_command_that_has_its_own_process_group():
     ours, theirs = pty.openpty()
     words = ["setsid", "--ctty", "env", "--default-signal=INT", MOORINGS, "run", "--hosts=1"]

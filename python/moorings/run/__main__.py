@@ -134,7 +134,7 @@ def run_command(command: list[str], variables: dict[str, str]) -> tuple[int, boo
     while not (ended := os.waitpid(child, os.WNOHANG))[0]:
         arrived = signal.sigwaitinfo(awaited)
         seen.add(arrived.si_signo)
-        # The terminal has sent its Ctrl-C to a command of our group too, and two often mean "abort".
+        # The terminal has sent its Ctrl-C to all of our group, and two often mean "abort".
         is_typed = arrived.si_code == SENT_BY_KERNEL and arrived.si_signo != signal.SIGHUP
         has_it = is_typed and os.getpgid(child) == os.getpgrp()
         if arrived.si_signo in PASSED_ON and not has_it:

@@ -23,6 +23,7 @@ It needs no agreement. Each node refuses to be an heir before it asks for one, s
 - **It keeps its vote and takes newcomers in until it is done.** With two hosts, the second is told to stop before the first's successor has joined.
 - **The limit is 60 s with no progress, and not in all.** A fixed limit would lose values that were being copied. Full hosts take turns as a newcomer for ever, so a turn counts only once it has got further than that host's earlier ones. To count only the first was [bug 3347](bugs/3347-a-stop-gives-up-while-it-advances.md). A turn that [began in time](bugs/3392-a-hopeless-stop-goes-on.md) may finish.
 - **Whatever it waits for counts as progress when it moves:** [unchecked bytes](bugs/3393-a-stop-gives-up-in-a-slow-copy.md) of a copy, and [its workers' messages](bugs/3383-a-stop-gives-up-on-mail-that-is-flowing.md). It waits for those to [a silent host](bugs/3282-a-stop-drops-mail-for-a-paused-host.md) too, until that is expelled.
+- **It waits as long for its vote to be taken,** [unless nobody is left who could need that](bugs/3564-stopping-nodes-take-their-votes-along.md).
 - **SIGQUIT stops at once.** A second SIGTERM could not mean that: a launcher and a service manager may each send one.
 
 ## Checks

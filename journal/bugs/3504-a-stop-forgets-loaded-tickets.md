@@ -6,6 +6,6 @@
 
 **Cause.** The owner has freed the values, so it needs no heir. `hand_over` waits for parcels, but not for the unanswered `End`s of `TicketCalls`. The backup wakes, installs the goodbye, and drops the `Mirror`s unread.
 
-**Open.**
+**Fix.** A stop waits for the ends of tickets as it does for mail, until each owner has confirmed them. It does not wait for a group whose keepers are all absent.
 
 **Test.** `test_a_stop_ends_the_tickets_that_its_workers_have_loaded` in `tests/operations/test_stops_after_loads.py`.

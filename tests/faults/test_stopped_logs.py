@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import moorings
+from faults.test_names_in_doubt import recover
 from operations.test_founding import Node, found
 from support import command, demand
 from support.faults import leader
@@ -78,3 +79,16 @@ def test_five_hosts_survive_two_deaths_and_a_third_3_s_later(start):
             demand_a_running_log(here)
 
     side_by_side(attempt, range(5))
+
+
+def test_three_hosts_survive_a_death_as_soon_as_they_have_been_recovered(start):
+    def attempt(place):
+        with start(6, voters=6, memory="16MiB") as cluster:
+            dead, left = cluster.nodes[:3], cluster.nodes[3:]
+            for node in dead:
+                os.kill(node.pid, signal.SIGKILL)
+            recover(left[0], without=dead)
+            left[place].kill()
+            demand_a_running_log(left[2])
+
+    side_by_side(attempt, range(2))

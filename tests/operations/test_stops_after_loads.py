@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from support import WrongAnswer, eventually, script
+from support import eventually, script
 from support.faults import paused
 from support.open_bugs import demand_soon, side_by_side
 
@@ -22,7 +22,6 @@ PROGRAM = """
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3504")
 def test_a_stop_ends_the_tickets_that_its_workers_have_loaded(start, connect):
     def attempt(_):
         owner, backup = start(2, memory="64MiB").nodes

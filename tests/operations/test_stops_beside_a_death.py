@@ -4,13 +4,9 @@ import os
 import signal
 import time
 
-import pytest
-
-import moorings
 from support import SETTLE_SECONDS, arbiter, eventually
 
 
-@pytest.mark.xfail(strict=False, raises=moorings.Error, reason="bug 3563")
 def test_the_log_outlives_a_stop_just_after_the_arbiters_death(start, connect, tmp_path):
     cluster = start(2, voters=3, memory="64MiB")
     stays, goes = cluster.nodes

@@ -6,12 +6,10 @@ import time
 
 import pytest
 
-import moorings
 from support import eventually
 from support.faults import paused
 
 
-@pytest.mark.xfail(strict=False, raises=moorings.Error, reason="bug 3564")
 def test_the_log_outlives_two_stops_while_the_third_voter_is_paused(start, connect):
     stays, *going = start(3, voters=3, memory="64MiB").nodes
     worker = connect(stays)
@@ -22,3 +20,12 @@ def test_the_log_outlives_two_stops_while_the_third_voter_is_paused(start, conne
         time.sleep(3.5)
     eventually(lambda: not any(node.running for node in going))
     assert not worker.published(timeout=8)
+
+
+@pytest.mark.parametrize("voters", [1, 3])
+def test_a_stop_keeps_no_vote_for_nodes_that_have_ended(start, voters):
+    last, *ended = start(3, voters=voters, memory="64MiB", expel_after=120).nodes
+    for node in ended:
+        node.kill()
+    os.kill(last.pid, signal.SIGTERM)
+    eventually(lambda: not last.running, 30)

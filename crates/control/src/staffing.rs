@@ -5,7 +5,7 @@
 //! - A learner votes only once it has caught up and dialled the leader, and every voter that
 //!   answers has dialled it.
 //! - A learner that fails gives way to any other change. Until there is one it stays, and may yet pass.
-//! - No voter is dropped unless most of the rest have just been heard.
+//! - No voter is dropped unless most of the rest have just been heard, and since that became due.
 //! - A draining member keeps or takes a vote while nobody who stays can, since it may have the last copies.
 //! - A leader that is on its way out hands over first, so the log is not left without one.
 //! - Time is counted in the voter's ticks, so a leader that was paused calls nobody silent.
@@ -45,6 +45,8 @@ pub struct Staffing {
     heard: BTreeMap<u64, Heard>,
     enlisting: BTreeMap<u64, Profile>,
     trial: Option<Trial>,
+    /// Since when the next change has been to drop a voter.
+    shrinks_since: Option<Time>,
     shunned_until: BTreeMap<u64, u64>,
 }
 
@@ -74,6 +76,7 @@ impl Staffing {
             heard: BTreeMap::new(),
             enlisting: BTreeMap::new(),
             trial: None,
+            shrinks_since: None,
             shunned_until: BTreeMap::new(),
         }
     }
@@ -151,10 +154,10 @@ impl Staffing {
         &mut self,
         now: Time,
         table: &Table,
-        voter: &Voter,
+        voter: &mut Voter,
         gone_ticks: u64,
     ) -> Option<Change> {
-        let roster = &table.roster;
+        let (roster, due) = (&table.roster, self.shrinks_since.take());
         let arbiters = roster.arbiters.values().map(|profile| (profile, Kind::Arbiter));
         let members = (table.view.members.values())
             .map(|it| (&it.profile, if it.draining { Kind::Draining } else { Kind::Member }));
@@ -199,8 +202,20 @@ impl Staffing {
             let swap = best.or_else(|| choose(roster.wanted, &voters, &spares))?;
             return Some(match swap.incoming {
                 Some(it) => Change::AddLearner { id: roster.next_voter_id(), profile: it.clone() },
-                None if !would_have_quorum(now, table, voter, swap.outgoing) => {
-                    self.is_settled = false;
+                None if due.is_none_or(|due| {
+                    !would_have_quorum(
+                        due.max(now.saturating_sub(TICK * 3)),
+                        table,
+                        voter,
+                        swap.outgoing,
+                    )
+                }) =>
+                {
+                    if due.is_none() {
+                        voter.ping();
+                    }
+                    self.shrinks_since = due.or(Some(now));
+                    self.review_soon();
                     return None;
                 }
                 None => Change::BeginSwap { learner: None, outgoing: swap.outgoing },
@@ -250,15 +265,14 @@ impl Staffing {
         idle.find(|(_, profile)| is_gone(profile)).map(|(id, _)| Change::Dismiss(*id))
     }
 
-    fn is_leaving(&self, store: u64) -> bool {
+    pub fn is_leaving(&self, store: u64) -> bool {
         self.heard.get(&store).is_some_and(|heard| heard.is_leaving)
     }
 }
 
-/// Whether most of the other voters have just been heard. To a new leader, dead ones still look fit.
-fn would_have_quorum(now: Time, table: &Table, voter: &Voter, without: Option<u64>) -> bool {
+/// Whether most of the other voters have been heard since then. One that has only just died still looks fit.
+fn would_have_quorum(since: Time, table: &Table, voter: &Voter, without: Option<u64>) -> bool {
     let rest = table.roster.voting().map(|(id, _)| id).filter(|id| Some(*id) != without);
-    let since = now.saturating_sub(TICK * 3);
     let heard = Vec::from_iter(rest.map(|id| voter.has_heard_since(id, since)));
     heard.iter().filter(|is_heard| **is_heard).count() * 2 > heard.len()
 }

@@ -19,6 +19,8 @@ pub struct Status {
     pub is_settled: bool,
     /// It has resigned, and has no vote that another could take.
     pub may_stop: bool,
+    /// It is stopping with a vote that others need, though they may be silent just now.
+    pub is_counted_on: bool,
     /// None unless this node has a way to it.
     pub leader: Option<Party>,
     pub voters: Vec<Party>,

@@ -255,6 +255,11 @@ impl Voter {
         round
     }
 
+    /// Has each of the others answer at once.
+    pub fn ping(&mut self) {
+        self.raw.ping();
+    }
+
     pub fn hand_over(&mut self, to: u64) {
         self.raw.transfer_leader(to);
     }

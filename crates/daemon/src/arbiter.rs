@@ -1,6 +1,6 @@
 //! A node with no store or workers. It takes part in the log, and answers operators' commands.
 
-use std::{io, net::SocketAddr, sync::Arc, sync::mpsc};
+use std::{io, net::SocketAddr, sync::Arc, sync::mpsc, time::Duration};
 
 use mio::Poll;
 use moorings_protocol::{
@@ -13,7 +13,7 @@ use moorings_transport::{Peer, Transport};
 use crate::{
     Config, Stopper,
     admin::{asking::ANSWER_WITHIN, survey::Question},
-    control::{Log, RESIGN_WITHIN},
+    control::Log,
     inbox::{Inbox, Input},
     listener::Listener,
     report::{Answer, NOBODY},
@@ -31,7 +31,8 @@ pub struct Arbiter {
     /// The commands that await a read of the log.
     readers: Vec<(ReadId, mpsc::Sender<()>)>,
     last_read: u64,
-    stop_by: Option<Time>,
+    /// When it was first asked to stop, and the least patience that it has been given.
+    stop: Option<(Time, Duration)>,
 }
 
 impl Arbiter {
@@ -40,8 +41,8 @@ impl Arbiter {
         let (transport, profile, log) = startup::open_port(&config, &inbox)?;
         let listener = Listener::open(&config, None, log.log.clone(), inbox.clone())?;
         let log = log.start(&config, profile, transport.clone(), inbox.sender())?;
-        let (view, readers, last_read, stop_by) = Default::default();
-        Ok(Self { transport, log, listener, inbox, inputs, view, readers, last_read, stop_by })
+        let (view, readers, last_read, stop) = Default::default();
+        Ok(Self { transport, log, listener, inbox, inputs, view, readers, last_read, stop })
     }
 
     pub fn stopper(&self) -> Stopper {
@@ -58,9 +59,12 @@ impl Arbiter {
     fn take_inputs(&mut self, on_ready: impl FnOnce(String, SocketAddr)) -> Result<(), String> {
         let mut on_ready = Some(on_ready);
         loop {
-            let input = match self.stop_by {
+            let stop_by = self
+                .stop
+                .map(|(since, patience)| since + self.log.standing().time_to_resign(patience));
+            let input = match stop_by {
                 None => self.inputs.recv().ok(),
-                Some(at) if self.log.standing().may_stop() || at <= awake_time() => None,
+                Some(at) if at <= awake_time() => None,
                 Some(at) => self.inputs.recv_timeout(at.saturating_sub(awake_time())).ok(),
             };
             match input {
@@ -85,9 +89,10 @@ impl Arbiter {
     /// What only a member could answer gets no reply.
     fn on_input(&mut self, input: Input) {
         match input {
-            Input::Stop { .. } => {
+            Input::Stop { patience } => {
                 self.log.begin_to_stop();
-                self.stop_by.get_or_insert(awake_time() + RESIGN_WITHIN);
+                let (_, least) = self.stop.get_or_insert((awake_time(), patience));
+                *least = patience.min(*least);
             }
             Input::Membership(reply) => {
                 self.update_view().inspect(|view| _ = reply.send((NOBODY, view.clone())));

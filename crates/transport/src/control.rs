@@ -75,6 +75,8 @@ pub struct DialFailure {
     pub cause: String,
     /// A node is there, but has another secret, version or `--encrypt-values`.
     pub is_refusal: bool,
+    /// The machine says that nothing listens there.
+    pub is_closed: bool,
 }
 
 /// It takes room in its queue until it is dropped.
@@ -172,7 +174,8 @@ async fn keep_dialling(shared: Arc<Shared>, address: String, mut queue: Queue) {
                     failure,
                     Failure::WrongSecret | Failure::WrongVersion | Failure::WrongEncryption
                 );
-                report(Err(DialFailure { cause: failure.to_string(), is_refusal }));
+                let is_closed = matches!(&failure, Failure::Network(it) if it.kind() == std::io::ErrorKind::ConnectionRefused);
+                report(Err(DialFailure { cause: failure.to_string(), is_refusal, is_closed }));
                 // Their senders will have had newer things to say by the next try.
                 while queue.try_recv().is_ok() {}
                 pause = SLOWEST_REDIAL.min(pause * 2);

@@ -2,9 +2,13 @@
 
 mod questions;
 mod standing;
+mod stopping;
 mod tasks;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use moorings_protocol::{
     Time,
@@ -44,6 +48,8 @@ pub struct Control {
     is_listed: bool,
     is_settled: bool,
     has_resigned: bool,
+    /// The store that it has last found at each address, if any, since it began to stop.
+    occupants: BTreeMap<String, Option<u64>>,
     stranger: Option<String>,
     /// What the status was last made from.
     shown: Vec<u64>,
@@ -67,6 +73,7 @@ impl Control {
             is_listed: false,
             is_settled: false,
             has_resigned: false,
+            occupants: BTreeMap::new(),
             stranger: None,
             shown: Vec::new(),
         }
@@ -88,6 +95,9 @@ impl Control {
                 && self.cx.table().is_some_and(|table| table.view.cluster != *cluster)
             {
                 self.meet_other_cluster(&route, here);
+            }
+            if let Route::Address(address) = &route {
+                self.note_occupant(address, Some(packet.from));
             }
             let kin = packet.kin(self.cx.table());
             self.meet(&route, kin);

@@ -38,8 +38,12 @@ impl Control {
     }
 
     pub(super) fn ask(&mut self, question: Question) {
-        // An arbiter must keep saying that it is one, and a joiner that it waits.
-        if self.is_settled && !self.cx.config.is_arbiter && self.task.is_none() {
+        // An arbiter must keep saying that it is one, and a joiner that it waits. One that stops looks round then.
+        if self.is_settled
+            && !self.cx.is_stopping
+            && !self.cx.config.is_arbiter
+            && self.task.is_none()
+        {
             self.present_at = self.cx.now + PRESENT_AFTER;
         }
         let is_leaving = self.has_resigned || self.office.is_sealed();
@@ -102,6 +106,7 @@ impl Control {
             if matches!(self.task, Some(Task::Accept { .. })) {
                 self.ask(Question::Accept);
             }
+            self.look_for_the_others();
         }
     }
 

@@ -21,6 +21,7 @@ impl Control {
             voters,
             arbiters: roster.arbiters.values().map(|it| Party::new(table, it)).collect(),
             weak_spot: choice::weak_spot(roster),
+            is_counted_on: self.is_counted_on(),
             is_left_out: cx.superseded == roster.generation(),
             recoveries: self.office.recoveries,
             ..status
@@ -30,7 +31,13 @@ impl Control {
     /// A digest that is cheap enough to compare at every poll.
     pub(super) fn status_inputs(&self) -> Vec<u64> {
         let cx = &self.cx;
-        let flags = [cx.halt.is_some(), self.stranger.is_some(), self.is_settled, self.may_stop()];
+        let flags = [
+            cx.halt.is_some(),
+            self.stranger.is_some(),
+            self.is_settled,
+            self.may_stop(),
+            self.is_counted_on(),
+        ];
         let mut inputs: Vec<u64> = flags.map(u64::from).into();
         if let Some(table) = cx.table() {
             let leader = cx.lead.map_or(0, |lead| lead.leader);

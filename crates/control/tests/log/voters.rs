@@ -443,3 +443,47 @@ fn no_death_is_appended_once_the_majority_has_been_gone_for_a_round_trip() {
 fn a_death_is_not_committed_after_its_host_has_returned() {
     assert!(!(1990..2100).any(is_struck_late), "struck late");
 }
+
+/// Each ends as soon as a node would. Gives up on none.
+fn stop(world: &mut World, machines: &[usize], time: Duration) {
+    for _ in 0..time.as_millis() {
+        let ends = |it: &usize| world.status(*it).may_stop && !world.status(*it).is_counted_on;
+        let running = machines.iter().copied().filter(|it| world.processes.contains_key(it));
+        Vec::from_iter(running.filter(ends)).into_iter().for_each(|it| world.end_process(it));
+        world.run(millis(1));
+    }
+}
+
+/// Bug 3563.
+#[test]
+fn a_voter_that_stops_just_after_another_has_died_leaves_the_log_running() {
+    for (dead, stopped) in [(0, 1), (1, 0), (1, 2)] {
+        let mut world = World::with_voters(1, 3);
+        world.end_process(dead);
+        world.run(millis(2));
+        let now = world.now;
+        world.at(stopped).control.begin_to_stop(now);
+        stop(&mut world, &[stopped], seconds(4));
+        assert_eq!(world.processes.len(), 1);
+        world.claim(3 - dead - stopped, "after");
+    }
+}
+
+/// Bug 3564.
+#[test]
+fn voters_that_stop_wait_for_a_paused_one_but_not_for_a_closed_port() {
+    for (third, returns) in [(0, true), (2, true), (2, false)] {
+        let mut world = World::with_voters(1, 3);
+        let (stopped, now) = (world.all_but(&[third]), world.now);
+        world.at(third).is_paused = true;
+        stopped.iter().for_each(|machine| world.at(*machine).control.begin_to_stop(now));
+        stop(&mut world, &stopped, seconds(20));
+        world.at(third).is_paused = !returns;
+        for machine in world.all_but(&[third]).into_iter().filter(|_| !returns) {
+            world.at(machine).control.on_closed_port(&address(third));
+        }
+        stop(&mut world, &stopped, seconds(4));
+        assert_eq!(world.processes.len(), 1);
+        assert_eq!(world.leader(third) == Some(third), returns);
+    }
+}

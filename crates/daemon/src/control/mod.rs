@@ -27,7 +27,7 @@ pub use self::{
 };
 use crate::{Config, Start};
 
-/// How long a node that is stopping waits for another to take its vote.
+/// How long a node that is stopping waits for another to take its vote, even if nobody seems to need that.
 pub const RESIGN_WITHIN: Duration = Duration::from_secs(2);
 
 type Verdict = Result<Outcome, Refusal>;

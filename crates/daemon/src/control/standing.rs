@@ -1,8 +1,11 @@
 //! How the log stands, in words for operators and programs.
 
+use std::time::Duration;
+
 use moorings_control::{Party, Status};
 use moorings_ipc::{Failure, FailureKind};
 
+use super::RESIGN_WITHIN;
 use crate::report;
 
 const HAS_FAILED: &str = "this node's part in the log has failed, which is a bug in Moorings; it \
@@ -19,6 +22,12 @@ pub struct Standing {
 impl Standing {
     pub fn may_stop(&self) -> bool {
         self.status.may_stop || !self.status.has_cluster || self.has_halted()
+    }
+
+    /// How long after it resigned a node that is stopping with this patience should go.
+    pub fn time_to_resign(&self, patience: Duration) -> Duration {
+        let least = if self.may_stop() { Duration::ZERO } else { RESIGN_WITHIN };
+        if self.status.is_counted_on && !self.has_halted() { least.max(patience) } else { least }
     }
 
     pub fn has_leader(&self) -> bool {

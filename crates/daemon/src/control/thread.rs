@@ -62,7 +62,7 @@ impl Seeds {
     ) -> Option<String> {
         let failure = outcome.err();
         let last = std::mem::replace(self.0.get_mut(address)?, failure.clone());
-        let DialFailure { cause, is_refusal } = failure?;
+        let DialFailure { cause, is_refusal, .. } = failure?;
         if last.is_none() && !is_refusal {
             info!("no node answers at {address} yet: {cause}");
         }
@@ -120,8 +120,11 @@ impl Driver {
                 self.control.on_packet(now, route(from), &packet);
             }
             Order::Wire(ControlEvent::HungUp(from)) => self.control.on_hang_up(now, &route(from)),
-            // A node that has never had a cluster loses nothing by exiting.
             Order::Wire(ControlEvent::Dialled { address, outcome }) => {
+                if outcome.as_ref().is_err_and(|failure| failure.is_closed) {
+                    self.control.on_closed_port(&address);
+                }
+                // A node that has never had a cluster loses nothing by exiting.
                 if !self.last.status.has_cluster
                     && let Some(why) =
                         self.seeds.note(&address, outcome, self.control.is_at_join_address())
@@ -216,6 +219,9 @@ fn log_change(old: &Standing, new: &Standing) {
     if before.voters != now.voters {
         let voters = Vec::from_iter(now.voters.iter().map(ToString::to_string));
         info!("the log's voters are {}", voters.join(", "));
+    }
+    if now.is_counted_on && !before.is_counted_on {
+        info!("this node stops once another has its vote; SIGQUIT (Ctrl-\\) stops it without that");
     }
     if before.recoveries != now.recoveries && before.has_cluster {
         warn!("the log has been recovered");

@@ -33,9 +33,8 @@ impl Dispatcher {
     pub(super) fn on_log_changed(&mut self) {
         let standing = self.log.standing();
         self.workers.set_log_trouble(standing.trouble());
-        if standing.may_stop() {
-            self.leave_at = self.leave_at.map(|_| self.now);
-        }
+        let (since, patience) = self.resignation;
+        self.leave_at = self.leave_at.map(|_| since + standing.time_to_resign(patience));
     }
 
     /// Call it after a beat, and now and then while any has lapsed, since the beats may have stopped.

@@ -98,6 +98,8 @@ pub struct Dispatcher {
     is_outnumbered: bool,
     start: start::Start,
     handover: Option<stop::Handover>,
+    /// When it gave up its vote, and how long it may wait for another to take that.
+    resignation: (Time, Duration),
     /// A node that is stopping leaves once it has given up its vote, or else then.
     leave_at: Option<Time>,
     stop_at: Option<Time>,
@@ -141,6 +143,7 @@ impl Dispatcher {
             is_outnumbered: false,
             start: start::Start::default(),
             handover: None,
+            resignation: Default::default(),
             leave_at: None,
             stop_at: None,
             failure: None,

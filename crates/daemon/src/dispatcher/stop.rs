@@ -67,8 +67,10 @@ impl Dispatcher {
                 (handover.patience, handover.advanced_at) = (patience, self.now);
             }
         } else if self.is_stopping() {
+            self.resignation.1 = self.resignation.1.min(patience);
+            self.on_log_changed();
         } else if patience.is_zero() {
-            self.resign();
+            self.resign(patience);
         } else {
             let explain_at = Some(self.now + EXPLAIN_AFTER);
             self.handover = Some(Handover {
@@ -86,10 +88,11 @@ impl Dispatcher {
 
     pub(super) fn hand_over(&mut self) {
         let Some(handover) = &mut self.handover else { return };
+        let patience = handover.patience;
         let copies = self.host.hand_over().err().unwrap_or_default();
         let mail = self.host.undelivered_mail();
         let left = match (copies.values, mail) {
-            (0, 0) => return self.resign(),
+            (0, 0) => return self.resign(patience),
             (0, _) => "messages that its workers had sent".into(),
             (values, _) => format!("what may be the last copies of up to {values} values"),
         };
@@ -101,7 +104,7 @@ impl Dispatcher {
                 "this node has stopped with {left}: {}",
                 why.as_deref().unwrap_or("no host that stays, answers and has room took them")
             )));
-            self.resign();
+            self.resign(Duration::ZERO);
         } else if handover.explain_at.take_if(|at| *at <= self.now).is_some() {
             warn!(
                 "this node still has {left}. It stops once other hosts have them, or after \
@@ -111,7 +114,8 @@ impl Dispatcher {
         }
     }
 
-    fn resign(&mut self) {
+    fn resign(&mut self, patience: Duration) {
+        self.resignation = (self.now, patience);
         self.log.begin_to_stop();
         (self.handover, self.leave_at) = (None, Some(self.now + RESIGN_WITHIN));
         self.on_log_changed();

@@ -120,7 +120,7 @@ impl Host {
         has_delivered
     }
 
-    /// About how many messages and long bodies have yet to reach a member, silent or not. Ask until none has.
+    /// About how many messages, long bodies and ends of tickets have yet to reach a member, silent or not. Ask until none has.
     pub fn undelivered_mail(&mut self) -> usize {
         let sent = self.sent_mail();
         let is_awaited = !self.has_delivered(&sent);
@@ -129,7 +129,9 @@ impl Host {
             parcel.saturating_sub(self.acknowledged_by(peer)) as usize
                 + node.bodies_owed(peer, handoffs)
         };
-        usize::from(is_awaited || node.holds_mail_back()) + sent.0.iter().map(left).sum::<usize>()
+        usize::from(is_awaited || node.holds_mail_back())
+            + node.unconfirmed_ends()
+            + sent.0.iter().map(left).sum::<usize>()
     }
 
     /// The next peer that has new [`Self::unwritten`] bytes.

@@ -142,6 +142,10 @@ impl Node {
         !self.pledges.routes_to(|_| true).is_empty()
     }
 
+    pub(crate) fn unconfirmed_ends(&self) -> usize {
+        self.ticket_calls.unconfirmed_ends(self.view())
+    }
+
     /// How many handles this node has handed to a peer.
     pub(crate) fn handoffs_to(&self, peer: NodeId) -> u64 {
         self.holdings.handoffs_to(peer)

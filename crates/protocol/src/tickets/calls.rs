@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Flaw, Group, GroupId, Handle, Handles, Holder, Message, NODE_ITSELF, Outcome, Reason, Term,
-    Ticket, TicketId, TicketOp, ValueId,
+    Ticket, TicketId, TicketOp, ValueId, View,
     context::{CallKey, Context, Signal, calls_of},
     holder::HoldKind,
 };
@@ -217,6 +217,12 @@ impl TicketCalls {
         for token in stale.map(|(token, _)| *token).collect::<Vec<_>>() {
             self.take_question(token).into_iter().for_each(|question| self.ask(cx, question));
         }
+    }
+
+    /// How many ends of tickets an owner has yet to confirm. Only this host knows of them.
+    pub fn unconfirmed_ends(&self, view: &View) -> usize {
+        let ends = self.questions.values().filter(|it| matches!(it.op, TicketOp::End(_)));
+        ends.filter(|question| view.owner_of(question.handles[0].value).is_some()).count()
     }
 
     pub fn is_open(&self, key: CallKey) -> bool {

@@ -1,11 +1,13 @@
 //! `moorings init` and `moorings recover`, which need no membership.
 
-use std::{sync::mpsc, time::Duration};
+use std::{sync::mpsc, thread, time::Duration};
 
 use moorings_control::{Command, Refusal};
 use moorings_ipc::{Failure, FailureKind};
+use moorings_protocol::table::Table;
+use moorings_shm::awake_time;
 
-use super::{READ_WITHIN, Result};
+use super::{POLL_INTERVAL, READ_WITHIN, Result};
 use crate::{
     control::Log,
     failures::{not_a_member, refused},
@@ -14,6 +16,7 @@ use crate::{
 };
 
 const AWAIT_LEADER_FOR: Duration = Duration::from_secs(10);
+const AWAIT_VOTERS_FOR: Duration = Duration::from_secs(2);
 
 pub fn init(log: &Log, voters: usize) -> Result<Founded> {
     carry_out(log, Command::Init { voters })?;
@@ -23,8 +26,22 @@ pub fn init(log: &Log, voters: usize) -> Result<Founded> {
 
 /// For a recovery, or for the acceptance of one.
 pub fn recover(log: &Log, command: Command) -> Result<Recovered> {
+    let gone = if let Command::Recover { without } = &command { Some(without.len()) } else { None };
     carry_out(log, command)?;
+    gone.inspect(|gone| await_voters(log, *gone));
     Ok(Recovered { in_doubt: log.standing().is_in_doubt })
+}
+
+/// A recovery leaves this node as the only voter, so until others vote, one more death stops the log again.
+fn await_voters(log: &Log, gone: usize) {
+    let lacks_some = move |Table { roster, view, .. }: &Table| {
+        let possible = (view.members.len() + roster.arbiters.len()).saturating_sub(gone);
+        roster.is_swapping() || roster.voting().count() < roster.wanted.min(possible)
+    };
+    let deadline = awake_time() + AWAIT_VOTERS_FOR;
+    while log.look(lacks_some) == Some(true) && awake_time() < deadline {
+        thread::sleep(POLL_INTERVAL);
+    }
 }
 
 /// It reads the log first, since this node may not have heard of the doubt.

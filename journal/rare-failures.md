@@ -35,13 +35,18 @@ gave up after 10 s. That limit is meant for a log with no leader, and here there
 [It proposed both changes](reading-bursts-and-overload.md). The test of warm pages after a rest now runs alone, with its limits as they were, since a stall of its backup rightly makes the put go to two.
 The test that questions share a look asks `ls` in place of `stats`, which had become too cheap to show anything.
 
+## Zeros that were taken for a detour
+
+`test_bytes_and_frees_go_round_a_cut_and_go_direct_once_it_heals` failed 6 of 24 times with four times more work than cores. Each time the third host received 1 MiB during the large fetch, and no host had a detour.
+That is the size of a trial of speed, which a late transfer starts, and which sends zeros. The test counted all that the third received. It now leaves out packets of zeros, with the same limits, and its values are noise.
+It then passed 24 of 24 under more load.
+
 ## Seen on overloaded cores only
 
 Each failed once or twice with 24 tests on 6 or 10 cores, beside other work. None was changed.
 
 | test | what happened |
 | --- | --- |
-| `test_bytes_and_frees_go_round_a_cut_and_go_direct_once_it_heals` | The third host got one more megabyte, probably a trial of speed. It then passed 10 of 10. |
 | `test_nothing_is_sent_twice_when_every_link_is_as_slow` | Puts hedged. It then passed 10 of 10. |
 | `test_an_enumeration_with_a_long_chain_beside_many_numbers_is_sent_in_good_time` | It takes 4 s of a core, and has 20. |
 | `test_an_item_stays_in_its_queue_while_its_readers_node_is_away` | After the test had passed, a Dask worker took over 5 s to die of SIGKILL. We don't know why. |

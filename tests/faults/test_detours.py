@@ -17,6 +17,7 @@ import moorings
 from support import MB, MOORINGS, await_empty, eventually, noise, takes
 from support.faults import Saved, loop_slowed, paused
 from support.network import Hosts, isolated, members, shell
+from support.toolchain import need
 
 LONGEST_WAIT_SECONDS = 3
 BOTH_WAYS = [(0, 1), (1, 0)]
@@ -119,14 +120,24 @@ def test_bytes_and_frees_go_round_a_cut_and_go_direct_once_it_heals(tmp_path):
     hosts = Hosts(tmp_path, flags=["--copies=1"])
     a, b, c = hosts.workers
 
+    # A transfer that is late on busy cores starts a trial of speed, which sends the third zeros.
+    need("nft")
+    nft = "PATH=$PATH:/usr/sbin:/sbin ip netns exec h2 nft"
+    rules = "type filter hook input priority 0; @th,2048,128 0 accept; counter name rest;"
+    shell(f"{nft} 'table inet tally {{ counter rest {{}}; chain input {{ {rules} }}; }}'")
+
+    def received_but_for_zeros():
+        listed = subprocess.check_output(f"{nft} -j list counter inet tally rest", shell=True)
+        return json.loads(listed)["nftables"][-1]["counter"]["bytes"]
+
     def bytes_through_the_third():
-        before = received_bytes(2)
+        before = received_but_for_zeros()
         for nbytes in (100, MB, 80 * MB):
             saved = Saved.put(a, nbytes).hand(a, b)
             with saved.handle:
                 saved.check()
         await_empty(b)
-        return received_bytes(2) - before
+        return received_but_for_zeros() - before
 
     with hosts.losing(*BOTH_WAYS):
         assert bytes_through_the_third() > 81 * MB

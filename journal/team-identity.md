@@ -14,6 +14,8 @@ The n-th team that each rank makes of some workers is one team. If a rank, in a 
 | lets go of it unused | It was a spare. The calls are refused. If this rank has made no more teams meanwhile, all count afresh. Otherwise they may be at different steps, so later teams are refused too. |
 | goes | `PeerGone`. |
 
+If this rank lets go of the team first, the two can never meet in it, and its later teams are refused while the doubt lasts. The first build had them wait, which could be for good.
+
 A timeout no longer means anything to a team's identity.
 
 ## What no rule can do

@@ -52,16 +52,18 @@ def test_a_second_team_goes_on_once_the_late_rank_has_come_to_the_first(a, b):
     assert salt.result() == [35, 35]
 
 
-@pytest.mark.parametrize("end, error", [("closes", "PeerGone"), ("lets go", "Refused")])
+@pytest.mark.parametrize(
+    "end, error", [("closes", "PeerGone"), ("lets go", "Refused"), ("is given up on", "Refused")]
+)
 def test_the_wait_for_a_team_in_doubt_ends_if_it_can_no_longer_be_used(a, b, end, error):
     ids = [a.id, b.id]
     ahead = [moorings.Team(b, ids) for _ in range(2)]
     assert isinstance(put(ahead[1], 1, 0.2), moorings.Timeout)
     b.send(a, "behind its news")
     a.recv(timeout=60)
-    assert isinstance(put(moorings.Team(a, ids), 1, 0.2), moorings.Timeout)
+    assert isinstance(put((first := [moorings.Team(a, ids)])[0], 1, 0.2), moorings.Timeout)
     assert "more teams" in str(put(second := moorings.Team(a, ids), 2, 0.5))
     with ThreadPoolExecutor(1) as pool:
         wait([waiting := pool.submit(put, second, 2, 60)], 0.2)
-        b.close() if end == "closes" else ahead.pop(0)
+        {"closes": b.close, "lets go": lambda: ahead.pop(0)}.get(end, first.clear)()
     assert type(waiting.result()).__name__ == error

@@ -4,7 +4,7 @@
 //! before this worker has made it, so it is kept here.
 //!
 //! A team is *in doubt* if this worker, in a call of it, hears that one who has made more teams has passed it over.
-//! That one is late for it, or has a spare. Until it says which, by using the team or letting go of it, no later team
+//! That one is late for it, or has a spare. Until it uses the team, or either lets go of it, no later team
 //! goes ahead here. Nothing else settles a doubt, and time least of all.
 //!
 //! Invariant: sending news never waits and never fails for want of time or room, and it arrives behind all that its
@@ -181,10 +181,12 @@ impl Counts {
         }
     }
 
-    /// A worker that had a spare among the teams up to this one. With it come the teams that must end.
+    /// A worker that has passed over a team, up to this one, in which the two can no longer meet. With it come the
+    /// teams that must end.
     pub fn find_spare(&self, count: u64) -> Option<(WorkerId, Range<u64>)> {
         let mut doubts = self.doubts.iter().take_while(|((it, _), _)| *it <= count);
-        let (&(spare, worker), _) = doubts.find(|(_, passed)| **passed == Passed::Spare)?;
+        let (&(spare, worker), _) = doubts
+            .find(|((it, _), passed)| **passed == Passed::Spare || !self.live.contains(it))?;
         // Once this worker has gone on to the other's team, they may be at different steps. Then counts stay apart.
         let is_behind = self.news.iter().any(|(_, news)| {
             news.passes_over(count)

@@ -78,3 +78,10 @@ A tester stopped about 210,000 indirect calls of `send`, `recv`, `recv_many`, `d
 A narrower contract did not end this, so it is in the known issues again. The undoing by tracing has been removed, so a signal just after the effect again parts a `recv` from its message. A socket does the same. A passing test still records today's behaviour, and must go with a fix.
 
 `test_a_recv_that_a_signal_stops_as_it_returns_has_taken_nothing`, in `tests/api/test_late_signals.py`, is expected to fail.
+
+**Fixed again for direct calls.** `send`, `recv` and `recv_many` are Python functions that make the native call by reading an attribute, so Python looks for no signal until the program has the result. Nothing is traced. Of 2,000 alarms in a loop of `recv` on Python 3.11, 225 lost a message before, and none after.
+`test_a_signal_as_a_direct_call_returns_comes_once_the_program_has_the_result`, in the same file, shows it.
+
+**Cost.** A small `send` takes 1.28 µs for 0.58, and its `recv` 1.16 for 0.49. Those are the best of 50 rounds, on a busy machine.
+
+**Given up** for a call through `functools.partial`, `*args` or `**kwargs`, which is the expected failure. Python throws that result away outside any code of ours, and the four series of attempts above each caused further bugs.

@@ -25,6 +25,21 @@ def test_a_recv_that_a_signal_stops_as_it_returns_has_taken_nothing(a, b):
     demand(all_that_came(a, b) == ["tide"], "the message is lost")
 
 
+@pytest.mark.parametrize("call", ["send", "recv", "recv_many"])
+def test_a_signal_as_a_direct_call_returns_comes_once_the_program_has_the_result(a, b, call):
+    a.send(b, "tide")
+    result = "lost"
+    with raising_once(KeyboardInterrupt()), pytest.raises(KeyboardInterrupt):
+        if call == "send":
+            result = a.send(b, "ebb", timeout=signal_when_freed(Seconds(60)))
+        elif call == "recv":
+            result = b.recv(timeout=signal_when_freed(Seconds(60)))
+        else:
+            result = b.recv_many(2, timeout=signal_when_freed(Seconds(60)))
+        time.sleep(0)
+    assert result != "lost"
+
+
 class SignalsWhenPickled:
     def __reduce__(self):
         signal.raise_signal(signal.SIGUSR1)

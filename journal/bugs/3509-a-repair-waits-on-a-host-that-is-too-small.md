@@ -6,6 +6,6 @@
 
 **Cause.** The value can never be admitted there. But `review_repairs` reports no stuck repair while the disk has written anything in the last 2 s. `Placement::newcomer` ignores `store_bytes`, though the view has it.
 
-**Open.**
+**Fix.** A repair that is larger than the store is reported at once, whatever the disk is doing.
 
 **Test.** `test_a_repair_goes_round_a_spilling_host_that_is_too_small` in `tests/faults/test_repairs_beside_a_small_host.py`.

@@ -2,12 +2,11 @@
 
 import pytest
 
-from support import MB, WrongAnswer
+from support import MB
 from support.open_bugs import demand_soon
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3510")
 def test_a_repair_finds_the_one_host_with_room_within_10_s(start, connect):
     owner, *rest = sorted(start(26, memory="8MiB").nodes, key=lambda node: int(node.id[1:]))
     handle = connect(owner).put(bytes(4 * MB))

@@ -2,12 +2,11 @@
 
 import pytest
 
-from support import MB, WrongAnswer
+from support import MB
 from support.open_bugs import demand_soon, side_by_side
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3509")
 def test_a_repair_goes_round_a_spilling_host_that_is_too_small(start, connect, tmp_path):
     def attempt(order):
         cluster = start(2, memory="256MiB")

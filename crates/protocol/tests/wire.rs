@@ -155,6 +155,8 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::AskShortage { round: n, silent: [NodeId(2)].into() },
         Message::Shortage { round: n, shortage: Default::default() },
         Message::Load(moorings_protocol::Load::Laden),
+        Message::AskRoom,
+        Message::Room { unused_bytes: n, keepable_bytes: n },
         Message::MakeRoom(group),
         Message::Yield(group),
         Message::Inherits { group, is_heir: true },

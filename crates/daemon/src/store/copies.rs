@@ -367,6 +367,9 @@ impl Copies {
 
     /// Stops the repairs that hold up others. Reports those that get little or nothing, or can be given no room.
     pub fn review_repairs(&mut self, now: Time, host: &mut Host) {
+        let Usage { used, capacity, .. } = self.usage();
+        let on_disk = self.spills().filter(|it| it.is_working()).map_or(0, Spills::free_bytes);
+        host.note_unused_room(capacity.saturating_sub(used).saturating_add(on_disk));
         // A fetch may have taken a repair's pull out of its queue.
         for (&value, pull) in &self.pulls {
             if pull.quiet_for() >= STALLED_PULL {

@@ -165,6 +165,11 @@ impl Host {
         self.node.as_ref().map_or_else(|| self.store.tickets(), Node::kept_tickets)
     }
 
+    /// How much of its memory and disk the driver has no use for, to be told to owners who ask.
+    pub fn note_unused_room(&mut self, bytes: u64) {
+        self.node.iter_mut().for_each(|node| node.unused_bytes = bytes);
+    }
+
     /// Like [`Node::no_room`]. It may be said for hours, so it does not count as activity.
     pub fn no_room_for_repair(&mut self, value: ValueId) {
         self.node.iter_mut().for_each(|node| node.no_room(value));

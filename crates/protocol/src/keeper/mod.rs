@@ -11,6 +11,7 @@
 //! | [`sweeps`] | how far each pass over many values has got |
 //! | [`load`] | who has been told that this host has its share of backups |
 //! | [`last_copies`] | which backups are giving way to a stopping node's values |
+//! | [`rooms`] | which hosts have lately had room for a repair |
 //! | [`repair`] | nothing: it decides what to ask of the view |
 //!
 //! This file routes messages. [`views`], [`owning`], [`following`], [`inventories`], [`tickets`] and
@@ -39,6 +40,7 @@ mod open_tickets;
 mod owner;
 mod owning;
 mod repair;
+mod rooms;
 mod saves;
 mod shortage;
 mod sweeps;
@@ -61,6 +63,7 @@ use self::{
     open_tickets::OpenTickets,
     owner::Owner,
     repair::Attempt,
+    rooms::Rooms,
     saves::Wait,
     sweeps::Sweeps,
     values::{Bytes, Stored, Values},
@@ -81,6 +84,7 @@ pub(crate) struct Keeper {
     lists: Lists,
     sweeps: Sweeps,
     load: OwnLoad,
+    rooms: Rooms,
 }
 
 /// This node's copy of one group.
@@ -192,6 +196,10 @@ impl Keeper {
             (Role::Owner(owner), Message::Mirrored(_)) => owner.on_mirrored(cx, from),
             (Role::Owner(_), Message::NoRoomForInventory(_)) => {
                 replica.full_until.insert(from, cx.now() + FULL_FOR);
+                let view = cx.view().clone();
+                self.rooms.ask(cx, |it| {
+                    !view.groups[&group].names(it) && !replica.full_until.contains_key(&it)
+                });
                 cx.want_view();
                 self.resume_saves(cx, group, Wait::Keepers);
             }
@@ -262,6 +270,10 @@ impl Keeper {
             // Within an epoch both ends agree on their roles, so no working peer sends this.
             _ => {}
         }
+    }
+
+    pub fn on_room(&mut self, from: NodeId, measures: [u64; 2]) {
+        self.rooms.on_answer(from, measures);
     }
 
     fn replica(&mut self, group: GroupId) -> &mut Replica {

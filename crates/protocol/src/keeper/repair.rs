@@ -81,6 +81,8 @@ pub(super) struct Situation {
     pub has_doubts: bool,
     /// They are [last copies](super::last_copies), for which even a crowded host makes room.
     pub is_pressing: bool,
+    /// See [`super::rooms::Rooms::misfits`].
+    pub misfits: BTreeMap<NodeId, usize>,
     /// The members that lately had no room for it, and the keepers that still have none, with the time
     /// since each said so.
     pub full: BTreeMap<NodeId, Duration>,
@@ -359,6 +361,7 @@ impl<'a> Repair<'a> {
             !group.keepers.contains(&node) && situation.is_welcome_at(cx, node) && is_allowed(node)
         };
         let placement = self.placement();
+        placement.misfits.clone_from(&situation.misfits);
         match group.aim {
             Some(consumer) => placement.aimed_newcomer((me, consumer), &fit, is_allowed),
             None => placement.newcomer(me, &fit, is_allowed),

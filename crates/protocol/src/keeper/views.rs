@@ -104,6 +104,10 @@ impl Keeper {
                     has_unreadable_values: owner.inquiries.len() > 0,
                     has_doubts: !replica.values.doubted().is_empty(),
                     is_pressing: replica.is_pressing,
+                    misfits: match replica.full_until.is_empty() {
+                        true => Default::default(),
+                        false => self.rooms.misfits(cx, replica.values.bytes()),
+                    },
                     lacks_room: owner.inquiries.lack_room(),
                     full: full.map(|(node, until)| (*node, age(until))).collect(),
                 };

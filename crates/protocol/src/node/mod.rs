@@ -52,6 +52,8 @@ pub struct Node {
     handover: Handover,
     /// How often the driver has said that repairs advance.
     repair_progress: u64,
+    /// See [`crate::Host::note_unused_room`].
+    pub(crate) unused_bytes: u64,
     last_worker: u32,
     /// Workers that have gone, and whose handles have yet to be released.
     departed: BTreeSet<u32>,
@@ -82,6 +84,7 @@ impl Node {
             readiness: Readiness::default(),
             handover: Handover::default(),
             repair_progress: 0,
+            unused_bytes: u64::MAX,
             departed: BTreeSet::new(),
             last_worker: (random >> 44) as u32,
         }
@@ -447,6 +450,14 @@ impl Node {
                 if cx.is_laden(from) {
                     self.puts.go_round(cx, from, |value| self.keeper.awaited_for(value));
                 }
+            }
+            Message::AskRoom => {
+                let keepable_bytes =
+                    cx.settings().capacity.saturating_sub(self.copies.kept_bytes());
+                cx.tell(from, Message::Room { unused_bytes: self.unused_bytes, keepable_bytes });
+            }
+            Message::Room { unused_bytes, keepable_bytes } => {
+                self.keeper.on_room(from, [unused_bytes, keepable_bytes])
             }
             Message::AskHeir => {
                 cx.set_load(from, Load::Stopping);

@@ -23,6 +23,8 @@ pub(crate) struct Placement<'a> {
     open: BTreeMap<NodeId, Vec<Keepers>>,
     slow: BTreeSet<NodeId>,
     laden: BTreeSet<NodeId>,
+    /// The higher, the less likely a member is to have room for the group in hand.
+    pub misfits: BTreeMap<NodeId, usize>,
     crowd: Option<Crowd>,
 }
 
@@ -67,7 +69,15 @@ impl<'a> Placement<'a> {
                 open.entry(owner).or_default().push(group.keepers.clone());
             }
         }
-        Self { view, load, open, slow: BTreeSet::new(), laden: BTreeSet::new(), crowd: None }
+        Self {
+            view,
+            load,
+            open,
+            slow: BTreeSet::new(),
+            laden: BTreeSet::new(),
+            misfits: BTreeMap::new(),
+            crowd: None,
+        }
     }
 
     /// These become newcomers only if all others are slow too. A copy in another rack can be made later,
@@ -93,7 +103,7 @@ impl<'a> Placement<'a> {
             .min_by_key(|&node| {
                 (
                     self.faults(node, keepers),
-                    self.laden.contains(&node),
+                    self.fullness(node),
                     self.uses(owner, node),
                     self.burden(owner, node),
                 )
@@ -113,7 +123,7 @@ impl<'a> Placement<'a> {
         (self.load.keys().copied())
             .filter(|node| !keepers.contains(node) && is_allowed(*node))
             .min_by_key(|&node| {
-                (self.faults(node, keepers), self.laden.contains(&node), scramble(pair, node))
+                (self.faults(node, keepers), self.fullness(node), scramble(pair, node))
             })
     }
 
@@ -167,6 +177,10 @@ impl<'a> Placement<'a> {
             keepers.push(next);
         }
         keepers
+    }
+
+    fn fullness(&self, node: NodeId) -> (usize, bool) {
+        (self.misfits.get(&node).copied().unwrap_or(0), self.laden.contains(&node))
     }
 
     fn burden(&self, owner: NodeId, node: NodeId) -> (usize, bool, u32) {

@@ -203,6 +203,13 @@ pub enum Message {
 
     /// To the owners of the groups that name the sender, and to whoever has been told before.
     Load(Load),
+    /// From an owner whose newcomer has had no room, to the hosts that it might try next. Answered at once.
+    AskRoom,
+    Room {
+        unused_bytes: u64,
+        /// The same if all that it does not keep made way.
+        keepable_bytes: u64,
+    },
     /// A stopping owner to its newcomer: these are last copies, and no host has had room for them.
     MakeRoom(GroupId),
     /// One keeper to another: it wants to leave the group to that one. Answered at once.

@@ -25,4 +25,4 @@ So it refuses the snapshot until the group has been repaired without it, or the 
 ## What is left
 
 - Only the groups that the new table places on the node come back. What was put in a group of a lost view is lost with those entries, as `recover --accept` says.
-- What the node freed on the word of lost entries stays freed.
+- What the node freed on the word of lost entries stays freed. So a name that those had replaced raises an error, until it is published again.

@@ -15,6 +15,11 @@
 
 We first waited 2 s, which missed the 5 s that a test allows two hosts for a restart. Never recovering unasked would be safe, but two hosts are promised to survive a restart.
 
+## Checks
+
+`testing/sim/tests/generations.rs` declares half of the voters dead while they are only cut off, and heals the cut while the rest are stopped or killed, and restarted.
+It objects if a voter has a leader in the old generation, or the log forks. 200 seeds pass, and with the flaw `IgnoreLaterGeneration` one of the first 30 fails.
+
 ## What it costs
 
 - After one of two voters is killed and restarted, the log is back 1.75 s later.

@@ -38,7 +38,7 @@ Each entry is one restart of all sixty. Cores were counted from 3 s to 5 s after
 | with it | 0.3, 0.3, 0.4 | 0.0, 0.0, 0.0 | 90, 0, 275 |
 | with it, again | 2.9, 0.3, 2.9 | 6.8, 0.0, 2.6 | 4,589, 4, 3,826 |
 
-**Still open.** The restart itself needs over 10,000 handshakes, which are not rationed, and about 20 processor seconds. On two cores some links wait more than 2 s for theirs, and count as stalled.
+**Given up,** since it costs only seconds, and each ration of handshakes so far has delayed detours. The restart itself needs over 10,000 handshakes, which are not rationed, and about 20 processor seconds. On two cores some links wait more than 2 s for theirs, and count as stalled.
 `test_sixty_nodes_that_restart_together_on_two_cores_do_not_keep_each_other_busy` allows fewer than 60, and is expected to fail. Its mark is not strict, since that depends on how the cores are shared.
 With the log in place of the registry it has passed, but it is not mended: on an overloaded machine, five runs had 2517, 2700, 3637, 3066, 3087 stalls.
 

@@ -6,6 +6,8 @@
 
 **Cause.** These clusters have one voter, and nothing recovers the log without it. A node that no leader has heard can't know that it was not expelled.
 
-**Still open.** It is untried to have the launcher recover its own arbiter.
+**Given up.** Nothing is lost or wrong, and `moorings recover` or `voters=` mends it. The launcher could run that itself, but with the only voter gone no recovery is whole, and only an operator may accept the doubt.
+The reference also says that the log stands still while the arbiter is dead, and programs that rehearse a recovery rely on that, as five of our own tests do.
+Nor can a fetch go on with no leader: to a host, that is the same as being cut off and expelled, after which its handles must fail.
 
 **Test.** `test_a_default_cluster_outlives_its_arbiter`, in `tests/faults/test_endless_waits.py`, is expected to fail.

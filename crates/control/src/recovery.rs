@@ -271,7 +271,8 @@ impl Recovery {
         }
         // A sealer that is gone may have begun a generation, and committed entries there alone.
         let mut sealers = self.reports.values().flat_map(|report| &report.sealers);
-        let is_whole = cx.superseded != self.generation
+        let is_whole = (cx.superseded != self.generation
+            || cx.config.settings.has(Flaw::IgnoreLaterGeneration))
             && sealers.all(|sealer| self.reports.contains_key(&sealer.store))
             && voter_sets(table, &logs).iter().all(|set| count(set, false) * 2 >= set.len());
         if is_whole || self.may_lose { Ok(is_whole) } else { Err(Refusal::NotWhole) }

@@ -257,6 +257,8 @@ pub enum Flaw {
     AdoptAnyTail,
     /// A node follows a new generation although it has applied entries that this lacks.
     FollowAnyFork,
+    /// A recovery counts as whole although its node has heard of a later generation.
+    IgnoreLaterGeneration,
     /// Applying a change to a name panics, as a bug there might.
     PanicOnNames,
     /// The daemon reuses memory that a reader still has pinned.

@@ -373,6 +373,7 @@ fn hosts_that_were_left_out_and_went_on_join_the_recovered_log() {
         assert_eq!(world.command(e, recover(&others)), IN_DOUBT);
         world.cuts.clear();
         world.run(seconds(seed % 2 * 10));
+        assert!(seed % 2 == 0 || others.iter().all(|machine| world.leader(*machine).is_none()));
         let verdict = world.command(e, Command::Accept);
         assert_eq!(
             (verdict, world.judge.violation),

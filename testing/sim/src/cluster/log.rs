@@ -63,6 +63,8 @@ struct Place {
     /// Counts boots and crashes.
     life: u32,
     first_commanded_in: Option<u32>,
+    /// What its processes have left for the next.
+    outlived: Vec<u64>,
     clock_ahead: Duration,
     poll_at: Time,
     /// When its host gets the last thing that it has been given.
@@ -135,6 +137,10 @@ impl Log {
 impl Cluster {
     pub fn arbiters(&self) -> std::ops::Range<usize> {
         self.machines.len()..self.log.places.len()
+    }
+
+    pub fn control(&self, place: usize) -> Option<&Control> {
+        self.log.places[place].control.as_ref()
     }
 
     /// The place of a process that takes itself for the leader.
@@ -271,7 +277,7 @@ impl Cluster {
             settings,
             seed,
             started_at: self.now,
-            outlived: Vec::new(),
+            outlived: self.log.places[place].outlived.clone(),
         };
         let clock_ahead = Duration::from_millis(self.rng.u64(..1_000_000));
         let now = self.now + clock_ahead;
@@ -336,6 +342,8 @@ impl Cluster {
             None => it.poll_at = Time::MAX,
         }
         let outputs = control.poll(now + it.clock_ahead);
+        it.outlived.extend(control.outlived_generation());
+        it.outlived.dedup();
         let next = control.next_timer().saturating_sub(it.clock_ahead);
         // A timer that stayed due would otherwise stop the clock.
         self.poll_control_at(place, next.max(now + Duration::from_micros(50)));

@@ -31,4 +31,4 @@ def test_a_jobs_host_hands_over_as_it_shuts_down(hosts):
             process.terminate()
         eventually(lambda: is_gone(node.pid))
         with moorings.connect(stays) as worker:
-            assert worker.lookup("sst", timeout=5).fetch(timeout=5) == sst
+            assert (worker.lookup("sst", timeout=5).fetch(timeout=5) == sst).all()

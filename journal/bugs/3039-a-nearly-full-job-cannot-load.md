@@ -6,6 +6,6 @@
 
 **Cause.** `crates/client/src/saves/crew.rs` deals every host an equal share beforehand, and counts no backups. Those fall unevenly, so one host fills before it has put its share, and that fails the whole load.
 
-**Fix.** A host whose put raises `StoreFull` gives the rest of its share to the others. It first waits 20 s for room, as any put does.
+**Fix.** A host whose put raises `StoreFull` gives the rest of its share to the others. It first waits 20 s for room, as any put does. At first the share often went to the next full host, and one load took 60 s. Now the stores are weighed before it is dealt again.
 
 **Test.** `test_a_save_of_stores_that_are_84_percent_full_is_loaded`, in `tests/operations/test_loads_and_room.py`. Where the backups fall varies, so it loads into five clusters.

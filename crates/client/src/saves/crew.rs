@@ -70,7 +70,7 @@ pub(super) struct Crew<'a> {
 struct Scribe {
     id: WorkerId,
     store_bytes: u64,
-    /// The cost of all that it has been dealt.
+    /// The cost of all that it has been dealt, on top of what its store held if that has been weighed.
     dealt: u64,
     waiting: VecDeque<usize>,
     /// When it was last heard from, or given a task.
@@ -169,6 +169,9 @@ impl<'a> Crew<'a> {
                         undealt.extend(
                             self.scribes.remove(&host).into_iter().flat_map(Scribe::into_share),
                         );
+                        if error.kind == ErrorKind::StoreFull {
+                            self.weigh_stores();
+                        }
                         failures.push(error);
                     }
                     report => done.extend(report?.inspect(|it| left -= it.places.len())),
@@ -218,6 +221,16 @@ impl<'a> Crew<'a> {
                 Ok(Some(idle))
             }
             _ => Ok(None),
+        }
+    }
+
+    /// So that a full host's share does not go to another that backups have filled.
+    fn weigh_stores(&mut self) {
+        let Ok(status) = self.employer.stats(UNTIL_CLOSED) else { return };
+        let status: serde_json::Value = serde_json::from_str(&status).unwrap_or_default();
+        for (host, scribe) in &mut self.scribes {
+            let used_bytes = status["hosts"][host.to_string()]["used_bytes"].as_u64();
+            scribe.dealt = used_bytes.unwrap_or(scribe.store_bytes);
         }
     }
 

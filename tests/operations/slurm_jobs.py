@@ -196,6 +196,25 @@ def test_any_host_that_can_makes_the_last_save(slurm, tmp_path, fault):
     assert "run 2" in slurm.batch("-N3", f"srun umount -q {folder} || true; {run} {count}")
 
 
+SHUT_DOWN = """
+import socket, moorings, psutil
+with moorings.connect() as worker, socket.socket(socket.AF_UNIX) as probe:
+    worker.publish("sst", worker.put(bytes(1 << 20)))
+    probe.connect(str(worker.address))
+    node = psutil.Process(probe.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED))
+for process in node.parent(), node:
+    process.terminate()
+node.wait(40)
+"""
+
+
+def test_a_sigterm_to_one_host_of_a_checkpointed_job_hands_its_values_over(slurm, tmp_path):
+    (program := tmp_path / "shut_down.py").write_text(SHUT_DOWN)
+    run = f"{RUN} --copies=1 --checkpoint={tmp_path}/saves"
+    said = slurm.batch("-N2", f"{run} -- srun -N1 -n1 -w c2 {sys.executable} {program}")
+    assert "saved 1 name and 1 value" in said
+
+
 def test_a_checkpoint_that_the_hosts_do_not_share_is_refused_at_the_start(slurm):
     said = slurm.batch("-N2", f"{RUN} --checkpoint=/run/local/saves echo has begun", code=125)
     assert "a directory that all hosts share" in said and "has begun" not in said

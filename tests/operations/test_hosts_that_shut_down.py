@@ -4,7 +4,6 @@ import socket
 import subprocess
 
 import psutil
-import pytest
 
 import moorings
 from support import MOORINGS, eventually, is_gone, noise
@@ -18,7 +17,6 @@ def process_at(address):
         return psutil.Process(probe.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED))
 
 
-@pytest.mark.xfail(strict=False, raises=moorings.Error, reason="bug 3565")
 def test_a_jobs_host_hands_over_as_it_shuts_down(hosts):
     words = [MOORINGS, "run", *hosts, "--copies=1", "--memory=64MiB", "sh", "-c", "echo; cat"]
     with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:

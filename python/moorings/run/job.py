@@ -11,6 +11,7 @@ each host, and those are told the cluster's secret. Every later call needs that 
 import contextlib
 import functools
 import ipaddress
+import math
 import os
 import queue
 import secrets
@@ -34,7 +35,7 @@ from .._node_command import (
     make_log_directory,
 )
 from ..errors import Refused, Unavailable
-from .channel import PING, STOP, STOP_SECONDS, Channel, address_of, say
+from .channel import LEAVE, PING, STOP, STOP_SECONDS, Channel, address_of, say
 from .checkpoints import Saver, saver_here
 from .launchers import TOKEN_VARIABLE, Launcher
 
@@ -42,6 +43,8 @@ from .launchers import TOKEN_VARIABLE, Launcher
 MOST_STRANGERS = 128
 # A supervisor that is silent for so long is not waited for to save.
 SILENT_SECONDS = 10
+# A SIGTERM to the whole job reaches this host within so long of any other.
+SIGTERM_SPREAD_SECONDS = 10
 ONE_TOO_MANY = (
     "more callers have the job's token than the job has hosts; "
     "either --launcher starts too many processes, or someone has overheard it"
@@ -77,6 +80,9 @@ class Job:
         # Where the nodes that have ended listened.
         self._dead: set[str] = set()
         self._pinged_at: dict[Channel, float] = {}
+        # When each supervisor first told of a SIGTERM, and when this host's last had none.
+        self._sigterm_at: dict[Channel, float] = {}
+        self._no_sigterm_at = -math.inf
 
     def __enter__(self) -> Self:
         try:
@@ -263,6 +269,15 @@ class Job:
             if not in_background(self._serve, channel, key):
                 channel.stream.close()  # A supervisor calls again.
 
+    def _answer_ping(self, channel: Channel, ping: dict[Any, Any]) -> dict[str, bool]:
+        self._pinged_at[channel] = now = time.monotonic()
+        if ping.get("sigterm"):
+            since = self._sigterm_at.setdefault(channel, now)
+            return LEAVE if self._no_sigterm_at > since + SIGTERM_SPREAD_SECONDS else PING
+        if ping.get("host") == socket.gethostname():
+            self._no_sigterm_at = now
+        return PING
+
     def _serve(self, channel: Channel, key: str) -> None:
         with channel.stream, contextlib.suppress(OSError):
             channel.shake_hands()
@@ -274,9 +289,8 @@ class Job:
                 channel.send(STOP)
             while True:
                 match channel.receive():
-                    case {"ping": True}:
-                        self._pinged_at[channel] = time.monotonic()
-                        channel.send(PING)
+                    case {"ping": True, **more}:
+                        channel.send(self._answer_ping(channel, more))
                     case {"dead": listen}:
                         self._announce(listen)
                         channel.send(PING)

@@ -19,11 +19,11 @@ import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, Any, NoReturn
 
 from .._node_command import executable, in_background, make_log_directory
 from ..errors import Error, Refused
-from .channel import PING, STOP, Channel, address_of, say
+from .channel import LEAVE, PING, STOP, Channel, address_of, say
 from .checkpoints import note_warning, own_release, run_native
 from .launchers import TOKEN_VARIABLE
 
@@ -39,6 +39,7 @@ PING_SECONDS = 1
 # How long the launcher's port must refuse, or its host be out of reach, for an orphan to stop.
 REFUSED_SECONDS = 5
 UNREACHABLE_SECONDS = 900
+STOP_SIGNALS = signal.SIGHUP, signal.SIGINT, signal.SIGTERM
 HOST = socket.gethostname()
 PARENT = os.getppid()
 
@@ -67,6 +68,8 @@ class Launcher:
     def receive(self) -> Any:
         if (message := self.channel.receive()) == STOP:
             raise Stopped
+        if message == LEAVE:
+            leave()
         if "save" in message and not in_background(self._save, message):
             self.channel.send({"saved": 1})
         return message
@@ -148,8 +151,10 @@ def call(
 
 
 @contextlib.contextmanager
-def node(directory: Path, secret: str, flags: list[str], logs: str | None) -> Iterator[IO[bytes]]:
-    """Gives the node's output."""
+def node(
+    directory: Path, secret: str, flags: list[str], logs: str | None
+) -> Iterator[tuple[int, IO[bytes]]]:
+    """Gives the node's process id and its output."""
     (directory / "secret").touch(0o600)
     (directory / "secret").write_text(secret)
     words = [executable(), "node", "--exit-with-stdin", f"--socket={directory}/node.sock", *flags]
@@ -164,7 +169,7 @@ def node(directory: Path, secret: str, flags: list[str], logs: str | None) -> It
     ):
         try:
             assert process.stdout
-            yield process.stdout
+            yield process.pid, process.stdout
         finally:
             process.kill()
 
@@ -190,7 +195,9 @@ def serve(launcher: Launcher, output: IO[bytes]) -> None:
     while True:
         launcher.channel.stream.settimeout(ANSWER_SECONDS)
         try:
-            launcher.channel.send(PING if watched else {"dead": joined["listen"]})
+            # It is blocked under --checkpoint.
+            ping = {**PING, "host": HOST, "sigterm": signal.SIGTERM in signal.sigpending()}
+            launcher.channel.send(ping if watched else {"dead": joined["listen"]})
             launcher.receive()
             if output in wait(PING_SECONDS, *watched) and not output.readline():
                 # Ending now could make mpirun end the other hosts' supervisors too.
@@ -198,6 +205,29 @@ def serve(launcher: Launcher, output: IO[bytes]) -> None:
                 watched.clear()
         except OSError as error:
             launcher.call_again(error)
+
+
+def leave(*_: object) -> NoReturn:
+    # A host that shuts down may send several, and the node has yet to hand over.
+    for stop in STOP_SIGNALS:
+        signal.signal(stop, lambda *_: None)
+    sys.exit()
+
+
+def hand_over(launcher: Launcher, pid: int, output: IO[bytes]) -> None:
+    """Has the node give what only it keeps to the hosts that stay, unless the job ends first."""
+    os.kill(pid, signal.SIGINT)
+    watched: list[socket.socket | IO[bytes]] = [output]
+    if (stream := launcher.channel.stream).fileno() >= 0:
+        watched.append(stream)
+    while output not in (ready := select.select(watched, [], [])[0]) or output.readline():
+        try:
+            while stream in ready or launcher.channel.has_unread:
+                ready.clear()
+                if launcher.channel.receive() == STOP:
+                    return launcher.stop_mourner()
+        except OSError:
+            watched = [output]
 
 
 def keep_node(launcher: Launcher, directory: Path, interface: str | None) -> None:
@@ -215,7 +245,7 @@ def keep_node(launcher: Launcher, directory: Path, interface: str | None) -> Non
         own_release()
         if settings.pop("outlasts_sigterm"):
             signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM})  # The node inherits this.
-        output = stack.enter_context(node(directory, **settings))
+        pid, output = stack.enter_context(node(directory, **settings))
         # Only now, so that the node has begun by ignoring it.
         signal.signal(signal.SIGUSR1, lambda *_: note_warning(directory))
         try:
@@ -223,14 +253,17 @@ def keep_node(launcher: Launcher, directory: Path, interface: str | None) -> Non
         except Stopped:
             launcher.stop_mourner()
             raise
+        except SystemExit:
+            hand_over(launcher, pid, output)
+            raise
 
 
 def main(host: str, port: str, directory: str, interface: str | None = None) -> None:
     # A batch system sends these to all of a job, to warn it. The node ignores them too.
     for warning in (signal.SIGUSR1, signal.SIGUSR2):
         signal.signal(warning, signal.SIG_IGN)
-    for stop in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
-        signal.signal(stop, lambda *_: sys.exit())
+    for stop in STOP_SIGNALS:
+        signal.signal(stop, leave)
     token = os.environ.pop(TOKEN_VARIABLE)
     try:
         launcher = Launcher(host, int(port), token, f"{directory}/node.sock")

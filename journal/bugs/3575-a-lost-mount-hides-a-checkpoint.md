@@ -1,0 +1,11 @@
+# 3575: a lost mount hides a checkpoint
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** The host that saves has lost the shared disk, and can write to its mount point. The save goes to its local disk, the job exits with 0, and the next job loads the save before. The fix of bug 3030 caused it: cf8c3f30 exits with 125.
+
+**Cause.** `Unfinished::begin` makes the directory again on the local disk. Every other scribe then fails, and their shares move to this host, as in bug 3569.
+
+**Open.**
+
+**Test.** `test_a_host_that_has_lost_its_mount_confirms_no_save` in `tests/operations/test_lost_mounts.py`.

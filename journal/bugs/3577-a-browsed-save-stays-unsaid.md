@@ -1,0 +1,11 @@
+# 3577: a browsed save stays unsaid
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** A save has a stray file in it, such as `.DS_Store`. It is never removed, and no later save or load says so.
+
+**Cause.** `retire` spares a save with any foreign file, hidden or not, and makes no remark.
+
+**Open.**
+
+**Test.** `test_a_save_with_a_hidden_file_is_removed_or_said_to_stay` in `tests/operations/test_hidden_files_in_a_save.py`.

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import argparse
+import functools
 import os
 import shutil
 import signal
@@ -39,6 +40,16 @@ def executable() -> str:
     if not found:
         raise Refused("the `moorings` command is missing; run `pip install .` or `make build`")
     return found
+
+
+@functools.cache
+def own_release() -> dict[str, Any]:
+    """What has `subprocess` run the command as it was at the first call.
+
+    The nodes would refuse one installed over it.
+    """
+    file = os.open(executable(), os.O_PATH)
+    return {"executable": f"/proc/self/fd/{file}", "pass_fds": [file]}
 
 
 def flags(settings: dict[str, Any]) -> list[str]:
@@ -81,9 +92,11 @@ def announce_death(listen: str, through: str | Path) -> bool:
     Says whether that is settled. If not, ask again: a node drops the matter while it is paused,
     cut off or expelled, or the log has no leader.
     """
-    words = [executable(), "expel", "--dead", listen, f"--node={through}"]
+    words = ["moorings", "expel", "--dead", listen, f"--node={through}"]
     try:
-        done = subprocess.run(words, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+        done = subprocess.run(
+            words, stdin=subprocess.DEVNULL, capture_output=True, text=True, **own_release()
+        )
     except OSError:
         return False
     return done.returncode == 0 or "is not another member" in done.stderr or is_in_use(listen)

@@ -167,3 +167,27 @@ def test_a_link_to_nothing_does_not_pass_for_having_no_save(a, folder):
     for path in folder, f"{folder}/", folder / "ocean":
         with pytest.raises(moorings.Refused, match="link to nothing"):
             a.load(path)
+
+
+def test_a_new_save_of_which_nothing_can_be_read_is_a_rival(job, folder, tmp_path):
+    save(stale := job(), folder, {"day": 10})
+    (successor := job()).load(folder)
+    save(successor, folder, {"day": 40})
+    away = (newest := folder / "save-000002").rename(tmp_path / "away")
+    newest.mkdir()
+    with pytest.raises(moorings.Refused, match="another cluster has saved"):
+        save(stale, folder, {"day": 20})
+    away.replace(newest)
+    assert loaded(job(), folder) == {"day": 40}
+
+
+@pytest.mark.parametrize("prefix", ["", "ocean/"])
+def test_a_job_replaces_the_save_that_it_loaded_though_every_file_has_gone(job, folder, prefix):
+    save(job(), folder, {"ocean/day": 10}, prefix)
+    (second := job()).load(folder)
+    for file in folder.glob("save-*/*"):
+        file.unlink()
+    save(second, folder, {"ocean/day": 20}, prefix)
+    assert loaded(third := job(), folder) == {"ocean/day": 20}
+    third.save(folder, prefix)
+    assert loaded(job(), folder) == {"ocean/day": 20}

@@ -185,8 +185,14 @@ def test_nodes_that_mpirun_started_outlast_the_jobs_sigterm_until_they_are_saved
         f"{sys.executable} {PROGRAMS}/kill_own_node.py",
         "mount --bind -o ro $0 $0",
         "srun -N2 -n2 -w c2,c3 mount --bind -o ro $0 $0",
+        "mount -t tmpfs none $0",
     ],
-    ids=["the first node dies", "the first host can't write", "the others can't write"],
+    ids=[
+        "the first node dies",
+        "the first host can't write",
+        "the others can't write",
+        "the first host loses its mount",
+    ],
 )
 def test_any_host_that_can_makes_the_last_save(slurm, tmp_path, fault):
     folder, count = tmp_path / "saves", f"srun -N1 -n1 -w c2 {sys.executable} {COUNT_RUNS} 0"

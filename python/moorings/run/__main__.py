@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from .. import Error, LocalCluster
 from .._cluster import announcing_deaths
-from .._node_command import add_options
+from .._node_command import add_options, own_release
 from . import checkpoints, launchers
 from .channel import say
 from .job import Job
@@ -150,6 +150,7 @@ def give_up(number: int, _: object) -> NoReturn:
 
 def run(options: argparse.Namespace) -> int:
     checkpoint = None if options.checkpoint is None else checkpoints.Checkpoint(options.checkpoint)
+    own_release()
     # The nodes inherit the mask, and so outlast a SIGTERM to the whole job until they are saved.
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM] if checkpoint else [])
     with cluster(options) as nodes:

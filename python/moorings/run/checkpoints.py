@@ -4,7 +4,6 @@ The values end with the nodes, so those are not stopped while a try at saving co
 """
 
 import contextlib
-import functools
 import json
 import os
 import signal
@@ -16,7 +15,7 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 from .. import _native
-from .._node_command import announce_death, executable, in_background
+from .._node_command import announce_death, in_background, own_release
 from ..errors import Error, NotSaved, Refused
 from .channel import say
 
@@ -125,21 +124,14 @@ def saver_here(node: str) -> Saver:
     return node, lambda folder: run_native("save", node, folder)
 
 
-@functools.cache
-def own_release() -> int:
-    """The command as it was at the first call. The nodes would refuse one installed over it."""
-    return os.open(executable(), os.O_PATH)
-
-
 def run_native(verb: str, node: str, folder: str) -> int:
     try:
         words = ["moorings", verb, "--as-checkpoint", f"--node={node}", "--", folder]
         return subprocess.run(
             words,
-            executable=f"/proc/self/fd/{own_release()}",
-            pass_fds=[own_release()],
             stdin=subprocess.DEVNULL,
             stdout=sys.stderr,
+            **own_release(),
         ).returncode
     except (Error, OSError) as error:
         say(f"can't start `moorings {verb}`: {error}")

@@ -120,8 +120,11 @@ impl<'a> Crew<'a> {
         let mut crew = Self { employer, scribes: BTreeMap::new(), keepers, lost };
         let patience = Wait::at_most(GREETINGS_WITHIN);
         while !awaited.is_empty()
-            && let Some(Message { sender: id, .. }) = crew.hear(patience)?
+            && let Some(Message { sender: id, body, .. }) = crew.hear(patience)?
         {
+            if *body != *scribe::GREETING {
+                continue;
+            }
             let Some(store_bytes) = awaited.remove(&id.node) else { continue };
             let (loss, waiting, tasks) = (loss.clone(), VecDeque::new(), BTreeMap::new());
             employer.watch(id, move |_| _ = loss.send(id.node))?;
@@ -234,11 +237,17 @@ impl<'a> Crew<'a> {
         }
     }
 
-    pub fn run_on_each(mut self, task: impl Fn() -> Task) -> Result<()> {
+    pub fn run_on_each(&mut self, if_stuck: IfStuck, task: impl Fn() -> Task) -> Result<()> {
         // Scribes of one size are dealt one item each.
-        self.scribes.values_mut().for_each(|scribe| scribe.store_bytes = 1);
-        let items = Vec::from_iter(self.scribes.keys().map(|_| Item { nbytes: 0, group: None }));
-        self.run(IfStuck::Fail, &items, |_| Ok((task(), Vec::new()))).map(drop)
+        let resize =
+            |(host, it): (&NodeId, &mut Scribe)| (*host, std::mem::replace(&mut it.store_bytes, 1));
+        let sizes = BTreeMap::from_iter(self.scribes.iter_mut().map(resize));
+        let items = Vec::from_iter(sizes.keys().map(|_| Item { nbytes: 0, group: None }));
+        self.run(if_stuck, &items, |_| Ok((task(), Vec::new())))?;
+        self.scribes
+            .iter_mut()
+            .for_each(|(host, it)| (it.store_bytes, it.dealt) = (sizes[host], 0));
+        Ok(())
     }
 
     /// The longest first, each to whichever of its keepers has least, or else to any that has.

@@ -74,7 +74,6 @@ impl Listing {
     }
 
     fn add_entries(&mut self, directory: &Path) -> io::Result<()> {
-        let mut has_lock = false;
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
             let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
@@ -89,15 +88,10 @@ impl Listing {
                 self.aside.push((number, path));
             } else if name.strip_prefix(PARTIAL).is_some_and(is_random) {
                 self.partial.push(path);
-            } else if name == LOCK {
-                has_lock = true;
-            } else {
+            } else if name != LOCK && !name.starts_with('.') {
+                // File browsers and NFS leave hidden files about.
                 self.foreign.push(name);
             }
-        }
-        if has_lock || !self.saves.is_empty() {
-            // File browsers and NFS leave these about.
-            self.foreign.retain(|name| !name.starts_with('.'));
         }
         self.saves.sort();
         self.aside.sort();
@@ -236,9 +230,11 @@ impl Unfinished {
 
 /// Removes these saves, but none in which somebody has left a file. One that is being loaded goes next time.
 pub(super) fn retire(saves: &[PathBuf]) {
-    for old in saves.iter().filter(|it| is_removable(it)) {
+    for old in saves {
         let how = FlockOperation::NonBlockingLockExclusive;
-        if open_to_write(old).and_then(|file| Lock::take(file, how)).is_some() {
+        if !is_removable(old) {
+            remark(&format!("{} stays, since it has a file that no save wrote", old.display()));
+        } else if open_to_write(old).and_then(|file| Lock::take(file, how)).is_some() {
             remove(old);
         }
     }

@@ -160,7 +160,11 @@ impl Family {
         descendant.history.passed_over = Times::default();
         let current = before.parts.iter().map(|it| it.0).filter(|it| clashes(&descendant, it));
         let mut rivals = clashing.iter().copied().chain(current).filter(|it| !memory.has_seen(it));
-        next.rival = rivals.next().map(|it| it.path.clone());
+        next.rival = rivals
+            .next()
+            .map(|it| &*it.path)
+            .or_else(|| memory.unreadable_rival(self))
+            .map(PathBuf::from);
         if next.rival.is_some() {
             return Succession { lineage: new, ..next };
         }

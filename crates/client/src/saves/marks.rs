@@ -38,8 +38,14 @@ pub(super) enum Mark {
         cluster: String,
         time_us: u64,
     },
+    /// So was the one with this number, which could not be read.
+    SeenUnread {
+        directory: String,
+        number: u64,
+    },
     /// It has made or loaded the save in this folder, all of which was under the prefix. That needs
     /// none of its files, and does not pass to another save that takes its path.
+    /// A job's directory gets this too, once every host has written there.
     Had {
         inode: u64,
         born: Option<Duration>,

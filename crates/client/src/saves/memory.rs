@@ -42,6 +42,8 @@ impl Memory {
         let mut asked = vec![visited.clone(), Mark::Began];
         asked.extend(family.saves.iter().map(|it| seen(it, &directory)));
         asked.extend(folders.iter().map(|it| it.1.clone()));
+        asked.extend(seen_unread(family, &directory));
+        asked.extend(family.unreadable.iter().filter_map(|it| Mark::had(&it.1, "")));
         let marks = marks::recall(employer, &asked)?;
 
         let (mut whole, mut sources) = (History::default(), Vec::new());
@@ -74,6 +76,7 @@ impl Memory {
         if !memory.marks.contains_key(&visited) {
             let old = family.saves.iter().filter(|it| !memory.may_have_overtaken_it(it));
             let old = old.map(|it| seen(it, &memory.lineage.directory));
+            let old = old.chain(seen_unread(family, &memory.lineage.directory));
             let visit = Vec::from_iter(old.chain([visited]).map(|it| (it, 0)));
             marks::remember(employer, &visit)?;
             memory.marks.extend(visit);
@@ -106,6 +109,14 @@ impl Memory {
         self.sources.iter().any(|cluster| save.lineage.history.comes_from(cluster))
     }
 
+    /// One that can't be read, and that another cluster has made since this one looked. It may have any name.
+    pub fn unreadable_rival<'a>(&self, family: &'a Family) -> Option<&'a Path> {
+        let all = family.unreadable.iter().zip(seen_unread(family, &self.lineage.directory));
+        let mut unseen =
+            all.filter(|(_, seen)| !self.marks.contains_key(seen)).map(|(it, _)| &*it.1);
+        unseen.find(|path| Mark::had(path, "").is_some_and(|it| !self.marks.contains_key(&it)))
+    }
+
     pub fn has_seen(&self, save: &Found) -> bool {
         self.marks.contains_key(&seen(save, &self.lineage.directory))
     }
@@ -115,7 +126,14 @@ impl Memory {
 pub(super) fn visit(family: &Family, directory: &Path) -> Vec<(Mark, u64)> {
     let directory = fingerprint_of(directory);
     let visited = Mark::Visited { directory: directory.clone() };
-    family.saves.iter().map(|it| seen(it, &directory)).chain([visited]).map(|it| (it, 0)).collect()
+    family
+        .saves
+        .iter()
+        .map(|it| seen(it, &directory))
+        .chain(seen_unread(family, &directory))
+        .chain([visited])
+        .map(|it| (it, 0))
+        .collect()
 }
 
 /// Comes before the save is written in this folder, so that no whole save is unknown to its cluster.
@@ -163,6 +181,13 @@ fn remember(employer: &Worker, history: &History, others: Vec<(Mark, u64)>) -> R
 fn seen(save: &Found, directory: &str) -> Mark {
     let Lineage { cluster, time_us, .. } = &save.lineage;
     Mark::Seen { directory: directory.into(), cluster: cluster.clone(), time_us: *time_us }
+}
+
+fn seen_unread(family: &Family, directory: &str) -> impl Iterator<Item = Mark> {
+    family
+        .unreadable
+        .iter()
+        .map(move |it| Mark::SeenUnread { directory: directory.into(), number: it.0 })
 }
 
 fn now_us() -> u64 {

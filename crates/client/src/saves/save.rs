@@ -37,6 +37,32 @@ const PROBE_BYTES: usize = 8 << 10;
 /// What a name means: its payload, and its handles.
 type Object = (Vec<u8>, Vec<Handle>);
 
+/// Who must see the directory. It may be on one host's own disk, as under a mount that has gone.
+#[derive(Clone, Copy, PartialEq)]
+enum Sharing {
+    ByEveryHost,
+    ByWriters,
+    /// A job's last save, to a directory that is known to be the shared one.
+    NotNeeded,
+}
+
+impl Sharing {
+    fn of(
+        employer: &Worker,
+        directory: &Path,
+        has_saves: bool,
+        is_checkpoint: bool,
+    ) -> Result<Self> {
+        if !is_checkpoint {
+            return Ok(if has_saves { Self::ByWriters } else { Self::ByEveryHost });
+        }
+        let rehearsed = Mark::had(directory, "");
+        let marks = marks::recall(employer, rehearsed.as_slice())?;
+        let is_known = has_saves || rehearsed.is_some_and(|it| marks.contains_key(&it));
+        Ok(if is_known { Self::NotNeeded } else { Self::ByEveryHost })
+    }
+}
+
 /// A checkpoint can't be repeated later, so it passes over stray files and waits for the lock. It keeps its parents.
 pub(super) fn save(
     employer: &Worker,
@@ -75,10 +101,12 @@ pub(super) fn save(
             directory.display()
         )));
     }
+    let has_saves = !unfinished.earlier.saves.is_empty();
+    let sharing = Sharing::of(employer, directory, has_saves, is_checkpoint)?;
     memory::remember_save(employer, &lineage, saved, &unfinished.path)?;
     if let Some(rival) = rival {
         let replaced = Family::read(&unfinished.earlier.aside).own_ancestors_of(&lineage);
-        write(employer, &unfinished.path, objects, lineage, is_checkpoint)?;
+        write(employer, &unfinished.path, objects, lineage, sharing)?;
         let path = unfinished.set_aside()?;
         retire(&replaced);
         return Ok(Checkpoint::SetAside(refused(format!(
@@ -89,14 +117,13 @@ pub(super) fn save(
         ))));
     }
     retire(&grandparents);
-    let manifest = write(employer, &unfinished.path, objects, lineage, is_checkpoint).inspect_err(
-        |error| {
+    let manifest =
+        write(employer, &unfinished.path, objects, lineage, sharing).inspect_err(|error| {
             // The next try may need their room.
             if is_checkpoint && error.kind == ErrorKind::NotSaved {
                 retire_despite_readers(&grandparents);
             }
-        },
-    )?;
+        })?;
     let path = unfinished.commit()?;
     if !is_checkpoint {
         retire(&parents);
@@ -131,7 +158,7 @@ fn write(
     path: &Path,
     objects: Vec<(String, Object)>,
     lineage: Lineage,
-    is_checkpoint: bool,
+    sharing: Sharing,
 ) -> Result<Manifest> {
     let (mut values, mut names, mut payloads) = (Values::default(), Vec::new(), Vec::new());
     for (name, (payload, handles)) in objects {
@@ -139,12 +166,7 @@ fn write(
         names.push(Name { name, nbytes: payload.len(), handles });
         payloads.extend(payload);
     }
-    // A job's disk was shared at its start. Any other may be one host's own, which the next job would not have.
-    let if_stuck = IfStuck::MoveShare(match is_checkpoint {
-        true => &[ErrorKind::NotSaved, ErrorKind::StoreFull, NOT_SHARED],
-        false => &[ErrorKind::NotSaved, ErrorKind::StoreFull],
-    });
-    let values = values.write(employer, path, if_stuck).map_err(for_the_caller)?;
+    let values = values.write(employer, path, sharing).map_err(for_the_caller)?;
     let names_crc32 = files::write_synced(&path.join(manifest::OBJECTS_FILE), &payloads)?;
     let manifest =
         Manifest { lineage: Some(AnyLineage::Version3(lineage)), names_crc32, names, values };
@@ -177,9 +199,11 @@ pub(super) fn rehearse(employer: &Worker, directory: &Path, nbytes: u64) -> Resu
             // Only a write shows a quota that is used up.
             files::write_synced(&save.join(manifest::OBJECTS_FILE), &[1; PROBE_BYTES])?;
         }
-        Crew::hire(employer)?.run_on_each(|| Task::Write { save: save.into(), values: Vec::new() })
+        Crew::hire(employer)?
+            .run_on_each(IfStuck::Fail, || Task::Write { save: save.into(), values: Vec::new() })
     })
-    .map_err(for_the_caller)
+    .map_err(for_the_caller)?;
+    marks::remember(employer, Mark::had(directory, "").map(|it| (it, 0)).as_slice())
 }
 
 fn for_the_caller(mut error: Error) -> Error {
@@ -297,22 +321,25 @@ impl Values {
         self,
         employer: &Worker,
         save: &Path,
-        if_stuck: IfStuck,
+        sharing: Sharing,
     ) -> Result<Vec<manifest::Value>> {
         let item = |(it, _): &(Handle, _)| Item {
             nbytes: it.nbytes(),
             group: Some(it.stored_as().group()),
         };
-        let done = Crew::hire(employer)?.run(
-            if_stuck,
-            &Vec::from_iter(self.all.iter().map(item)),
-            |places| {
-                let values = places.iter().map(|&at| (at, self.all[at].0.nbytes())).collect();
-                let handles =
-                    places.iter().map(|&at| self.all[at].0.bare()).collect::<Result<_>>()?;
-                Ok((Task::Write { save: save.into(), values }, handles))
-            },
-        )?;
+        let mut crew = Crew::hire(employer)?;
+        let if_stuck = IfStuck::MoveShare(match sharing {
+            Sharing::NotNeeded => &[ErrorKind::NotSaved, ErrorKind::StoreFull, NOT_SHARED],
+            _ => &[ErrorKind::NotSaved, ErrorKind::StoreFull],
+        });
+        if sharing == Sharing::ByEveryHost {
+            crew.run_on_each(if_stuck, || Task::Find { save: save.into() })?;
+        }
+        let done = crew.run(if_stuck, &Vec::from_iter(self.all.iter().map(item)), |places| {
+            let values = places.iter().map(|&at| (at, self.all[at].0.nbytes())).collect();
+            let handles = places.iter().map(|&at| self.all[at].0.bare()).collect::<Result<_>>()?;
+            Ok((Task::Write { save: save.into(), values }, handles))
+        })?;
         let mut files =
             Vec::from_iter(done.into_iter().flat_map(|it| it.places.into_iter().zip(it.files)));
         files.sort_unstable_by_key(|(place, _)| *place);

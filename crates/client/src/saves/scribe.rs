@@ -1,6 +1,6 @@
 //! A scribe: the worker that writes or reads one host's share of a save, as its employer asks.
 
-use std::{ffi::OsString, io, path::Path, thread, time::Duration};
+use std::{ffi::OsString, fs, io, path::Path, thread, time::Duration};
 
 use moorings_types::WorkerId;
 use rustix::process::{Resource, getrlimit};
@@ -14,7 +14,7 @@ use super::{
     npy, progress,
 };
 use crate::{
-    ErrorKind, Handle, Result, Tag, Wait, Worker, error::nonsense, label::Label, put::WHAT,
+    Error, ErrorKind, Handle, Result, Tag, Wait, Worker, error::nonsense, label::Label, put::WHAT,
 };
 
 /// How many tasks it does at once.
@@ -34,6 +34,8 @@ pub(super) enum Task {
     Read { save: OsString, values: Vec<(Stored, Vec<u8>)> },
     /// The handles of their bodies come with the report.
     ReadObjects { save: OsString, objects: Vec<Object> },
+    /// Only to see that the folder is there.
+    Find { save: OsString },
     /// Files to read only for their checksums.
     Check { save: OsString, files: Vec<Stored> },
 }
@@ -56,11 +58,14 @@ pub(super) struct Payload {
     pub crc32: u32,
 }
 
-/// The files that were written and synced. An empty message is no report, but a greeting or a sign of progress.
+/// The files that were written and synced. An empty message is no report, but a sign of progress.
 pub(super) type Report = Result<Vec<Stored>>;
 
 /// A message that shows no progress, but that some may come.
 pub(super) const STILL_SYNCING: &[u8] = &[0];
+
+/// Its first message. One that the same employer hired earlier may still be sending others.
+pub(super) const GREETING: &[u8] = &[1];
 
 /// What all its messages have.
 pub(super) fn tag() -> Tag {
@@ -83,7 +88,7 @@ pub fn work_as_scribe(address: &Path, employer: WorkerId) -> Result<()> {
         thread::Builder::new().spawn(work).is_ok()
     };
     let call = |body| scribe.send_tagged(employer.into(), Some(&tag()), body, &[], UNTIL_CLOSED);
-    if (0..THREADS).filter(start).count() > 0 && call(&[]).is_ok() {
+    if (0..THREADS).filter(start).count() > 0 && call(GREETING).is_ok() {
         let mut told = 0;
         while (scribe.await_gone(employer, Wait::at_most(TELL_OF_PROGRESS_EVERY)))
             .is_err_and(|error| error.kind == ErrorKind::Timeout)
@@ -115,6 +120,10 @@ fn take_a_task(scribe: &Worker, employer: WorkerId) -> Result<()> {
         Task::ReadObjects { save, objects } => read_objects(scribe, save.as_ref(), &objects)
             .map(|it| handles = it)
             .map(|()| Vec::new()),
+        Task::Find { save } => match fs::metadata(&save) {
+            Ok(_) => Ok(Vec::new()),
+            Err(why) => Err(cannot_enter(save.as_ref(), &why)),
+        },
         Task::Check { save, files } => (files.iter())
             .try_for_each(|it| Opened::new(save.as_ref(), it)?.check_every_byte())
             .map(|()| Vec::new()),
@@ -141,11 +150,7 @@ fn write(scribe: &Worker, save: &Path, values: &[(usize, u64)], handles: &[Handl
     if let Err(why) = files::folder_maker().create(save.join(&folder))
         && why.kind() != io::ErrorKind::AlreadyExists
     {
-        let mut error = files::cannot_write(save, &why);
-        if why.kind() == io::ErrorKind::NotFound {
-            error.kind = NOT_SHARED;
-        }
-        return Err(error);
+        return Err(cannot_enter(save, &why));
     }
     let fetched =
         progress::awaiting_node(|| scribe.fetch_many(&Vec::from_iter(handles), UNTIL_CLOSED))?;
@@ -163,6 +168,14 @@ fn write(scribe: &Worker, save: &Path, values: &[(usize, u64)], handles: &[Handl
         }
     }
     files::sync_folder(&save.join(folder)).map(|()| stored)
+}
+
+fn cannot_enter(save: &Path, why: &io::Error) -> Error {
+    let mut error = files::cannot_write(save, why);
+    if why.kind() == io::ErrorKind::NotFound {
+        error.kind = NOT_SHARED;
+    }
+    error
 }
 
 fn read_objects(scribe: &Worker, save: &Path, objects: &[Object]) -> Result<Vec<Handle>> {

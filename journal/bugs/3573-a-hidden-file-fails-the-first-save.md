@@ -6,6 +6,6 @@
 
 **Cause.** `Listing::add_entries` passes over hidden files only beside a lock or a save. That looks deliberate, but the manual has no such condition.
 
-**Open.**
+**Fix.** Hidden files are always passed over.
 
 **Test.** `test_a_hidden_file_does_not_fail_the_first_save` in `tests/operations/test_hidden_files_before_a_save.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `announce_death` looks the command up afresh, and does not use `own_release`. The arbiter refuses that one, so lookups wait for the absent keeper.
 
-**Open.**
+**Fix.** `moorings run` opens the command as it starts, and tells of deaths with that one.
 
 **Test.** `test_a_job_tells_of_a_death_though_its_command_has_been_replaced` in `tests/operations/test_deaths_after_a_reinstall.py`.

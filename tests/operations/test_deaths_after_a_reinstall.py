@@ -8,13 +8,11 @@ import time
 import venv
 
 import psutil
-import pytest
 
 import moorings
-from support import MOORINGS, WrongAnswer, demand, eventually
+from support import MOORINGS, demand, eventually
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3576")
 def test_a_job_tells_of_a_death_though_its_command_has_been_replaced(tmp_path):
     venv.create(tmp_path, symlinks=True)
     (command := tmp_path / "bin/moorings").symlink_to(MOORINGS)

@@ -5,7 +5,6 @@ import pytest
 import moorings
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.Refused, reason="bug 3573")
 def test_a_hidden_file_does_not_fail_the_first_save(a, tmp_path):
     (folder := tmp_path / "saves").mkdir()
     (folder / ".DS_Store").touch()

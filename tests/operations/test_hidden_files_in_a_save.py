@@ -1,11 +1,8 @@
 """A save in which a file browser has left something."""
 
-import pytest
-
-from support import WrongAnswer, demand
+from support import demand
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3577")
 def test_a_save_with_a_hidden_file_is_removed_or_said_to_stay(a, tmp_path, capfd):
     a.publish("day", 1)
     a.save(folder := tmp_path / "saves")

@@ -2,9 +2,7 @@
 
 import subprocess
 
-import pytest
-
-from support import MOORINGS, WrongAnswer, demand, leave_out
+from support import MOORINGS, demand, leave_out
 
 HOST = """
     moorings=$0 disk=$1 socket=$2; shift 2
@@ -17,7 +15,6 @@ HOST = """
 """
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3575")
 def test_a_host_that_has_lost_its_mount_confirms_no_save(start, connect, tmp_path):
     unshare = ["unshare", "--map-root-user", "--mount"]
     if subprocess.run([*unshare, "true"]).returncode:

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support import WrongAnswer, demand
+from support import demand
 
 
 @pytest.fixture
@@ -11,7 +11,6 @@ def job(start, connect):
     return lambda: connect(start(1, copies=1, memory="64MiB").nodes[0])
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3572")
 def test_a_manifest_that_comes_back_revives_no_removed_name(job, tmp_path):
     (first := job()).publish("day-10", 10)
     first.save(folder := tmp_path / "saves")

@@ -5,7 +5,7 @@ import contextlib
 import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 
 @pytest.fixture
@@ -14,7 +14,6 @@ def job(start, connect):
     return lambda: connect(start(1, copies=1, memory="64MiB").nodes[0])
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3574")
 def test_a_stale_job_does_not_win_over_a_save_that_it_cannot_read(job, tmp_path):
     (stale := job()).publish("day", 10)
     stale.save(folder := tmp_path / "saves")

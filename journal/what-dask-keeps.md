@@ -10,7 +10,7 @@ We listed every call of `dumps` and `error_message` in distributed 2027.1.0, and
 | --- | --- | --- |
 | a peer-to-peer shard | its shuffle | a named ticket |
 | a batch of a shuffle on disk | the key of its directory, while a task needs that | a named ticket |
-| a worker's or a nanny's plugin | its entry in the scheduler's table | a named ticket |
+| a worker's or a nanny's plugin | its entry in the scheduler's table | a named ticket, and then the scheduler |
 | a task's exception | that run of the task | what holds a result |
 | the exception of `run` or `run_on_scheduler` | the answer | what holds an answer |
 | an actor's arguments | the call | the caller, until Dask has sent them |
@@ -23,6 +23,8 @@ We listed every call of `dumps` and `error_message` in distributed 2027.1.0, and
 | The scheduler makes it, with a reusable ticket while its node is down. | Earlier code. Two restarts freed the values. Removed. |
 | Name, tell, and then make. | Chosen. It needed two private calls in the client. |
 | Named tickets for exceptions too. | Not built. An open ticket needs its keepers and a backup, so a task that failed for want of those would never end. |
+
+The first version kept a plugin's ticket, and did not wait for its cancels at a close ([bug 3623](bugs/3623-a-scheduler-leaves-its-tickets.md)).
 
 **Costs.** Two round trips to the scheduler for each batch with handles, in place of one. A worker that receives shards waits for its own node, where the scheduler's had served.
 Registering a plugin with handles needs a backup, as submitting a task does. The scheduler looks at its owners once a second. None of this was timed.

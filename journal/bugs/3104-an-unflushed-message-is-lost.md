@@ -9,6 +9,17 @@
 **Fixed: the window.** The copy of a direct message waits only if it has no handles. So such a message leaves its host at once. That gives up the nodes' batching of those copies, which is what [direct delivery](../direct-delivery.md) had saved them.
 `test_a_direct_message_with_a_handle_waits_for_no_window` shows it.
 
+**Cost.** Three runs each of `moorings bench counts --duration 8`, in turn, on 32 idle cores:
+
+| | thousands of handoffs a second | the nodes' cores | the exchange's p99, ms |
+| --- | --- | --- | --- |
+| before | 197, 200, 200 | 6.4, 5.5, 5.7 | 112, 27, 36 |
+| after | 189, 189, 190 | 13.1, 13.2, 13.0 | 1,521, 195, 152 |
+| after, with `--no-direct` | 200, 200, 196 | 13.1, 13.1, 12.7 | 39, 48, 111 |
+
+That is an eighth of a core more for each host. But with all 60 on one machine the cores run out, so **the stand-in no longer holds its rate with default settings.**
+To send no datagram with a handle in it should give about the last row. That was not built.
+
 **Given up: a receiver that is paused or cut off, and the last instant.** When `send` returns, the message is on one host. If that dies before another has the bytes, no survivor has them. So only a `send` that waits can close the gap.
 
 | option | result |

@@ -9,6 +9,7 @@
 **Cause.** Dask's `sizeof` of an xarray `Variable` takes its `data`, which fetches a `StoredArray` whole. `attach` registers no measure for it.
 
 **Fix.** `moorings.xarray` gives Dask a measure that counts nothing for a stored variable. Every process that has such a variable has imported that module.
+The test then still failed in four runs of ten: `submit` also read every variable, to make its token. That is now made from the handle and the selection.
 
 **Cost.** It imports Dask, if that is installed.
 

@@ -8,6 +8,6 @@
 
 **Cause.** It pickles on a thread of its own. `_queues._tasks_of` knows only the thread of `ProcessPoolExecutor`, so the handle gets no spare.
 
-**Fix.** Open.
+**Fix.** The rule for queues now covers that executor's thread.
 
-**Test.** `test_an_argument_may_be_dropped_once_an_mpi_executor_has_it` in `tests/integrations/test_arguments_of_mpi_executors.py`, which is expected to fail.
+**Test.** `test_an_argument_may_be_dropped_once_an_mpi_executor_has_it` in `tests/integrations/test_arguments_of_mpi_executors.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** Handles to one value hash alike, so the task has its old key. Dask keeps the old `run_spec`, whose handles ended with the node, and throws the new one away.
 
-**Fix.** Open.
+**Given up.** We had the scheduler take the new copy of such a task, and the test still failed: `submit` sends nothing for a key that it has a future of. That was undone. The guide says to release the old futures first.
 
 **Test.** `test_a_task_can_be_submitted_again_after_the_schedulers_node_restarts` in `tests/integrations/test_submitting_again.py`, which is expected to fail.

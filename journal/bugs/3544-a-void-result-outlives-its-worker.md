@@ -8,6 +8,6 @@
 
 **Cause.** `in_an_answer` gives the other worker a `LostHandle` for a lasting error. Dask counts that as a good replica, so the loss of the first worker recomputes nothing, and retries fail too.
 
-**Fix.** Open.
+**Given up.** To refuse the copy would have its readers wait without end, unless someone restarts the first worker, where they now get an error that says why. Restarting the readers' workers too computes it again.
 
 **Test.** `test_a_void_result_is_computed_again_though_another_worker_has_read_it` in `tests/integrations/test_copies_of_void_results.py`, which is expected to fail.

@@ -8,6 +8,6 @@
 
 **Cause.** Dask gives a `LostHandle` for the lost tile, which has no `_meta`, `id` or `hosts`. `GlobalArray.dtype` asks the first handle, and `_chunks.to_dask` asks them all.
 
-**Fix.** Open.
+**Fix.** Dask gives a real handle for a lost value, as a plain pickle does. Only its fetch raises.
 
-**Test.** `test_a_sound_tile_can_be_read_beside_a_lost_one_from_dask` in `tests/integrations/test_lost_tiles_in_dask.py`, which is expected to fail.
+**Test.** `test_a_sound_tile_can_be_read_beside_a_lost_one_from_dask` in `tests/integrations/test_lost_tiles_in_dask.py`.

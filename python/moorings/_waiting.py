@@ -1,6 +1,6 @@
 """Finding the handles that a queue, an executor or a pool has taken, and has yet to pickle.
 
-This reads private parts of `multiprocessing` and `concurrent.futures`.
+This reads private parts of `multiprocessing`, `concurrent.futures` and `mpi4py.futures`.
 """
 
 from __future__ import annotations
@@ -38,13 +38,16 @@ def may_have_items() -> bool:
             items, not_empty, *_ = arguments
             if items or not not_empty._waiters:
                 return True
+        elif pool := _mpi_pool_of(thread):
+            if pool.queue or any(_frames(thread, "send")):
+                return True
         elif _tasks_of(thread) or _jobs_of(thread):
             return True
     return False
 
 
 def is_pickler(thread: threading.Thread) -> bool:
-    return bool(feeders_arguments(thread) or _jobs_of(thread))
+    return bool(feeders_arguments(thread) or _jobs_of(thread) or _mpi_pool_of(thread))
 
 
 def _arguments(thread: Any, function: str) -> tuple[Any, ...]:
@@ -63,6 +66,25 @@ def _jobs_of(thread: Any) -> queue.SimpleQueue[Any] | None:
         if unfinished and type(results) is not queue.SimpleQueue:
             return jobs
     return None
+
+
+def _mpi_pool_of(thread: Any) -> Any:
+    arguments = vars(thread).get("_args")
+    pool = arguments[0] if type(arguments) is tuple and arguments else None
+    is_pool = (type(pool).__module__, type(pool).__name__) == ("mpi4py.futures._core", "Pool")
+    return pool if is_pool else None
+
+
+def _mpi_tasks(thread: threading.Thread) -> list[Any] | None:
+    """None if one is out of sight just now."""
+    if not (pool := _mpi_pool_of(thread)):
+        return []
+    items = list(pool.queue)
+    for frame in _frames(thread, "send"):
+        if frame.f_lineno in _lines_that_name("task_queue", frame.f_code):
+            return None
+        items.append(_variables(frame, "item", "task", "future")["item"])
+    return [item[1] for item in items if item]
 
 
 def _tasks_of(thread: Any) -> dict[int, Any]:
@@ -155,6 +177,9 @@ def _waiting_items() -> list[Any] | None:
     """None if one is out of sight just now. Each place is looked at before those that follow it."""
     items: list[object] = []
     for thread in threading.enumerate():
+        if (mpi_tasks := _mpi_tasks(thread)) is None:
+            return None
+        items += mpi_tasks
         if tasks := list(_tasks_of(thread).values()):
             unsent = [it for it in tasks if not it.future.running() and not it.future.done()]
             items += [(it.fn, it.args, it.kwargs) for it in unsent]
@@ -164,7 +189,7 @@ def _waiting_items() -> list[Any] | None:
         if arguments := feeders_arguments(thread):
             items += arguments[0]
             for frame in _frames(thread, "_feed"):
-                if frame.f_lineno in _lines_that_pop(frame.f_code):
+                if frame.f_lineno in _lines_that_name("bpopleft", frame.f_code):
                     return None
                 items.append(_variables(frame, "obj")["obj"])
     return items
@@ -179,6 +204,6 @@ def _frames(thread: threading.Thread, function: str) -> Iterator[FrameType]:
 
 
 @functools.cache
-def _lines_that_pop(code: CodeType) -> set[int | None]:
+def _lines_that_name(name: str, code: CodeType) -> set[int | None]:
     steps = dis.get_instructions(code)
-    return {it.positions.lineno for it in steps if it.positions and it.argval == "bpopleft"}
+    return {it.positions.lineno for it in steps if it.positions and it.argval == name}

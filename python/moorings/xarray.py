@@ -148,20 +148,36 @@ class StoredArray(BackendArray):
         return self.handle.fetch() if is_whole else self.handle[(*index, ...)]
 
 
-def _spare_from_dasks_measuring() -> None:
-    """Dask reads all of a variable to learn its size."""
-    from dask.sizeof import sizeof
+def _place(variable: Any) -> list[Any] | None:
+    """How it is selected, and from which value. None unless its numbers are in the store."""
+    steps: list[Any] = []
+    array = variable._data
+    while isinstance(array, indexing.ExplicitlyIndexed) and hasattr(array, "array"):
+        if key := getattr(array, "key", None):
+            steps.append((type(key).__name__, key.tuple))
+        array = array.array
+    return [*steps, array.handle] if isinstance(array, StoredArray) else None
 
-    plain = sizeof.dispatch(xarray.Variable)
+
+def _describe_to_dask() -> None:
+    """Dask would read all of a variable to learn its size, and again to make its token."""
+    from dask.sizeof import sizeof
+    from dask.tokenize import normalize_token
+
+    plain_size = sizeof.dispatch(xarray.Variable)
 
     def size(labelled: Any) -> int:
-        array = getattr(labelled, "variable", labelled)._data
-        while isinstance(array, indexing.ExplicitlyIndexed) and hasattr(array, "array"):
-            array = array.array
-        return sys.getsizeof(labelled) if isinstance(array, StoredArray) else plain(labelled)
+        is_stored = _place(getattr(labelled, "variable", labelled))
+        return sys.getsizeof(labelled) if is_stored else plain_size(labelled)
+
+    def token(variable: Any) -> Any:
+        if place := _place(variable):
+            return normalize_token((type(variable), variable.dims, place, variable.attrs))
+        return variable.__dask_tokenize__()
 
     sizeof.register((xarray.Variable, xarray.DataArray), size)
+    normalize_token.register(xarray.Variable, token)
 
 
 with contextlib.suppress(ImportError):
-    _spare_from_dasks_measuring()
+    _describe_to_dask()

@@ -4,9 +4,7 @@ import os
 import subprocess
 import sys
 
-import pytest
-
-from support import WrongAnswer, demand
+from support import await_empty, demand
 from support.toolchain import MPI_SETTINGS, need
 
 SOURCE = """
@@ -23,11 +21,12 @@ with moorings.connect() as worker, MPIPoolExecutor(main=False) as executor:
 """
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3540")
 def test_an_argument_may_be_dropped_once_an_mpi_executor_has_it(start, connect):
     need("mpirun")
-    settings = MPI_SETTINGS | {"MOORINGS_NODE": start(2, memory="64MiB").nodes[0].address}
+    node = start(2, memory="64MiB").nodes[0]
+    settings = MPI_SETTINGS | {"MOORINGS_NODE": node.address}
     words = ["mpirun", "-n", "2", sys.executable, "-m", "mpi4py.futures", "-c", SOURCE]
     words.append("at once")
     answer = subprocess.check_output(words, env=os.environ | settings, text=True)
     demand(answer == "50000.0\n", answer.strip())
+    await_empty(connect(node))

@@ -36,7 +36,13 @@ from support import (
     noise,
 )
 from support.faults import declare_dead
-from support.open_bugs import demand_empty, let_loose_values_go, must_not_raise, publish_on
+from support.open_bugs import (
+    demand_empty,
+    let_loose_values_go,
+    must_not_raise,
+    publish_on,
+    run_apart,
+)
 
 pytestmark = pytest.mark.slow
 
@@ -334,3 +340,31 @@ def test_the_dropped_handle_of_a_scripts_class_lets_go_once_its_task_has(start, 
             demand_empty(user)
         finally:
             process.communicate("\n", SECONDS)
+
+
+ENDING = """
+import os, signal, sys, dask.bag, distributed, moorings.dask
+
+class Depths(distributed.WorkerPlugin):
+    pass
+
+worker = moorings.connect(sys.argv[1])
+client = distributed.Client(processes=False, n_workers=1, dashboard_address="127.0.0.1:0")
+moorings.dask.attach(client)
+if sys.argv[2] == "killed with a plugin":
+    (plugin := Depths()).handle = worker.put(bytes(100_000))
+    client.register_plugin(plugin)
+    print("done", flush=True)
+    os.kill(os.getpid(), signal.SIGKILL)
+days = dask.bag.range(100, 100).map(lambda _: moorings.current_worker().put(bytes(100_000)))
+assert days.groupby(lambda _: 0, npartitions=1, shuffle="disk").count().compute() == 1
+client.close()
+print("done", flush=True)
+os._exit(0)
+"""
+
+
+@pytest.mark.parametrize("how", ["killed with a plugin", "closed after a disk shuffle"])
+def test_a_scheduler_that_ends_leaves_no_ticket(cluster, a, how):
+    assert run_apart(ENDING, cluster.nodes[0].address, how)[1] == "done\n"
+    await_empty(a)

@@ -6,6 +6,7 @@ import sys
 
 import numpy as np
 import xarray as xr
+from dask.tokenize import tokenize
 
 import moorings
 import moorings.xarray
@@ -34,3 +35,14 @@ def test_a_lazy_dataset_that_a_task_returns_moves_no_numbers(start, connect):
     words = [sys.executable, "-c", SOURCE % "lazy.assign_attrs(day=1)", node.id]
     moved = int(subprocess.check_output(words, env=os.environ | {"MOORINGS_NODE": node.address}))
     demand(moved < 1_000_000, f"{moved} bytes have moved")
+
+
+def test_a_token_reads_no_numbers_and_tells_selections_apart(a):
+    state = xr.Dataset({name: (("y", "x"), np.ones((100, 100))) for name in "uv"})
+    lazy = moorings.xarray.store(a, state)
+    u, v = lazy.u.variable, lazy.v.variable
+    (changed := u.copy())[0, 0] = 2
+    a.close()
+    each = [u, v, u[0], u[1], u[:2], u[1:3], u[[1, 2]], u[[2, 1]], u.T, u.T[0], u.T[1], changed]
+    assert len(set(map(tokenize, each))) == len(each)
+    assert tokenize(lazy.isel(x=3)) == tokenize(lazy.isel(x=3))

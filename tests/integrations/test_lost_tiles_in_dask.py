@@ -5,9 +5,8 @@ import subprocess
 import sys
 
 import numpy as np
-import pytest
 
-from support import WrongAnswer, demand
+from support import await_empty, demand
 
 SOURCE = """
 import sys, numpy as np, moorings, moorings.dask
@@ -35,7 +34,6 @@ with Client(n_workers=1, dashboard_address="127.0.0.1:0") as client:
 """
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3546")
 def test_a_sound_tile_can_be_read_beside_a_lost_one_from_dask(start, connect):
     cluster = start(2, memory="64MiB")
     keepers, model = list(cluster.nodes), connect(cluster.nodes[0])
@@ -56,3 +54,4 @@ def test_a_sound_tile_can_be_read_beside_a_lost_one_from_dask(start, connect):
         answer, _ = program.communicate("\n")
     assert program.returncode == 0
     demand(answer == "1.0\n", answer.strip())
+    await_empty(connect(cluster.nodes[-1]))

@@ -4,9 +4,7 @@ import os
 import subprocess
 import sys
 
-import pytest
-
-from support import WrongAnswer, demand
+from support import await_empty, demand
 
 SOURCE = """
 import time
@@ -32,9 +30,9 @@ with Client(n_workers=1, threads_per_worker=2, dashboard_address="127.0.0.1:0") 
 """
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3542")
 def test_a_shuffle_may_take_longer_than_the_ticket_ttl(start, connect):
     cluster = start(2, memory="64MiB", ticket_ttl=2)
     settings = os.environ | {"MOORINGS_NODE": cluster.nodes[0].address}
     answer = subprocess.check_output([sys.executable, "-c", SOURCE], env=settings, text=True)
     demand(answer == "200000.0\n", answer.strip())
+    await_empty(connect(cluster.nodes[0]))

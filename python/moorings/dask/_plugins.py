@@ -328,7 +328,6 @@ class OnScheduler(SchedulerPlugin):
         self.handlers.restore()
         self.unread.close()
         self.sweeper.stop()
-        self.tickets.owned.clear()
-        self.tickets.forget_all()
         self.closed.set()
         self.mailbox.close()
+        await self.tickets.close()

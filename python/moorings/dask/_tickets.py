@@ -11,14 +11,17 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import threading
+import time
 import weakref
 from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Any
 
 from .. import Handle, HandleExpired, ValueLost, Worker
-from ._pickles import cancelling, holding, own_worker
+from ._pickles import cancelling, holding, load_or_lose, own_worker
 from ._retries import RETRY_SECONDS, Retries
 
+CLOSE_SECONDS = 10
 HOLD = "moorings_hold"
 # The kinds of owner. The last two are the scheduler's tables.
 KNOWN_KEY, NEEDED_KEY = "known key", "needed key"
@@ -52,7 +55,7 @@ async def hold(scheduler: Any, kind: str, owner: Any, pickled: list[bytes]) -> A
         try:
             yield ticket
         finally:
-            await comm.write(None)
+            await comm.write(pickled if kind in (WORKER_PLUGIN, NANNY_PLUGIN) else None)
             await comm.read()
             if_it_fails.pop_all()
 
@@ -84,9 +87,10 @@ class TicketsByKey:
     def __init__(self, scheduler: Any) -> None:
         self.scheduler = scheduler
         self.wanted: dict[Any, list[Wanted]] = {}
-        self.owned: list[tuple[Callable[[], bool], Wanted]] = []
+        self.owned: list[tuple[Callable[[], bool], object]] = []
         """Each with a test of whether its owner is still there."""
         scheduler.handlers[HOLD] = self._hold
+        Retries.of_this_process()  # An interpreter that is ending would start no thread.
 
     async def _hold(self, comm: Any, kind: str, owner: Any, ticket: bytes) -> None:
         wanted, scheduler = Wanted([ticket]), self.scheduler
@@ -94,8 +98,9 @@ class TicketsByKey:
         earlier = plugins.get(owner)
         try:
             await comm.write(None)
-            await comm.read()
+            pickled = await comm.read()
         except OSError:
+            pickled = None
             # The maker's node may not have seen it die yet. After that it withdraws the ticket.
             await asyncio.sleep(RETRY_SECONDS)
         if scheduler.status.name != "running":
@@ -105,7 +110,12 @@ class TicketsByKey:
         elif kind == NEEDED_KEY:
             self.owned.append((lambda: is_needed(scheduler, owner), wanted))
         elif (plugin := plugins.get(owner, earlier)) is not earlier:
-            self.owned.append((lambda: plugins.get(owner) is plugin, wanted))
+            # A plugin lasts as long as the scheduler, whose death would leave a ticket for good.
+            handles = await asyncio.to_thread(lambda: list(map(load_or_lose, pickled or ())))
+            are_held = handles and all(type(handle) is Handle for handle in handles)
+            self.owned.append(
+                (lambda: plugins.get(owner) is plugin, handles if are_held else wanted)
+            )
 
     def sweep(self) -> None:
         self.owned = [(is_there, wanted) for is_there, wanted in self.owned if is_there()]
@@ -122,3 +132,12 @@ class TicketsByKey:
 
     def forget_all(self) -> None:
         self.wanted.clear()
+
+    async def close(self) -> None:
+        """The process may end next, and with it the thread that cancels."""
+        self.wanted.clear()
+        self.owned.clear()
+        Retries.add((has_cancelled := threading.Event()).set)
+        deadline = time.monotonic() + CLOSE_SECONDS
+        while not has_cancelled.is_set() and time.monotonic() < deadline:
+            await asyncio.sleep(0.01)

@@ -1,0 +1,11 @@
+# Bug 3623: a scheduler that ends leaves the tickets of plugins and of shuffles on disk
+
+**Found by.** The model that fixed bugs 3105 and 3107, which caused it.
+
+**How it showed.** A scheduler was killed while a plugin had a handle, or its process ended just after a shuffle on disk. Those values stayed for good.
+
+**Cause.** Both had open tickets, which only a thread of the scheduler's would cancel.
+
+**Fix.** The scheduler holds a plugin's handles itself, as it does a dataset's. As it closes, it waits up to 10 s for its cancels.
+
+**Test.** `test_a_scheduler_that_ends_leaves_no_ticket` in `tests/integrations/test_dask_side_paths.py`.

@@ -413,15 +413,16 @@ fn is_struck_late(pause_after: u64) -> bool {
     let keeper = world.processes[&4].id().unwrap();
     world.at(4).is_paused = true;
     world.run(seconds(3));
-    for tick in 0..pause_after {
+    for tick in 0..7000 {
+        if tick == pause_after {
+            (1..3).for_each(|machine| world.at(machine).is_paused = true);
+        }
         if tick % 20 == 0 {
             let (now, order) = (world.now, world.table(3).order(keeper, true));
             world.at(3).control.on_host(now, ToLog::Request(order));
         }
         world.run(millis(1));
     }
-    (1..3).for_each(|machine| world.at(machine).is_paused = true);
-    world.run(seconds(5));
     let has_failed = world.table(0).may_run(keeper);
     for machines in [4..5, 1..3] {
         machines.for_each(|machine| world.at(machine).is_paused = false);

@@ -6,6 +6,6 @@
 
 **Cause.** The heir answers on its link before the new leader hears it on the log's connection. `Staffing::knew_all_spares` counts its 1.5 s from when the leader took office, and not from its resigning, so `may_stop` calls it irreplaceable at once.
 
-**Open.**
+**Fix.** That of [bug 3564](3564-stopping-nodes-take-their-votes-along.md): the last voter waits while any member that stays may still run.
 
 **Test.** `test_the_last_voter_leaves_its_vote_to_an_heir_that_has_just_woken` in `tests/operations/test_stops_of_the_last_voter.py`.

@@ -7,13 +7,12 @@ import time
 import pytest
 
 import moorings
-from support import WrongAnswer, eventually
+from support import eventually
 from support.faults import leader, paused
 from support.open_bugs import must_not_raise, side_by_side
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3512")
 def test_the_last_voter_leaves_its_vote_to_an_heir_that_has_just_woken(start, connect):
     def attempt(_):
         cluster = start(3, memory="64MiB", voters=3, copies=3)

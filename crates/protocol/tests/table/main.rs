@@ -1,5 +1,6 @@
 //! A panic in applying an entry would stop every node at once. No entry or request causes one.
 
+mod going_back;
 mod play;
 
 use moorings_protocol::{

@@ -1,0 +1,60 @@
+"""Several saves of versions 1 and 2 in one directory."""
+
+import json
+import zlib
+
+import pytest
+
+
+@pytest.fixture
+def job(start, connect):
+    """Gives a worker of a new cluster."""
+    return lambda: connect(start(1, copies=1, memory="64MiB").nodes[0])
+
+
+@pytest.fixture
+def add_save(job, tmp_path):
+    """With no lineage, it is of version 1."""
+    worker = job()
+    (folder := tmp_path / "saves").mkdir()
+
+    def add(names, **lineage):
+        number = len(list(folder.iterdir())) + 1
+        for name in worker.published():
+            worker.unpublish(name)
+        for name in names:
+            worker.publish(name, number)
+        worker.save(tmp_path / "new")
+        save = (tmp_path / "new" / "save-000001").rename(folder / f"save-{number:06}")
+        (save / "outline.json").unlink()
+        rest = (save / "manifest.json").read_bytes().split(b"\n", 2)[2]
+        if lineage:
+            lineage = {"id": str(number), "cluster": "c", "supersedes": []} | lineage
+            rest = b'"lineage": %s,\n%s' % (json.dumps(lineage).encode(), rest)
+        line = b'{"format": "moorings-save", "version": %d, "crc32": %d,\n'
+        (save / "manifest.json").write_bytes(line % (1 + bool(lineage), zlib.crc32(rest)) + rest)
+        return save
+
+    return add
+
+
+def test_a_directory_of_version_2_gives_and_keeps_what_it_did(job, add_save):
+    hidden = add_save(["air/1", "ice"], run="abandoned", prefix="")
+    add_save(["air/1", "ocean/1"], run="current", prefix="")
+    ocean = {"number": 2, "id": "2", "prefix": "ocean/", "is_ancestor": True}
+    add_save(["ocean/2"], run="current", prefix="ocean/", supersedes=[ocean])
+    folder = add_save(["diag/mean"], run="analysis", prefix="diag/").parent
+    for number in 5, 6:
+        assert (worker := job()).load(folder) == ["air/1", "diag/mean", "ocean/2"]
+        assert worker.lookup("air/1") == 2
+        worker.save(folder)
+        assert sorted(folder.glob("save-*")) == [hidden, folder / f"save-{number:06}"]
+
+
+def test_two_prefixes_of_version_1_are_joined_as_the_changelog_says(job, add_save):
+    worker = job()
+    for save in add_save(["ocean/day"]), add_save(["air/day"]):
+        worker.load(save)
+    worker.save(folder := save.parent)
+    assert job().load(folder) == ["air/day", "ocean/day"]
+    assert len(list(folder.glob("save-*"))) == 1

@@ -32,10 +32,11 @@ def lose(nodes, cluster, workers):
 
 
 def scene(control=False):
-    with moorings.LocalCluster(2, memory="64MiB") as cluster:
+    with moorings.LocalCluster(2, memory="64MiB", rack="doomed") as cluster:
         writer = moorings.connect(cluster.nodes[0].address)
         box, boxes = writer.put([writer.put(np.ones(100_000))]), []
-        workers = [moorings.connect(cluster.add_node().address) for _ in range(3)]
+        # They share a rack, so that their backups are on hosts that are free to die.
+        workers = [moorings.connect(cluster.add_node(rack="spared").address) for _ in range(3)]
         first, second, reader = workers
         for worker in workers:
             writer.send(worker, box)

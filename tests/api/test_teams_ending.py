@@ -170,15 +170,16 @@ def test_two_runs_at_once_that_only_one_rank_refuses_end_the_team(a, b):
     assert kinds(asyncio.run(main())) == ["Refused"] * 2
 
 
-def test_a_put_global_that_fails_on_its_root_alone_ends_the_team(a, b):
-    def rank(team):
+def test_a_put_global_that_only_its_root_can_refuse_leaves_the_ranks_in_step(a, b):
+    def put(team, day, fill_value):
         if team.rank == 0:
-            with pytest.raises(moorings.Refused, match="fill_value"):
-                team.put_global(None, 0, 2, fill_value=0.5)
-            return team.put_global(None, 0, 2, fill_value=0, timeout=SECONDS)
-        return [team.put_global([day], 0, 2, timeout=SECONDS) for day in (1, 2)]
+            return team.put_global(None, 0, 2, fill_value=fill_value, timeout=SECONDS)
+        return team.put_global([day], 0, 2, timeout=SECONDS)
 
-    assert kinds(on_each(teams_of(a, b), rank)) == ["Refused"] * 2
+    teams = teams_of(a, b)
+    for error in on_each(teams, lambda it: put(it, 1, 0.5)):
+        assert isinstance(error, moorings.Refused) and "fill_value" in str(error)
+    assert on_each(teams, lambda it: put(it, 2, 0))[0][...].tolist() == [2, 0]
 
 
 def test_a_tile_that_fails_by_chance_in_a_repeat_ends_the_team(a, b):

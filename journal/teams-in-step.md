@@ -8,7 +8,7 @@ Ranks agreed on a call only by counting, and four files each decided whether it 
 
 - **One state machine,** in `arrays/calls.rs`, serves every language. A call is entered before its arguments are judged, keeps its progress, and is over only when its result is handed to the program.
 - **Every message has its team's count and its call's number,** and the program's `step` if it gives one. C and Fortran have no `step`: nothing there raises after a return, and it would change their signatures.
-- **An error that the ranks might not share ends the team.** That is any failed run, two calls at once, and an error on the root alone. Rank 0's refusal of a `plan` or `put_global` reaches all, so it does not.
+- **An error that the ranks might not share ends the team.** That is any failed run, and two calls at once. Rank 0's or the root's refusal of a `plan` or `put_global` reaches all, so it does not.
 - **A rank that goes, or drops the team and its plans, fails only the calls that need it.**
 
 ## Options

@@ -8,6 +8,8 @@
 
 **Cause.** `_teams._array` makes these two checks on the root alone, after rank 0 has answered every rank.
 
-**Fix.** Open.
+**Fix.** If the tiles are records, or the root has a fill value and no tile, rank 0's answer is conditional. The other ranks then wait for the root's verdict, which it sends as its own call ends. A refusal so reaches all, and the team goes on.
 
-**Test.** `test_a_roots_wrong_fill_value_fails_the_call_on_every_rank` in `tests/integrations/test_late_refusals_at_the_root.py`, which is expected to fail.
+**Cost.** One more message to each rank in those calls, which now wait for their root.
+
+**Test.** `test_a_roots_wrong_fill_value_fails_the_call_on_every_rank` in `tests/integrations/test_late_refusals_at_the_root.py`, and the tests after it.

@@ -268,7 +268,7 @@ def _tile(
     tile: Any, offset: Any, shape: Any, root: Any, fill_value: Any, step: Any, site: str
 ) -> tuple[Any, ...]:
     if (packed := _packed(tile, site)) is None:
-        return None, root, step, (), (), ("", 0), None
+        return None, root, step, (), (), ("", 0), None if fill_value is None else b""
     parts, _, meta, *_ = packed
     code, dtype = _global_array.code_in(meta), _values.layout(meta).dtype
     place = lengths(offset, "the offset"), lengths(shape, "the shape")

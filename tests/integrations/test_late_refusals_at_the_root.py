@@ -1,15 +1,17 @@
 """Bug 3545: a wrong `put_global` succeeds on every rank but its root."""
 
-from concurrent.futures import ThreadPoolExecutor
+import contextlib
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from api.test_teams import on_each
+from api.test_teams_out_of_step import teams_of
+from support import await_empty, demand
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3545")
 def test_a_roots_wrong_fill_value_fails_the_call_on_every_rank(start, connect):
     workers = [*map(connect, start(2, memory="64MiB").nodes)]
 
@@ -27,3 +29,36 @@ def test_a_roots_wrong_fill_value_fails_the_call_on_every_rank(start, connect):
     with ThreadPoolExecutor(2) as threads:
         root, other = threads.map(outcomes, workers)
     demand(root == other and root[1] == "made", f"the root saw {root}, and the other rank {other}")
+
+
+@pytest.mark.parametrize("root", [0, 2])
+def test_different_records_fail_the_call_on_every_rank(a, b, c, root):
+    def rank(team):
+        def put(name):
+            return team.put_global(np.ones(1, [(name, "f8")]), team.rank, 3, root=root, timeout=60)
+
+        with pytest.raises(moorings.Refused, match="dtype"):
+            put("salt" if team.rank == 1 else "sst")
+        return put("sst")
+
+    assert on_each(teams_of(a, b, c), rank)[root][...]["sst"].tolist() == [1, 1, 1]
+    await_empty(a)
+
+
+@pytest.mark.parametrize("then", ["repeats", "lets go", "closes"])
+def test_no_rank_waits_for_good_for_a_root_that_has_timed_out(a, b, c, then):
+    def put(team, timeout=60):
+        tile = None if team.rank == 2 else [1]
+        return team.put_global(tile, team.rank, 3, root=2, fill_value=7, timeout=timeout)
+
+    teams = teams_of(a, b, c)
+    with contextlib.suppress(moorings.Timeout):
+        put(teams[2], 0.2)
+    with ThreadPoolExecutor(2) as threads:
+        calls = [threads.submit(put, team) for team in teams[:2]]
+        assert not wait(calls, 0.5).done
+        if then == "repeats":
+            assert put(teams[2])[...].tolist() == [1, 1, 7]
+        c.close() if then == "closes" else teams.pop()
+    wanted = type(None) if then == "repeats" else moorings.PeerGone
+    assert [type(call.exception()) for call in calls] == [wanted] * 2

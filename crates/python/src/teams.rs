@@ -46,7 +46,7 @@ impl Ready {
         let Unread { arguments, turn, native } = unread.expect("a result is read once");
         let result = match native.map(|it| arguments.finish.call1(py, (&arguments.given, it))) {
             Ok(Err(error)) if error.is_instance_of::<Refused>(py) => {
-                turn.fail(&cause_of(py, &error));
+                turn.refuse(&cause_of(py, &error));
                 return Err(error);
             }
             Ok(Err(interruption)) => return Err(interruption),

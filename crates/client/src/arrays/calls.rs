@@ -17,7 +17,7 @@ use std::{
 
 use super::{
     elements::Source,
-    ranks::{Kind, Ranks},
+    ranks::{Kind, Ranks, reported},
     round::{Line, Round, may_pass},
 };
 use crate::{Error, ErrorKind, Result, Tag, Wait, error::refused};
@@ -208,16 +208,33 @@ impl Call {
 
 impl Turn<'_> {
     /// The result is about to reach the program, so the call is over.
-    pub fn close(mut self) {
-        let (series, call) = (&self.series, self.call.take().expect("it is open"));
-        series.ranks.note_finished(series.kind);
-        self.release(State::Idle { next: call.round.number + 1 });
+    pub fn close(self) {
+        self.close_with(Ok(()));
     }
 
     /// The same, if the result has turned out to be an error on this rank alone.
-    pub fn fail(self, error: &Error) {
+    pub fn refuse(self, error: &Error) {
+        match self.call.as_ref().is_some_and(|call| call.round.owes_verdict) {
+            true => self.close_with(Err(error)),
+            false => self.fail(error),
+        }
+    }
+
+    /// The same, and it ends the team.
+    fn fail(self, error: &Error) {
         self.series.ranks.fail(error);
-        self.close();
+        self.close_with(Err(error));
+    }
+
+    fn close_with(mut self, verdict: Result<(), &Error>) {
+        let (Series { ranks, kind, tag, .. }, call) = (&*self.series, self.call.take());
+        let round = call.expect("it is open").round;
+        if round.owes_verdict {
+            let body = round.body_of(ranks, verdict.map_err(|it| reported(ranks.rank, it)));
+            ranks.worker.session().send_at_once(ranks.ids.iter().copied(), tag, &body);
+        }
+        ranks.note_finished(*kind);
+        self.release(State::Idle { next: round.number + 1 });
     }
 
     fn release(&self, next: State) {

@@ -37,6 +37,8 @@ pub(super) struct Round {
     pub told: usize,
     pub heard: Vec<Message>,
     pub is_repeat: bool,
+    /// The other ranks wait to hear whether this one's interface accepts the result.
+    pub owes_verdict: bool,
     /// This try may have written to the tile, as a run in place does.
     pub has_changed_tile: bool,
     /// The last copy was stopped part of the way.
@@ -48,6 +50,11 @@ pub(super) struct Round {
 impl Round {
     pub fn new(number: u64, step: Option<i64>) -> Self {
         Self { number, step, ..Self::default() }
+    }
+
+    pub fn body_of(&self, ranks: &Ranks, word: impl Serialize) -> Vec<u8> {
+        let heading = Heading { team: ranks.count, call: self.number, step: self.step };
+        postcard::to_stdvec(&(heading, word)).expect("it is plain data")
     }
 }
 
@@ -126,9 +133,8 @@ impl Line<'_> {
 
     /// That the receiver has gone is no error here. Listening to it finds that out.
     pub fn tell(&mut self, rank: usize, word: impl Serialize, handles: &[&Handle]) -> Result<()> {
-        let Ranks { worker, ids, count, .. } = self.ranks;
-        let heading = Heading { team: *count, call: self.round.number, step: self.round.step };
-        let body = postcard::to_stdvec(&(heading, word)).expect("it is plain data");
+        let Ranks { worker, ids, .. } = self.ranks;
+        let body = self.round.body_of(self.ranks, word);
         let (to, tag) = (To::Id(ids[rank]), Some(&self.series.tag));
         match worker.send_tagged(to, tag, &body, handles, self.wait) {
             Err(error) if error.kind != ErrorKind::PeerGone => return Err(error),

@@ -2,6 +2,7 @@
 //!
 //! In each of a team's own calls, every rank puts a question to rank 0, even if all it can say is that it has
 //! failed. Rank 0 decides once, and gives all an answer or all a refusal. So a refusal leaves the ranks in step.
+//! What only the root's interface can judge, such as the fields of records, all the ranks then wait to hear from it.
 
 use std::sync::Arc;
 
@@ -34,7 +35,8 @@ pub struct Contribution {
     pub root: i64,
     pub shape: Dims<u64>,
     pub offset: Dims<u64>,
-    /// These are as in [`Tiling::new`], and count only if the rank has a tile.
+    /// These are as in [`Tiling::new`], and count only if the rank has a tile. A root with none says
+    /// by an empty `fill` that it has a fill value.
     pub dtype: (String, usize),
     pub fill: Option<Vec<u8>>,
     /// The program's own number for this call, which the ranks compare.
@@ -65,6 +67,8 @@ enum Answer {
     /// A tiling's text. The message has its tiles.
     Array(#[serde(with = "serde_bytes")] Vec<u8>),
     Route(Route),
+    /// It holds only if this rank, the root, accepts its own.
+    Unless(usize, Box<Answer>),
 }
 
 /// What a call keeps between tries.
@@ -113,6 +117,15 @@ impl Team {
         };
         let given = question.as_ref().map(|it| it.given_with(tile.as_ref()));
         self.0.attempt("put_global", given, wait, |line, progress: &mut Progress| {
+            if let Ok(Question::Tile(own)) = &question {
+                // All may come to wait for the root's verdict.
+                let root = own.root as usize;
+                line.ranks.add_partners(if root == line.ranks.rank {
+                    0..size
+                } else {
+                    root..root + 1
+                });
+            }
             let text = match progress.consult(line, question.as_ref(), tile.as_ref())? {
                 Ok(Answer::Array(text)) => text,
                 other => return Ok(other.map(|_| None)),
@@ -180,6 +193,10 @@ impl Progress {
             0 => self.answer_all(line)?,
             _ => line.hear(&[0], 1).and_then(|()| open(&line.round.heard[0]))?,
         };
+        let answer = match answer {
+            Ok(Answer::Unless(root, answer)) => verdict_of(root, line)?.map(|()| *answer),
+            answer => answer,
+        };
         Ok(self.failure.clone().map_or(answer, Err))
     }
 
@@ -190,7 +207,8 @@ impl Progress {
         let answers = &*self.answers.get_or_insert_with(|| decide(&line.round.heard));
         for rank in line.round.told..size {
             let answer = answers.as_ref().map(|all| &all[rank]);
-            let tiles = if let Ok(Answer::Array(_)) = answer { tiles_heard(line)? } else { vec![] };
+            let tiles =
+                if answer.is_ok_and(Answer::is_array) { tiles_heard(line)? } else { vec![] };
             line.tell(rank, answer, &Vec::from_iter(&tiles))?;
         }
         Ok(answers.as_ref().map(|all| all[0].clone()).map_err(Error::clone))
@@ -219,6 +237,27 @@ impl Progress {
     }
 }
 
+impl Answer {
+    fn is_array(&self) -> bool {
+        match self {
+            Self::Unless(_, answer) => answer.is_array(),
+            answer => matches!(answer, Self::Array(_)),
+        }
+    }
+}
+
+/// The root gives its own as its call ends.
+fn verdict_of(root: usize, line: &mut Line) -> Result<Result<()>> {
+    let (rank, size) = (line.ranks.rank, line.ranks.ids.len());
+    if rank == root {
+        line.round.owes_verdict = true;
+        return Ok(Ok(()));
+    }
+    let all = Vec::from_iter((0..if rank == 0 { size } else { 1 }).chain([root]));
+    line.hear(&all, all.len())?;
+    open(&line.round.heard[all.len() - 1])
+}
+
 fn tiles_heard(line: &Line) -> Result<Vec<Handle>> {
     line.round.heard.iter().flat_map(|message| &message.handles).map(Handle::duplicate).collect()
 }
@@ -243,10 +282,16 @@ fn decide(questions: &[Message]) -> Result<Vec<Answer>> {
             "rank 0 gives the root {root}, and rank {rank} gives {other}"
         )));
     }
+    let has_own_fill = matches!(&tiles[root as usize], (Contribution { fill: Some(_), .. }, None));
+    let has_records = tiles.iter().any(|(it, tile)| tile.is_some() && it.dtype.0.contains('V'));
     let tiling = assemble(tiles)?;
     let answer = |rank| match rank as i64 == root {
         true => Answer::Array(tiling.text().to_vec()),
         false => Answer::Nothing,
+    };
+    let answer = |rank| match has_own_fill || has_records {
+        true => Answer::Unless(root as usize, Box::new(answer(rank))),
+        false => answer(rank),
     };
     Ok((0..questions.len()).map(answer).collect())
 }

@@ -210,9 +210,13 @@ impl Counts {
 }
 
 impl Session {
-    /// It passes any throttle, being short and rare. No flush asks after it, since its receivers may have left.
     pub fn send_news(&self, to: impl Iterator<Item = WorkerId>, workers: u64, news: &News) {
         let news = postcard::to_stdvec(&(workers, news)).expect("it is plain data");
+        self.send_at_once(to, &NEWS, &news);
+    }
+
+    /// It passes any throttle, so it must be short. No flush asks after it, since its receivers may have left.
+    pub fn send_at_once(&self, to: impl Iterator<Item = WorkerId>, tag: &Tag, news: &[u8]) {
         for to in to.filter(|to| *to != self.welcome.worker) {
             let mut notices = self.notices();
             // If this worker has ended, its going is the news.
@@ -224,10 +228,10 @@ impl Session {
                     notices.confirming.insert(call, (to, outbox.unflushed.now()));
                 }
                 let (number, mut body) = (outbox.departures.next_number(to), Vec::new());
-                let (layout, tag) = (Layout::default(), Some(&NEWS));
+                let (layout, tag) = (Layout::default(), Some(tag));
                 Envelope { is_wrapped: false, layout, number: Some(number), tag, name: None }
                     .write(&mut body);
-                body.extend_from_slice(&news);
+                body.extend_from_slice(news);
                 outbox.departures.note_sent(to, number);
                 let handles = Handles::new();
                 outbox.push(&Request::Send { to, handles, body: &body, staged_as: None }, true)

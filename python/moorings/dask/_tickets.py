@@ -18,7 +18,7 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Any
 
 from .. import Handle, HandleExpired, ValueLost, Worker
-from ._pickles import cancelling, holding, load_or_lose, own_worker
+from ._pickles import cancel, cancelling, holding, load_or_lose, own_worker
 from ._retries import RETRY_SECONDS, Retries
 
 CLOSE_SECONDS = 10
@@ -112,10 +112,11 @@ class TicketsByKey:
         elif (plugin := plugins.get(owner, earlier)) is not earlier:
             # A plugin lasts as long as the scheduler, whose death would leave a ticket for good.
             handles = await asyncio.to_thread(lambda: list(map(load_or_lose, pickled or ())))
-            are_held = handles and all(type(handle) is Handle for handle in handles)
-            self.owned.append(
-                (lambda: plugins.get(owner) is plugin, handles if are_held else wanted)
-            )
+            holder: object = wanted
+            if handles and all(type(handle) is Handle for handle in handles):
+                holder = handles
+                await asyncio.to_thread(cancel, ticket)
+            self.owned.append((lambda: plugins.get(owner) is plugin, holder))
 
     def sweep(self) -> None:
         self.owned = [(is_there, wanted) for is_there, wanted in self.owned if is_there()]

@@ -30,7 +30,7 @@ class Flood:
         self.thread.start()
 
     def run(self, sender, receiver, size):
-        with contextlib.suppress(moorings.Refused):
+        with contextlib.suppress(moorings.Refused, moorings.PeerGone):
             while not self.stopping.is_set() and self.sent * size < 512 * MB:
                 sender.send(receiver, (self.sent, bytes(size)), tag="flood")
                 self.sent += 1

@@ -23,6 +23,8 @@ and stops lost values that the cluster had room for ([3341](bugs/3341-a-group-fi
 | Split a group that fits nowhere. | Not built. A value's id names its group, in every handle and ticket. |
 | **Small groups in every cluster, and backups that give way.** | Chosen. |
 
+Puts that are under way to a host when it becomes laden are hedged, but for the first. At first that one was too, so the put that filled a share was sent twice.
+
 To give way is to stop for one group, and is safe by [the same argument](stopping.md): a keeper refuses to be an heir before it asks for one.
 An owner can't simply drop its backup. It might be told to stop while that step is on its way, and count on that very backup.
 

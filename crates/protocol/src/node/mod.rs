@@ -448,7 +448,7 @@ impl Node {
                 cx.set_load(from, load);
                 cx.want_view();
                 if cx.is_laden(from) {
-                    self.puts.go_round(cx, from, |value| self.keeper.awaited_for(value));
+                    self.puts.on_laden(cx, from, |value| self.keeper.awaited_for(value));
                 }
             }
             Message::AskRoom => {

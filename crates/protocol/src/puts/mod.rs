@@ -297,15 +297,26 @@ impl Puts {
     ) {
         self.backups.note_trial(peer);
         if cx.slow().contains(&peer) {
-            self.go_round(cx, peer, awaited);
+            self.go_round(cx, peer, 0, awaited);
         }
     }
 
-    /// Hedges the puts that wait for this peer, if there is a better group.
-    pub fn go_round<'a>(
+    /// One put stays, since it may be what has made the peer laden, and so came in time.
+    pub fn on_laden<'a>(
         &mut self,
         cx: &mut Context,
         peer: NodeId,
+        awaited: impl Fn(ValueId) -> &'a [NodeId],
+    ) {
+        self.go_round(cx, peer, 1, awaited);
+    }
+
+    /// Hedges the puts that wait for this peer, but for so many, if there is a better group.
+    fn go_round<'a>(
+        &mut self,
+        cx: &mut Context,
+        peer: NodeId,
+        spared: usize,
         awaited: impl Fn(ValueId) -> &'a [NodeId],
     ) {
         let is_held_up = |_, put: &Put| {
@@ -315,7 +326,7 @@ impl Puts {
                     self.faults(cx, &view.groups[&better]) < self.faults(cx, &view.groups[&latest])
                 })
         };
-        self.keys_where(is_held_up).into_iter().for_each(|key| self.attempt(cx, key));
+        self.keys_where(is_held_up).into_iter().skip(spared).for_each(|key| self.attempt(cx, key));
     }
 
     /// Hedges the puts that are stuck. `awaited` says who has yet to confirm an attempt.
@@ -661,6 +672,17 @@ mod tests {
         puts.on_saved(&mut cx, value);
         let saved = Handle { value, size: 100, is_body: false };
         assert_eq!(cx.sent_to(backup), [crate::Message::Expect(saved)]);
+    }
+
+    #[test]
+    fn the_put_that_makes_its_backup_laden_is_not_sent_twice_but_later_ones_are() {
+        let (mut puts, mut cx) = (Puts::new(0), context(A));
+        puts.install(&mut cx);
+        let keys = [1, 2].map(|call| (7, crate::CallId(call)));
+        keys.iter().for_each(|key| puts.begin(&mut cx, *key, 100, &[B]));
+        cx.set_load(B, crate::Load::Laden);
+        puts.on_laden(&mut cx, B, |_| &[B]);
+        assert_eq!(keys.map(|key| puts.puts[&key].attempts.len()), [1, 2]);
     }
 
     #[test]

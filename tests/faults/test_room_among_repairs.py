@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from support import MB, await_stats
+from support import MB, await_stats, eventually
 from support.open_bugs import demand_soon, side_by_side
 
 
@@ -13,10 +13,13 @@ from support.open_bugs import demand_soon, side_by_side
 def test_a_host_that_status_calls_replaceable_is_replaced(start, connect, small, may_jam):
     def put_on(owner, backup, size):
         worker, aim = connect(owner), connect(backup)
-        for _ in range(1000):
-            if (handle := worker.put(bytes(size), to=aim.id)).hosts == [owner.id, backup.id]:
-                return handle
-            handle.drop()
+
+        def attempt():
+            handle = worker.put(bytes(size), to=aim.id)
+            return [handle] * (handle.hosts == [owner.id, backup.id])
+
+        # Puts avoid a backup for some seconds once it has been late.
+        return eventually(attempt, 120)
 
     def attempt(order):
         *rest, x = sorted(start(4, memory="32MiB").nodes, key=lambda node: node.id)

@@ -63,6 +63,8 @@ def test_status_says_when_one_rack_has_both_copies(start, connect, tmp_path):
     eventually(lambda: not worker.stats()["under_replicated"], 100)
     status = command("status", node=owner).stdout
     if handle.hosts != [owner.id, neighbour.id]:
-        pytest.xfail("bug 3015 was not reached: on a busy machine no host stands out as slow")
+        # On a busy machine no host stands out as slow.
+        assert "one rack" not in status
+        return
     lines = status.splitlines()
     demand(any("rack" in line and ("cop" in line or "value" in line) for line in lines), status)

@@ -148,11 +148,20 @@ class StoredArray(BackendArray):
         return self.handle.fetch() if is_whole else self.handle[(*index, ...)]
 
 
+# Any other wrapper may change the numbers, as decoding does.
+_SELECTORS = (
+    indexing.CopyOnWriteArray,
+    indexing.MemoryCachedArray,
+    indexing.LazilyIndexedArray,
+    indexing.LazilyVectorizedIndexedArray,
+)
+
+
 def _place(variable: Any) -> list[Any] | None:
-    """How it is selected, and from which value. None unless its numbers are in the store."""
+    """How it is selected, and from which value. None unless it only selects stored numbers."""
     steps: list[Any] = []
     array = variable._data
-    while isinstance(array, indexing.ExplicitlyIndexed) and hasattr(array, "array"):
+    while isinstance(array, _SELECTORS):
         if key := getattr(array, "key", None):
             steps.append((type(key).__name__, key.tuple))
         array = array.array

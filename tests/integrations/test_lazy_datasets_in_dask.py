@@ -46,3 +46,9 @@ def test_a_token_reads_no_numbers_and_tells_selections_apart(a):
     each = [u, v, u[0], u[1], u[:2], u[1:3], u[[1, 2]], u[[2, 1]], u.T, u.T[0], u.T[1], changed]
     assert len(set(map(tokenize, each))) == len(each)
     assert tokenize(lazy.isel(x=3)) == tokenize(lazy.isel(x=3))
+
+
+def test_a_decoded_variable_has_another_token_than_its_stored_numbers(a):
+    packed = xr.Dataset({"u": ("x", np.ones(10_000), {"scale_factor": 100.0})})
+    lazy = moorings.xarray.store(a, packed)
+    assert tokenize(xr.decode_cf(lazy)) != tokenize(lazy.drop_attrs())

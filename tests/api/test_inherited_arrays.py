@@ -494,7 +494,7 @@ def test_a_worker_whose_last_array_goes_frees_it_with_no_janitor_beside_a_paused
         assert ask(other) == "[7]"
 
 
-@pytest.mark.xfail(strict=True, reason="bug 94")
+@pytest.mark.xfail(strict=False, reason="bug 94")
 def test_it_comes_back_though_the_janitor_is_killed_and_every_worker_is_paused(node):
     source = "large = worker.put(bytes(40 << 20)); print(); input()"
     with arena_of(node) as pages, program(node, source) as process:

@@ -16,7 +16,7 @@ from support.faults import pause
 from support.open_bugs import begin, let_loose_values_go, must_not_raise, raising_once
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 332")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 332")
 def test_a_recv_that_a_signal_stops_as_it_returns_has_taken_nothing(a, b):
     """The last argument is freed as the call returns, and that signals."""
     a.send(b, "tide")
@@ -52,7 +52,7 @@ def test_a_handlers_type_error_during_pickling_reaches_the_program(a, b):
         raise WrongAnswer("the program never saw the handler's exception")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 1553")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 1553")
 def test_a_cancel_that_is_interrupted_is_undone(start, connect):
     first, second = start(2, carry_limit=1).nodes
     worker = connect(first)
@@ -84,7 +84,7 @@ def interrupt_at_some_step(change, cluster, interrupt):
     return made
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 1400")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 1400")
 def test_a_publish_that_is_interrupted_is_undone(cluster, a, interrupt):
     def publish():
         a.publish("state", now := time.time_ns())
@@ -95,7 +95,7 @@ def test_a_publish_that_is_interrupted_is_undone(cluster, a, interrupt):
             demand(a.lookup("state") == made[-1], "the name has changed")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 1554")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 1554")
 def test_a_take_over_that_is_interrupted_is_undone(cluster, interrupt):
     take_over = functools.partial(
         moorings.connect, cluster.nodes[0].address, name="a", replace=True

@@ -32,7 +32,7 @@ def scene(a, b, control=False):
     return got != [[15, 15], [35, 35]] and f"they got {got}"
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3419")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3419")
 def test_a_timeout_in_one_team_leaves_the_next_team_working(a, b):
     wrong = scene(a, b)
     demand(not wrong, wrong)

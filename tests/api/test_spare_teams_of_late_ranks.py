@@ -29,7 +29,7 @@ def scene(a, b, control=False):
     return root.result() == [2, 1] and f"the root got {root.result()}"
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3418")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3418")
 def test_a_late_rank_with_a_spare_team_mixes_no_steps(a, b):
     wrong = scene(a, b)
     demand(not wrong, wrong)

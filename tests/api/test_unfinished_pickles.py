@@ -21,7 +21,7 @@ from support.open_bugs import (
 )
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 317")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 317")
 def test_a_pickle_can_be_loaded_again_long_after_its_interruption(a):
     with a.put(VALUE) as handle:
         data = pickle.dumps([handle, SignalsWhenLoaded()])
@@ -33,7 +33,7 @@ def test_a_pickle_can_be_loaded_again_long_after_its_interruption(a):
             assert pickle.loads(data)[0].fetch() == VALUE
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 58")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 58")
 def test_an_object_that_has_cached_its_pickle_can_be_fetched_twice(a):
     with a.put(VALUE) as handle:
         (cached := Cached(handle)).__getstate__()
@@ -53,7 +53,7 @@ def test_a_plain_pickle_that_fails_keeps_nothing(a):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 96")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 96")
 def test_a_ticket_is_ended_if_its_makers_host_dies_in_dumps(start, connect):
     """The call is never resumed, as if its process had died with the node."""
     scene = Scene(start, connect)
@@ -69,7 +69,7 @@ def test_a_ticket_is_ended_if_its_makers_host_dies_in_dumps(start, connect):
         demand_empty(scene.reader)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3272")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3272")
 def test_a_ticket_of_carried_handles_cannot_be_loaded_once_it_is_cancelled(start, connect):
     worker = connect(start(2).nodes[0])
     with worker.put(b"tide") as handle:

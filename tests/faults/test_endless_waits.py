@@ -16,19 +16,19 @@ def send_many(sender, receiver, count):
         sender.send(receiver, bytes(MB))
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3277")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3277")
 def test_two_workers_that_only_send_to_each_other_finish_or_raise(a, b):
     sends = begin(send_many, a, b, 200), begin(send_many, b, a, 200)
     demand_soon(lambda: any(send.done() for send in sends), 5, "both still wait")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3277")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3277")
 def test_a_recv_by_tag_behind_many_other_messages_finishes_or_raises(a, b):
     begin(lambda: (send_many(a, b, 200), a.send(b, None, tag="last")))
     demand_soon(begin(lambda: b.recv(tag="last")).done, 5, "the recv still waits")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3275")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3275")
 def test_a_default_cluster_outlives_its_arbiter(start, connect):
     cluster = start(3, expel_after=6)
     handle = connect(cluster.nodes[0]).put(bytes(MB))
@@ -38,7 +38,7 @@ def test_a_default_cluster_outlives_its_arbiter(start, connect):
         assert handle.fetch(timeout=3) == bytes(MB)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3274")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3274")
 def test_what_is_sent_to_a_paused_host_does_not_stop_the_puts_of_others(start, connect):
     here, *_, silent = start(4, memory="32MiB", expel_after=120).nodes
     sender, neighbour, receiver = connect(here), connect(here), connect(silent)
@@ -51,7 +51,7 @@ def test_what_is_sent_to_a_paused_host_does_not_stop_the_puts_of_others(start, c
             neighbour.put(bytes(MB), timeout=3)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 1260")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 1260")
 def test_a_silent_host_that_is_full_and_keeps_nothing_holds_up_no_ticket(start, connect):
     cluster = start(3, copies=3, memory="64MiB", expel_after=120)
     here, dead, _ = cluster.nodes

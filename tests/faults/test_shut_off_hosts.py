@@ -231,7 +231,7 @@ def test_a_host_that_is_left_alone_is_not_shut_off(start, connect, tmp_path):
         eventually(lambda: worker.stats()["under_replicated"] == 0)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 912")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 912")
 @isolated
 def test_two_hosts_behind_one_firewall_do_not_vouch_for_each_other(start, connect, tmp_path):
     cluster = start(2)

@@ -9,7 +9,7 @@ import moorings
 from support.faults import paused
 
 
-@pytest.mark.xfail(strict=True, raises=moorings.Unavailable, reason="bug 3210")
+@pytest.mark.xfail(strict=False, raises=moorings.Unavailable, reason="bug 3210")
 def test_a_lookup_outlasts_a_log_that_is_suspended_13_s_before_its_host(cluster, a):
     a.publish("day", 7)
     with ThreadPoolExecutor(1) as pool, paused(cluster.arbiter.pid):

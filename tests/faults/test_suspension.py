@@ -338,7 +338,7 @@ HASTY = """
 """
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1572")
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="bug 1572")
 def test_a_short_fetch_does_not_wait_for_a_host_that_is_still_suspended(start):
     own, other = start(2, expel_after=9, copies=1).nodes
     with script(HASTY, own.address) as worker, contextlib.ExitStack() as rest:

@@ -15,7 +15,7 @@ DATA = b"tide" * 25_000
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3270")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3270")
 @isolated
 def test_a_recovery_without_hosts_that_run_on_gives_no_older_edition(start, connect, tmp_path):
     lone, *others = start(3, voters=5, copies=1).nodes

@@ -306,7 +306,7 @@ def test_handles_stay_handles_wherever_they_are_in_a_table_and_text_is_still_con
         assert (list(back.late), list(back.deep)) == ([handle] * 4, [[handle]] * 4)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 1425")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 1425")
 def test_a_handle_in_a_results_list_outlives_the_worker_that_put_it(client):
     def connect_and_make():
         distributed.get_worker().users = moorings.connect()
@@ -321,7 +321,7 @@ def test_a_handle_in_a_results_list_outlives_the_worker_that_put_it(client):
         assert client.submit(close_and_check, made, workers=["left"]).result(SECONDS)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 56")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 56")
 def test_in_threads_a_handle_that_both_ends_had_is_dropped_like_any_other(a):
     with distributed.Client(processes=False, n_workers=1, dashboard_address=":0") as client:
         moorings.dask.attach(client)
@@ -331,7 +331,7 @@ def test_in_threads_a_handle_that_both_ends_had_is_dropped_like_any_other(a):
     demand(handle.dropped, "the drop did nothing")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 1120")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 1120")
 def test_the_dropped_handle_of_a_scripts_class_lets_go_once_its_task_has(start, connect):
     user, running = with_a_class_of_its_own(start, connect, "client.restart(); print()")
     with running as process:

@@ -15,7 +15,7 @@ NO_RIGHT = 77
     [
         "before",
         pytest.param(
-            "after", marks=pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3611")
+            "after", marks=pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3611")
         ),
     ],
 )

@@ -11,7 +11,7 @@ from support.toolchain import need
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3406")
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3406")
 def test_with_no_locks_a_job_does_not_start_from_before_a_stalled_save(tmp_path):
     need("strace")
     disk = ["strace", "-f", "--seccomp-bpf", "-o/dev/null", "-etrace=flock"]

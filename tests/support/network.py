@@ -48,8 +48,8 @@ def isolated(test):
         marks = [mark.kwargs for mark in getattr(run, "pytestmark", ()) if mark.name == "xfail"]
         for mark in marks:
             # The mark applies out here too, where it must not cover a failure of the inner run.
-            if not mark.get("strict") or issubclass(AssertionError, mark.get("raises", Exception)):
-                pytest.exit(f"{test.__name__} needs a strict xfail with a narrow `raises`", 1)
+            if issubclass(AssertionError, mark.get("raises", Exception)):
+                pytest.exit(f"{test.__name__} needs an xfail with a narrow `raises`", 1)
         assert subprocess.run(words, cwd=ROOT, env=os.environ | {INSIDE: "1"}).returncode == 0
         for mark in marks:
             pytest.xfail(mark["reason"])

@@ -10,7 +10,7 @@ import pytest
 
 import moorings
 from support import MB, MOORINGS, demand, eventually, script, takes
-from support.network import cut_off, isolated
+from support.network import cut_off, isolated, shell
 from support.open_bugs import begin, demand_soon, must_not_raise
 
 ROOM_SECONDS = 20
@@ -138,3 +138,16 @@ def test_a_fetch_waits_20_s_for_room(start, connect, part):
     with takes(19, 35), pytest.raises(moorings.StoreFull):
         last.fetch_rows(0, MB) if part else last.fetch()
     del all_the_room
+
+
+@pytest.mark.slow
+@isolated
+def test_fetches_wait_their_turn_behind_bytes_that_are_on_their_way(start, connect, tmp_path):
+    cluster = start(1, memory="256MiB", copies=1)
+    maker, small = connect(cluster.nodes[0]), cluster.add_node(memory="16MiB")
+    readers = [connect(small) for _ in range(32)]
+    for reader in readers:
+        maker.send(reader.id, maker.put(bytes(5 * MB)))
+    shell("tc qdisc add dev lo root tbf rate 48mbit burst 1m latency 20ms")
+    fetches = [begin(lambda it: len(it.recv().body.fetch()), reader) for reader in readers]
+    assert [fetch.result(90) for fetch in fetches] == [5 * MB] * 32

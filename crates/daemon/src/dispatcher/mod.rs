@@ -339,11 +339,12 @@ impl Dispatcher {
         self.step(Step::ReviewPulls);
         self.steering.look(|call| self.calls.is_open(call));
         self.steering.look_for_walls(&self.host);
+        let arriving = self.copies.fetching_bytes() + self.calls.arriving_bytes();
         for (_, call) in self.calls.deadlines(self.now) {
             self.step(Step::Advance(call));
             let Some(deadline) = self.calls.deadline(call) else { continue };
             let deadline = deadline + self.call_handler().respite(call);
-            if self.call_handler().is_out_of_room(call) || deadline <= self.now {
+            if self.call_handler().is_out_of_room(call, arriving) || deadline <= self.now {
                 self.step(Step::Abandon(call));
                 self.call_handler().warn_if_unstoppable(call);
             }

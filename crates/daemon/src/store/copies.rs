@@ -483,6 +483,12 @@ impl Copies {
         self.admission.note_arrivals(|| pulled_bytes + for_calls());
     }
 
+    /// The room that fetches of whole values have taken for bytes which are still to come.
+    pub fn fetching_bytes(&self) -> u64 {
+        let pulled = self.pulls.keys().filter_map(|value| self.admission.wanted(*value));
+        pulled.filter(|(purpose, _)| *purpose == Purpose::Fetch).map(|(_, size)| size).sum()
+    }
+
     /// The copies that could leave memory for the disk, with their sizes.
     pub fn spillable(&self, node: &Node) -> impl Iterator<Item = (ValueId, u64)> {
         let large = self.spills().into_iter().flat_map(Spills::large_in_memory);

@@ -248,7 +248,8 @@ impl CallHandler<'_> {
     }
 
     /// For the chores. Says whether this is a fetch that is to stop waiting for room on this host.
-    pub fn is_out_of_room(&mut self, key: CallKey) -> bool {
+    /// One that the room of other fetches' `arriving` bytes would take is waiting for other hosts.
+    pub fn is_out_of_room(&mut self, key: CallKey, arriving: u64) -> bool {
         let len = match self.calls.waiting(key) {
             // It only gives way for a moment, whether or not there is room.
             Some(Waiting::Fetching { handle, .. } | Waiting::Part { handle, .. })
@@ -265,7 +266,7 @@ impl CallHandler<'_> {
             }
             _ => return false,
         };
-        self.calls.note_no_room(key, len, self.now)
+        self.calls.note_no_room(key, len.filter(|len| *len > arriving), self.now)
             || len.is_some_and(|len| len > self.copies.usage().capacity)
     }
 

@@ -14,7 +14,7 @@ Bugs [3010](bugs/3010-damaged-backups-go-unseen.md) and [3222](bugs/3222-a-dead-
 
 ## What went with it
 
-- **The scrub's errors condemn nothing.** Only reads that somebody waits for count towards a bad block. A last copy that nobody needs yet may recover.
+- **The scrub's errors condemn nothing.** Only reads that somebody waits for count towards a bad block. A last copy that nobody needs yet may recover, so [doubt about it starts no repair](bugs/3661-a-repair-condemns-a-doubted-last-copy.md).
 - **After 3 s of finding only bad copies, all are in doubt,** until one is found sound. Otherwise a dead disk would take a whole round to stop counting.
 - **After an error, nothing is spilled until the disk has given back a trial block.** A disk that writes and can't read would take the mended copies too.
 - **A chunk has at most two reads under way,** and each read that hangs gets a thread in its place ([bug 3224](bugs/3224-a-hung-block-takes-every-reader.md)).

@@ -5,29 +5,41 @@
 //!
 //! Invariant: only the first is pulled, so all of them together take the room of one.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use moorings_protocol::ValueId;
+use moorings_shm::awake_time;
 use moorings_transport::{Pull, PullId};
 
-/// A pull that is quiet for this long gives its room back. The next read that fails asks again.
+/// A pull that is quiet for this long gives its room back.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// The next read that fails after this asks again. Tries with no break would have the other keeper condemn its block.
+const REST: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub struct Mends {
     first: Option<(ValueId, Option<Pull>)>,
     others: BTreeSet<ValueId>,
+    resting_until: BTreeMap<ValueId, Duration>,
 }
 
 impl Mends {
     pub fn add(&mut self, value: ValueId) {
-        if self.first.as_ref().is_none_or(|(first, _)| *first != value) {
+        if !self.resting_until.contains_key(&value)
+            && self.first.as_ref().is_none_or(|(first, _)| *first != value)
+        {
             self.others.insert(value);
         }
     }
 
     pub fn first_unless_quiet(&mut self) -> Option<ValueId> {
-        self.first.take_if(|(_, pull)| pull.as_ref().is_some_and(|p| p.quiet_for() > PATIENCE));
+        let quiet =
+            self.first.take_if(|(_, pull)| pull.as_ref().is_some_and(|p| p.quiet_for() > PATIENCE));
+        self.resting_until.extend(quiet.map(|(value, _)| (value, awake_time() + REST)));
+        self.resting_until.retain(|_, until| awake_time() < *until);
         if self.first.is_none() {
             self.first = Some((self.others.pop_first()?, None));
         }

@@ -150,22 +150,33 @@ pub fn irreplaceable(view: &View, hosts: &BTreeMap<NodeId, SpareRoom>) -> Vec<No
         })
     };
     let keepers = view.members.keys().chain(view.absent.keys()).copied();
-    keepers.filter(|keeper| !can_be_replaced(keeper) || may_jam(view, hosts, *keeper)).collect()
+    let measures: [fn(Amounts) -> u64; 3] =
+        [|it| it.kept_bytes, |it| it.stored_bytes, |it| it.unspillable_bytes];
+    let may_jam = |keeper| measures.iter().any(|bytes| may_jam(view, hosts, keeper, *bytes));
+    keepers.filter(|keeper| !can_be_replaced(keeper) || may_jam(*keeper)).collect()
 }
 
 /// Whether some of a keeper's groups could take the only room for another. Owners choose each for itself.
-fn may_jam(view: &View, hosts: &BTreeMap<NodeId, SpareRoom>, keeper: NodeId) -> bool {
+fn may_jam(
+    view: &View,
+    hosts: &BTreeMap<NodeId, SpareRoom>,
+    keeper: NodeId,
+    bytes: fn(Amounts) -> u64,
+) -> bool {
     let all = hosts.values().flat_map(|host| &host.groups);
     let groups = Vec::from_iter(all.filter_map(|(id, needed, largest)| {
         let keepers = &view.groups.get(id).filter(|it| it.keepers.contains(&keeper))?.keepers;
-        let others =
-            hosts.iter().filter(|(node, _)| view.is_staying(**node) && !keepers.contains(node));
-        let slack =
-            others.filter(|(_, host)| *largest <= host.memory_bytes).filter_map(|(node, host)| {
-                let left = host.free.after(*needed, host.at_hand.get(id))?;
-                Some((*node, left.kept_bytes))
-            });
-        (needed.kept_bytes > 0).then(|| (id, needed.kept_bytes, BTreeMap::from_iter(slack)))
+        let (mut slack, mut most_taken) = (BTreeMap::new(), 0);
+        for (node, host) in hosts.iter().filter(|(_, it)| (1..=it.memory_bytes).contains(largest)) {
+            if let Some(left) = host.free.after(*needed, host.at_hand.get(id))
+                && view.is_staying(*node)
+                && !keepers.contains(node)
+            {
+                slack.insert(*node, bytes(left));
+                most_taken = most_taken.max(bytes(host.free) - bytes(left));
+            }
+        }
+        (!slack.is_empty()).then_some((id, most_taken, slack))
     }));
     groups.iter().any(|(id, _, slack)| {
         let rivals = groups.iter().filter(|(other, _, places)| {
@@ -173,6 +184,6 @@ fn may_jam(view: &View, hosts: &BTreeMap<NodeId, SpareRoom>, keeper: NodeId) -> 
         });
         let to_shut_out =
             slack.values().fold(0, |sum: u64, left| sum.saturating_add(*left).saturating_add(1));
-        !slack.is_empty() && rivals.map(|(_, bytes, _)| bytes).sum::<u64>() >= to_shut_out
+        rivals.map(|(_, bytes, _)| bytes).sum::<u64>() >= to_shut_out
     })
 }

@@ -77,7 +77,7 @@ pub(super) struct Situation {
     pub has_unreadable_values: bool,
     /// Nor has it room to mend one of them.
     pub lacks_room: bool,
-    /// Its own disk fails to give some value. A follower that has such a disk says that it is full.
+    /// Its own disk fails to give some value that a backup has. A follower that has such a disk says that it is full.
     pub has_doubts: bool,
     /// They are [last copies](super::last_copies), for which even a crowded host makes room.
     pub is_pressing: bool,
@@ -150,6 +150,13 @@ impl<'a> Repair<'a> {
         if situation.leavers.keys().any(|leaver| view.is_staying(*leaver)) {
             // Its drain has been undone. It pulls again in the next epoch, which voids any earlier step.
             return Some(Step::Recruit(group.newcomer));
+        }
+        // Each backup says anew in each epoch whether it has the same doubts.
+        if situation.has_doubts
+            && group.keepers.iter().all(|keeper| self.is_fit(*keeper))
+            && group.keepers.iter().any(|it| *it != me && !situation.informed.contains(it))
+        {
+            return None;
         }
         let fit = self.fit_keepers(group, situation);
         // Nobody is replaced while the owner lacks a value. As a backup, this node can be.

@@ -85,10 +85,14 @@ impl Keeper {
             let step = if let Some(step) = replica.step_to_give_way(cx, group, health, is_crowded) {
                 Some(step)
             } else if let Role::Owner(owner) = &replica.role {
+                // No newcomer could get such a value, and its tries would count towards a bad block.
+                let doubted = replica.values.doubted();
+                let is_stranded = doubted.iter().any(|value| owner.backups_of(*value) == 0);
                 let full = replica
                     .full_until
                     .iter()
-                    .filter(|(node, until)| cx.now() < **until || group.names(**node));
+                    .filter(|(node, until)| cx.now() < **until || group.names(**node))
+                    .filter(|(node, _)| !(is_stranded && group.keepers.contains(node)));
                 let age = |until: &Time| FULL_FOR.saturating_sub(until.saturating_sub(cx.now()));
                 let stuck =
                     replica.lacking_since.iter().filter(|it| *it.1 + STUCK_AFTER <= cx.now());
@@ -102,7 +106,7 @@ impl Keeper {
                     informed: owner.informed().collect(),
                     leavers: owner.leavers(),
                     has_unreadable_values: owner.inquiries.len() > 0,
-                    has_doubts: !replica.values.doubted().is_empty(),
+                    has_doubts: !doubted.is_empty() && !is_stranded,
                     is_pressing: replica.is_pressing,
                     misfits: match replica.full_until.is_empty() {
                         true => Default::default(),

@@ -17,42 +17,52 @@ const FEWEST_SHARES: usize = 16;
 /// Every node reads the whole view, so a group may always have one in this many of a store's bytes.
 const MOST_SHARES: usize = 64;
 
+const SHARES_OF_WHAT_IS_KEPT: u64 = 4;
+const FITS_ANYWHERE_BYTES: u64 = 16 << 20;
+
 /// The bytes in each of this node's open groups.
 #[derive(Clone, Debug, Default, Hash)]
-pub(super) struct Sizes(BTreeMap<GroupId, u64>);
+pub(super) struct Sizes {
+    groups: BTreeMap<GroupId, u64>,
+    total: u64,
+}
 
 impl Sizes {
     pub fn install(&mut self, open_groups: &[GroupId]) {
-        self.0 = open_groups.iter().map(|id| (*id, self.of(*id))).collect();
+        self.groups = open_groups.iter().map(|id| (*id, self.of(*id))).collect();
+        self.total = self.groups.values().copied().fold(0, u64::saturating_add);
     }
 
     pub fn note_put(&mut self, cx: &mut Context, group: GroupId, size: u64) {
         let before = self.of(group);
         let after = before.saturating_add(size);
-        self.0.insert(group, after);
-        if limit(cx).is_some_and(|limit| (before..after).contains(&(limit / 2))) {
+        self.groups.insert(group, after);
+        self.total = self.total.saturating_add(size);
+        if self.limit(cx).is_some_and(|limit| (before..after).contains(&(limit / 2))) {
             cx.want_view();
         }
     }
 
     pub fn note_freed(&mut self, group: GroupId, size: u64) {
-        self.0.entry(group).and_modify(|bytes| *bytes = bytes.saturating_sub(size));
+        if let Some(bytes) = self.groups.get_mut(&group) {
+            (*bytes, self.total) = (bytes.saturating_sub(size), self.total.saturating_sub(size));
+        }
     }
 
     /// How far beyond the limit such a put would take the group.
     pub fn excess(&self, cx: &Context, group: GroupId, size: u64) -> u64 {
-        limit(cx).map_or(0, |limit| self.of(group).saturating_add(size).saturating_sub(limit))
+        self.limit(cx).map_or(0, |limit| self.of(group).saturating_add(size).saturating_sub(limit))
     }
 
     /// One more for any keepers whose groups are all over half full.
     pub fn wanted_twins(&self, cx: &Context, health: &Health) -> Vec<Change> {
-        let Some(limit) = limit(cx).filter(|_| !health.is_isolated) else { return Vec::new() };
+        let Some(limit) = self.limit(cx).filter(|_| !health.is_isolated) else { return Vec::new() };
         let view = cx.view();
         let mut twins: BTreeMap<&[NodeId], Vec<(&Group, u64)>> = BTreeMap::new();
         for (id, group) in view.open_groups_of(cx.me()) {
             twins.entry(&group.keepers).or_default().push((group, self.of(id)));
         }
-        let allowed = (most_twins(cx) + twins.len()).saturating_sub(self.0.len());
+        let allowed = (most_twins(cx) + twins.len()).saturating_sub(self.groups.len());
         // A put takes an aimed group only if there is no other.
         let next = twins.values().filter_map(|t| t.iter().min_by_key(|(g, n)| (g.aim, *n)));
         let is_fit = |node| view.is_staying(node) && !health.unheard.contains(&node);
@@ -71,8 +81,13 @@ impl Sizes {
         .collect()
     }
 
+    /// The hosts that take over from a store that is mostly empty may be far smaller.
+    fn limit(&self, cx: &Context) -> Option<u64> {
+        Some(limit(cx)?.min((self.total / SHARES_OF_WHAT_IS_KEPT).max(FITS_ANYWHERE_BYTES)))
+    }
+
     fn of(&self, group: GroupId) -> u64 {
-        self.0.get(&group).copied().unwrap_or(0)
+        self.groups.get(&group).copied().unwrap_or(0)
     }
 }
 

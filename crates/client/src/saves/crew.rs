@@ -36,6 +36,14 @@ pub(super) enum IfStuck {
     Fail,
 }
 
+const IF_FULL_OR_DRAINED: IfStuck =
+    IfStuck::MoveShare(&[ErrorKind::StoreFull, ErrorKind::NotSaved]);
+
+/// Room is ample for a load of one part in this many of all the stores, before its backups.
+const AMPLE_PARTS: u64 = 4;
+/// Each round of a larger one puts one part in this many of them, or of itself if it is to spill.
+const ROUND_PARTS: u64 = 24;
+
 /// A task has one value, or else stays within these.
 pub(super) const MOST_TASK_VALUES: usize = 64;
 const MOST_TASK_BYTES: u64 = 1 << 20;
@@ -65,6 +73,8 @@ pub(super) struct Crew<'a> {
     scribes: BTreeMap<NodeId, Scribe>,
     keepers: BTreeMap<GroupId, Vec<NodeId>>,
     lost: mpsc::Receiver<NodeId>,
+    /// All that it has been asked to put.
+    put_bytes: u64,
 }
 
 struct Scribe {
@@ -117,7 +127,7 @@ impl<'a> Crew<'a> {
             serde_json::from_str(&answer).map_err(|_| nonsense("the list of scribes"))?;
         let (mut awaited, (loss, lost)) = (BTreeMap::from_iter(hosts), mpsc::channel());
         let keepers = keepers.into_iter().collect();
-        let mut crew = Self { employer, scribes: BTreeMap::new(), keepers, lost };
+        let mut crew = Self { employer, scribes: BTreeMap::new(), keepers, lost, put_bytes: 0 };
         let patience = Wait::at_most(GREETINGS_WITHIN);
         while !awaited.is_empty()
             && let Some(Message { sender: id, body, .. }) = crew.hear(patience)?
@@ -151,8 +161,17 @@ impl<'a> Crew<'a> {
         items: &[Item],
         task_for: impl Fn(&[usize]) -> Result<(Task, Vec<Handle>)>,
     ) -> Result<Vec<Done>> {
-        let (mut done, mut failures, mut left) = (Vec::new(), Vec::new(), items.len());
-        let mut undealt = Vec::from_iter(0..items.len());
+        self.run_some(if_stuck, items, Vec::from_iter(0..items.len()), task_for)
+    }
+
+    fn run_some(
+        &mut self,
+        if_stuck: IfStuck,
+        items: &[Item],
+        mut undealt: Vec<usize>,
+        task_for: impl Fn(&[usize]) -> Result<(Task, Vec<Handle>)>,
+    ) -> Result<Vec<Done>> {
+        let (mut done, mut failures, mut left) = (Vec::new(), Vec::new(), undealt.len());
         while left > 0 {
             for lost in self.lost.try_iter().filter_map(|host| self.scribes.remove(&host)) {
                 undealt.extend(lost.into_share());
@@ -202,6 +221,35 @@ impl<'a> Crew<'a> {
         Ok(done)
     }
 
+    /// For items that are to be put. Backups fall unevenly, so once room may be short they are
+    /// dealt a round at a time, by what each store then holds.
+    pub fn run_by_room(
+        &mut self,
+        items: &[Item],
+        task_for: impl Fn(&[usize]) -> Result<(Task, Vec<Handle>)>,
+    ) -> Result<Vec<Done>> {
+        let room: u64 = self.scribes.values().map(|it| it.store_bytes).sum();
+        self.put_bytes = items.iter().map(|it| it.nbytes).fold(self.put_bytes, u64::saturating_add);
+        if self.put_bytes <= room / AMPLE_PARTS {
+            return self.run(IF_FULL_OR_DRAINED, items, task_for);
+        }
+        let (mut left, mut done) = (Vec::from_iter(0..items.len()), Vec::new());
+        left.sort_by_key(|place| items[*place].nbytes);
+        while !left.is_empty() {
+            let (mut round, mut nbytes) = (Vec::new(), 0u64);
+            while (nbytes < room.max(self.put_bytes) / ROUND_PARTS
+                || round.len() < self.scribes.len().max(1))
+                && let Some(longest) = left.pop()
+            {
+                nbytes = nbytes.saturating_add(items[longest].nbytes);
+                round.push(longest);
+            }
+            self.weigh_stores();
+            done.extend(self.run_some(IF_FULL_OR_DRAINED, items, round, &task_for)?);
+        }
+        Ok(done)
+    }
+
     /// Gives a stuck scribe's share to one that has finished its own, and says which that is. While
     /// none has, the whole disk may be slow, and nothing would be gained.
     fn relieve_one(&mut self, if_stuck: IfStuck) -> Result<Option<NodeId>> {
@@ -227,12 +275,13 @@ impl<'a> Crew<'a> {
         }
     }
 
-    /// So that a full host's share does not go to another that backups have filled.
+    /// So that nothing is dealt to a host that backups have filled.
     fn weigh_stores(&mut self) {
         let Ok(status) = self.employer.stats(UNTIL_CLOSED) else { return };
         let status: serde_json::Value = serde_json::from_str(&status).unwrap_or_default();
         for (host, scribe) in &mut self.scribes {
-            let used_bytes = status["hosts"][host.to_string()]["used_bytes"].as_u64();
+            let of_host = &status["hosts"][host.to_string()];
+            let used_bytes = of_host["used_bytes"].as_u64().max(of_host["stored_bytes"].as_u64());
             scribe.dealt = used_bytes.unwrap_or(scribe.store_bytes);
         }
     }

@@ -6,7 +6,7 @@ use moorings_types::{self as protocol, WorkerId};
 
 use super::{
     Saved, UNTIL_CLOSED,
-    crew::{Crew, Done, IfStuck, Item},
+    crew::{Crew, Done, Item},
     directory::{Listing, Lock},
     family::Family,
     files,
@@ -17,12 +17,7 @@ use super::{
     remark,
     scribe::{Object, Payload, Task},
 };
-use crate::{
-    ErrorKind, Handle, Result, Worker, error::refused, packing::pack, published::start_of_body,
-};
-
-/// Backups fall unevenly, so a host may fill before it has put its share. Or it may be drained.
-const BY_ROOM: IfStuck = IfStuck::MoveShare(&[ErrorKind::NotSaved, ErrorKind::StoreFull]);
+use crate::{Handle, Result, Worker, error::refused, packing::pack, published::start_of_body};
 
 /// Who may be looking at the names.
 #[derive(Clone, Copy, PartialEq)]
@@ -143,7 +138,7 @@ fn put_values(
     let wanted = Vec::from_iter(values.iter().enumerate().filter(|(at, _)| is_held[*at]));
     let items =
         Vec::from_iter(wanted.iter().map(|(_, it)| Item { nbytes: it.stored.nbytes, group: None }));
-    let done = crew.run(BY_ROOM, &items, |places| {
+    let done = crew.run_by_room(&items, |places| {
         let values = places.iter().map(|&at| (wanted[at].1.stored.clone(), wanted[at].1.meta()));
         Ok((Task::Read { save: save.path.clone().into(), values: values.collect() }, Vec::new()))
     })?;
@@ -169,7 +164,7 @@ fn put_bodies(
         objects.push(Object { name: name.clone(), start, payload });
         lists.push(listed);
     }
-    let done = crew.run(BY_ROOM, &items, |places| {
+    let done = crew.run_by_room(&items, |places| {
         let objects = places.iter().map(|&at| objects[at].clone()).collect();
         Ok((Task::ReadObjects { save: save.path.clone().into(), objects }, Vec::new()))
     })?;

@@ -176,6 +176,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [The promises' last exceptions](exceptions.md): what "final" can mean, tickets that nobody got, and what no design can know.
 - [The numbered bugs](bug-list.md): a page for each that reviews of the code have found, and [what the fixes cost](what-the-fixes-cost.md).
 - [Every promise](promise-list.md), with its last verdict under faults.
+- [What the manual admits](admitted-limits.md): which of its limits are bugs.
 - [Earlier bugs](bugs.md): each one, with the run that showed it.
 - [Measuring](measuring.md): making a load that does not flatter.
 - [A second full load](second-load.md): one written without sight of the first, and timing every kind of handoff.

@@ -1,0 +1,11 @@
+# Bug 3664: quick puts still fill one backup
+
+**Found by** a model that tested the fixes of where copies are kept.
+
+**How it showed.** Hosts put an even load that nearly reaches the guide's sizing, as fast as they can. Backups fill one host, whose own puts raise `StoreFull` beside emptier hosts.
+
+**Cause.** The fix of bugs 3127 and 3128 is incomplete; cf8c3f30 fails too. It showed in 7 of 30 clusters with stores of 65 MiB, and in none with 3 ms between puts. So it seems that puts go on into laden backups until a view opens a roomy group. Larger stores were not tried, and may suffer less.
+
+**Open.**
+
+**Test.** `test_quick_puts_fit_in_a_cluster_that_is_sized_by_the_guide` in `tests/operations/test_quick_even_puts.py` is expected to fail.

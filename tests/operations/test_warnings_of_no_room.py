@@ -1,0 +1,26 @@
+"""Status must not say that there is no room for a repair that then finds room."""
+
+import time
+
+import pytest
+
+import moorings
+from support import WrongAnswer, demand
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3665")
+def test_a_cluster_that_is_sized_by_the_guide_gets_no_false_warning(start, connect):
+    cluster = start(6, memory=(64 << 30) // 1000)
+    workers, kept = list(map(connect, cluster.nodes)), []
+    try:
+        for worker in workers * 129:
+            kept.append(worker.put(bytes(200_000)))
+            time.sleep(0.003)
+    except moorings.StoreFull:
+        pytest.xfail("bug 3664 came first")
+    named = workers[0].stats()["irreplaceable"]
+    if victim := next((node for node in cluster.nodes[1:] if node.id in named), None):
+        victim.kill()
+        time.sleep(8)
+        demand(workers[0].stats()["under_replicated"], f"there was room, but status named {named}")

@@ -112,6 +112,11 @@ def _handles_in(objects: list[Any], chunk: int | None = None) -> list[Any]:
         if id(found := objects.pop()) not in seen and not issubclass(type(found), _OPAQUE):
             seen[id(found)] = found
             objects += _rest_of_iterator(found, chunk) if chunk else gc.get_referents(found)
+            if numpy and type(found) is numpy.flatiter:
+                objects.append(found.base)
+            if numpy and type(found) is numpy.nditer:
+                with contextlib.suppress(ValueError):  # It has been closed.
+                    objects += found.operands
             for kind in (numpy.ndarray, numpy.void) if numpy else ():
                 if issubclass(type(found), kind) and found.dtype.hasobject:
                     objects.append(kind.tolist(found))

@@ -8,6 +8,6 @@
 
 **Cause.** `_waiting._handles_in` follows references as the garbage collector does, and NumPy's `flatiter` shows it none. The fix of bug 3231 misses this, and did not cause it.
 
-**Open.**
+**Fix.** The search follows NumPy's iterators to their arrays, all of which stay held until the pool has sent the last task.
 
 **Test.** `test_handles_may_be_dropped_once_a_pool_has_their_flat_iterator` in `tests/integrations/test_pools_over_flat_iterators.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** `_shuffles.load` lets `ValueLost` out. Dask used to give a `LostHandle`, which a shuffle passed along. So the fix of bug 3546 caused this case: cf8c3f30 passes.
 
-**Open.**
+**Fix.** A shuffle loads a lost value's handle as the rest of the adapter does. Only its fetch raises.
 
 **Test.** `test_a_rechunk_moves_sound_handles_beside_a_lost_one` in `tests/integrations/test_lost_values_in_shuffles.py`.

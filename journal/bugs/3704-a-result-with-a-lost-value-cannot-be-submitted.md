@@ -8,6 +8,6 @@
 
 **Cause.** `held_on_the_way` makes one open ticket of all the handles, which fails if one is lost. Dask used to give a `LostHandle`, which needed none. So the fix of bug 3546 caused it: cf8c3f30 passes.
 
-**Open.**
+**Fix.** Lost values are left out of the ticket that holds handles on their way.
 
 **Test.** `test_a_result_with_a_lost_handle_can_be_submitted_again` in `tests/integrations/test_lost_values_given_back_to_dask.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** `held_on_the_way` makes one open ticket of all the handles. When that fails, it sends each as a `LostHandle` with that error. No fix caused it: cf8c3f30 does the same.
 
-**Open.**
+**Fix.** That of bug 3704: lost values are left out of the answer's ticket.
 
 **Test.** `test_an_actors_answer_gives_a_sound_handle_beside_a_lost_one` in `tests/integrations/test_lost_values_in_actors_answers.py`.

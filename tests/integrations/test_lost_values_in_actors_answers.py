@@ -5,9 +5,8 @@ import subprocess
 import sys
 
 import numpy as np
-import pytest
 
-from support import WrongAnswer, demand
+from support import await_empty, demand
 
 SOURCE = """
 import sys, time, types, numpy as np, dask.array, moorings, moorings.dask
@@ -49,7 +48,6 @@ with Client(n_workers=2, threads_per_worker=1, dashboard_address="127.0.0.1:0") 
 """
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3705")
 def test_an_actors_answer_gives_a_sound_handle_beside_a_lost_one(start, connect):
     cluster = start(2, memory="64MiB")
     doomed, model = list(cluster.nodes), connect(cluster.nodes[0])
@@ -70,3 +68,4 @@ def test_an_actors_answer_gives_a_sound_handle_beside_a_lost_one(start, connect)
         answer, _ = program.communicate("\n")
     assert program.returncode == 0
     demand(answer == "2\n", answer.strip())
+    await_empty(connect(cluster.nodes[-1]))

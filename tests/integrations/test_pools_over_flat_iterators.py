@@ -6,13 +6,11 @@ import threading
 import time
 
 import numpy as np
-import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import await_empty, demand
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3702")
 def test_handles_may_be_dropped_once_a_pool_has_their_flat_iterator(start, connect):
     worker, go = connect(start(2).nodes[0]), threading.Event()
 
@@ -35,3 +33,4 @@ def test_handles_may_be_dropped_once_a_pool_has_their_flat_iterator(start, conne
             assert result.get(15) == [1] * 4
         except moorings.HandleDropped as error:
             demand(False, repr(error))
+    await_empty(worker)

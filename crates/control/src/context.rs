@@ -179,7 +179,13 @@ impl Context {
         let applied = self.applied().unwrap_or(0);
         let (invites, belongs) = (!self.ceded.contains(&route), self.belongs);
         let founded_at = self.roster().map(|roster| roster.founded_at);
-        let here = Here { wants_answer, invites, belongs, founded_at, terms, applied, lead };
+        let is_alone = self.table().is_some_and(|table| {
+            let nodes = table.view.known().map(|(_, profile)| profile);
+            table.liveness.strays().is_empty()
+                && nodes.chain(table.roster.arbiters.values()).all(|it| it.store == self.me())
+        });
+        let here =
+            Here { wants_answer, invites, belongs, is_alone, founded_at, terms, applied, lead };
         self.send(route, Body::Here(here));
     }
 

@@ -31,6 +31,7 @@ pub struct Asker {
 pub struct Leader {
     pub term: u64,
     pub staffing: Staffing,
+    pub refuses_joins: bool,
     sequencer: Sequencer,
     is_asked_to_accept: bool,
     new_reads: Vec<(Asker, ReadId)>,
@@ -47,6 +48,7 @@ impl Leader {
             staffing: Staffing::new(voter),
             sequencer: Sequencer::new(cx.now, &cx.config.settings, table)
                 .succeeding(table, voter.silent_predecessor()),
+            refuses_joins: false,
             is_asked_to_accept: false,
             new_reads: Vec::new(),
             rounds: BTreeMap::new(),
@@ -120,7 +122,7 @@ impl Leader {
         if std::mem::take(&mut self.is_asked_to_accept) && table.is_in_doubt {
             return vec![Entry::Accepted];
         }
-        if cx.is_stopping {
+        if self.refuses_joins {
             // A joiner might be left alone, with no vote.
             self.sequencer.drop_joins();
         }

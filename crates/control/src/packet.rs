@@ -69,6 +69,8 @@ pub struct Here {
     pub invites: bool,
     /// Its table names it, or once did.
     pub belongs: bool,
+    /// Its table names no other process, so its cluster would end with it.
+    pub is_alone: bool,
     pub founded_at: Option<Duration>,
     pub terms: Terms,
     pub applied: u64,

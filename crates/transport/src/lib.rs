@@ -53,7 +53,7 @@ use std::{
 
 use moorings_shm::store::{Blob, BlobMut, Prefix};
 use moorings_spill::Spilled;
-use moorings_types::{ClusterId, NodeId, Slab, Table, ValueId};
+use moorings_types::{ClusterId, GroupId, NodeId, Slab, Table, ValueId};
 use tokio::{
     runtime::{self, Runtime},
     sync::watch,
@@ -191,6 +191,8 @@ struct Shared {
     lines: Lines,
     forwarded: Forwarded,
     sent_bytes: AtomicU64,
+    /// The id of one group, and how many of those bytes were its values'.
+    watched: (AtomicU64, AtomicU64),
     complaints: Complaints,
 }
 
@@ -277,6 +279,7 @@ impl Transport {
             lines: Lines::default(),
             forwarded: Forwarded::default(),
             sent_bytes: AtomicU64::default(),
+            watched: Default::default(),
             complaints: Complaints::default(),
         });
         long.handle.spawn(accept::run(shared.clone(), listener));
@@ -294,9 +297,10 @@ impl Transport {
         self.shared.crew(Lane::Long).has_work()
     }
 
-    /// How much other hosts have pulled from this one.
-    pub fn sent_bytes(&self) -> u64 {
-        self.shared.sent_bytes.load(Ordering::Relaxed)
+    /// A count that grows while this group's values are pulled from here, from now until another is asked about.
+    pub fn sent_bytes_of(&self, group: GroupId) -> u64 {
+        self.shared.watched.0.store(group.0.into(), Ordering::Relaxed);
+        self.shared.watched.1.load(Ordering::Relaxed)
     }
 
     pub fn local_addr(&self) -> SocketAddr {

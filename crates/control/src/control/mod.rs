@@ -134,8 +134,8 @@ impl Control {
         self.leader.iter_mut().for_each(|leader| leader.staffing.review_soon());
     }
 
-    /// Resigns, and takes in no newcomer. If all the nodes are being restarted, that one would be left
-    /// alone in a cluster that has ended.
+    /// Resigns, and takes in no newcomer unless its vote is needed. If all the nodes are being restarted,
+    /// that one would be left alone in a cluster that has ended.
     pub fn begin_to_stop(&mut self, now: Time) {
         self.cx.is_stopping = true;
         self.resign(now);
@@ -292,7 +292,8 @@ impl Control {
         }
     }
 
-    /// A join address is the later cluster's. A free node starts afresh, to follow one that has a leader.
+    /// A join address is the later cluster's, if that has other nodes. A free node starts afresh,
+    /// to follow one that has a leader.
     fn meet_other_cluster(&mut self, route: &Route, here: &Here) {
         let own = self.cx.roster().map(|roster| roster.founded_at);
         let is_join_address =
@@ -300,6 +301,8 @@ impl Control {
         let is_at_join_address = self.follower.is_at_join_address;
         if here.founded_at < own {
             self.greeters.extend((!is_join_address).then(|| route.clone()));
+        } else if here.is_alone {
+            self.cx.ceded.remove(route);
         } else if here.founded_at > own && is_join_address {
             self.cx.ceded.insert(route.clone());
         }
@@ -317,13 +320,14 @@ impl Control {
     }
 
     fn dispatch(&mut self, route: Route, kin: Kin, Packet { from, lineage, body }: Packet) {
+        let is_refused = kin == Kin::Waiting && self.takes_nobody_in();
         let cx = &mut self.cx;
         let may_follow_it = matches!(kin, Kin::Same | Kin::Inviter | Kin::Newer { .. });
         let may_feed_it = matches!(kin, Kin::Same | Kin::Waiting | Kin::Older { .. });
         // A leader has every committed entry in its own log.
         let is_elected = self.office.voter.as_ref().is_some_and(|voter| voter.is_elected());
         match body {
-            Body::Here(_) | Body::Follow(_) if kin == Kin::Waiting && cx.is_stopping => {}
+            Body::Here(_) | Body::Follow(_) if is_refused => {}
             Body::Here(_) if from == cx.me() => self.follower.is_at_join_address = true,
             Body::Here(here) => {
                 if here.wants_answer && cx.replica.is_some() {

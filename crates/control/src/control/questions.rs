@@ -111,9 +111,11 @@ impl Control {
     }
 
     pub(super) fn poll_leader(&mut self) {
+        let refuses_joins = self.cx.is_stopping && !self.is_counted_on();
         let (Some(leader), Some(voter)) = (&mut self.leader, &mut self.office.voter) else {
             return;
         };
+        leader.refuses_joins = refuses_joins;
         for (asker, answer) in leader.poll(&mut self.cx, voter) {
             match asker.route {
                 Some(route) => self.cx.send(route, Body::Down { path: asker.path, answer }),

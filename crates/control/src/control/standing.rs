@@ -58,7 +58,7 @@ impl Control {
         store != self.cx.me() && self.follower.misses(self.cx.now, store)
     }
 
-    fn may_stop(&self) -> bool {
+    pub(super) fn may_stop(&self) -> bool {
         let (me, has_leader) = (self.cx.me(), self.cx.lead.is_some());
         let is_needed = self.cx.roster().is_some_and(|roster| {
             let is_irreplaceable = roster.voting().map(|(_, it)| it.store).eq([me])

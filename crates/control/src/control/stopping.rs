@@ -36,6 +36,11 @@ impl Control {
             && self.others(table).any(|other| !is_leaving(other))
     }
 
+    /// While it waits, a newcomer may be just who can take its vote.
+    pub(super) fn takes_nobody_in(&self) -> bool {
+        self.cx.is_stopping && !(self.cx.lead.is_some() && self.may_stop() && self.is_counted_on())
+    }
+
     /// Finds out which of those that it waits for have ended. Any process answers a survey.
     pub(super) fn look_for_the_others(&mut self) {
         let Some(table) = self.cx.table().filter(|_| self.is_counted_on()) else { return };

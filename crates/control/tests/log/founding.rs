@@ -218,3 +218,17 @@ fn nodes_that_restart_together_carry_on_or_can_be_founded_anew() {
         world.until(seconds(10), World::is_settled);
     }
 }
+
+/// Bug 3643.
+#[test]
+fn a_node_that_founded_a_cluster_by_mistake_is_invited_back_after_a_restart() {
+    let mut world = World::with_voters(1, 3);
+    (world.join, world.judge.allows_other_clusters) = (vec![address(0)], true);
+    world.cut_off(&[0]);
+    world.start(0);
+    assert_eq!(world.command(0, INIT), Ok(Outcome::Founded));
+    world.cuts.clear();
+    world.run(seconds(5));
+    world.start(0);
+    world.until(seconds(5), World::is_settled);
+}

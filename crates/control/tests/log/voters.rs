@@ -488,3 +488,17 @@ fn voters_that_stop_wait_for_a_paused_one_but_not_for_a_closed_port() {
         assert_eq!(world.leader(third) == Some(third), returns);
     }
 }
+
+/// Bug 3644.
+#[test]
+fn the_last_voter_gives_its_vote_to_a_newcomer_while_it_waits_for_a_paused_host() {
+    let mut world = World::with_voters(1, 3);
+    let now = world.now;
+    world.at(2).is_paused = true;
+    (0..2).for_each(|machine| world.at(machine).control.begin_to_stop(now));
+    stop(&mut world, &[0, 1], seconds(5));
+    world.start(3);
+    stop(&mut world, &[0, 1], seconds(3));
+    assert_eq!(world.all_but(&[]), [2, 3]);
+    world.claim(3, "after");
+}

@@ -24,7 +24,7 @@ pub(super) struct Handover {
     tries_from: Time,
     explain_at: Option<Time>,
     mail: usize,
-    /// How much had been pulled from this node, and when that last grew.
+    /// How much of its long messages had been pulled, and when that last grew.
     sent: (u64, Time),
 }
 
@@ -39,11 +39,8 @@ impl Handover {
         if sent_bytes != self.sent.0 {
             self.sent = (sent_bytes, now);
         }
-        // While copies are left, bytes also go to full hosts that throw them away.
-        let is_under_way = match copies.values {
-            0 => now < self.sent.1 + self.patience,
-            _ => copies.copying_since.is_some_and(|at| at <= self.tries_from + self.patience),
-        };
+        let is_under_way = mail > 0 && now < self.sent.1 + self.patience
+            || copies.copying_since.is_some_and(|at| at <= self.tries_from + self.patience);
         let extra = if is_under_way { FINISH_COPY_WITHIN } else { Duration::ZERO };
         !self.patience.is_zero() && now < self.advanced_at + self.patience + extra
     }
@@ -79,7 +76,7 @@ impl Dispatcher {
                 tries_from: self.now,
                 explain_at,
                 mail: 0,
-                sent: (self.transport.sent_bytes(), self.now),
+                sent: (0, self.now),
             });
         }
         // Even a node that goes at once must be nobody's heir.
@@ -96,7 +93,9 @@ impl Dispatcher {
             (0, _) => "messages that its workers had sent".into(),
             (values, _) => format!("what may be the last copies of up to {values} values"),
         };
-        let may_wait = handover.may_wait(self.now, copies, mail, self.transport.sent_bytes());
+        let own = self.host.node().and_then(|node| node.view().members.get(&node.id()));
+        let sent_bytes = own.map_or(0, |own| self.transport.sent_bytes_of(own.unlisted_group));
+        let may_wait = handover.may_wait(self.now, copies, mail, sent_bytes);
         let standing = self.log.standing();
         if !may_wait || standing.has_halted() {
             let why = standing.trouble();

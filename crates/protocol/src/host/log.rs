@@ -116,6 +116,7 @@ impl Host {
             if self.node.is_some() {
                 self.end_membership(HostEvent::Expelled);
             }
+            self.store.end_unpublished(&new.published);
         }
         match (input, &mut self.table) {
             (FromLog::Snapshot(new), Some(table)) if new.index < table.index => {}

@@ -1,0 +1,34 @@
+"""What was published in entries that a recovery lost."""
+
+import time
+
+import pytest
+
+from faults.test_names_in_doubt import recover
+from moorings._cluster import known_to
+from support import WrongAnswer, command, eventually
+from support.network import cut_off, heal, isolated
+from support.open_bugs import demand_soon, publish_on
+
+DATA = b"tide" * 25_000
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3642")
+@isolated
+def test_the_object_of_a_lost_name_is_freed_once_its_hosts_go_back(start, connect, tmp_path):
+    cluster = start(2, voters=3, memory="64MiB")
+    keepers = list(cluster.nodes)
+    publish_on(*keepers, "checkpoint", DATA)
+    behind = cluster.add_node()
+    time.sleep(1)
+    cut_off([behind], keepers)
+    recover(behind, without=keepers)
+    publish_on(*keepers, "lost", DATA)
+    command("recover", "--accept", node=behind)
+    heal()
+    eventually(lambda: len(set(known_to(behind)) - {node.id for node in keepers}) == 3, 30)
+    worker = connect(behind)
+    assert list(worker.published()) == ["checkpoint"]
+    worker.unpublish("checkpoint")
+    demand_soon(lambda: not worker.stats()["values"], 10, "values are still stored")

@@ -1,0 +1,11 @@
+# 3643: a ceded address is never taken back
+
+**Found by** a model that tested the fixes of the log, recovery and stops.
+
+**How it showed.** The host at the join address is restarted while it is cut off, and somebody runs `init` there. After the cut has healed, the operator restarts that node to undo this. It never joins the real cluster, which is healthy, and says to run `init` again. The fix of bug 3230 caused it: in cf8c3f30 it joins. Only that bug's page has the remedy.
+
+**Cause.** `Context::ceded` is cleared only when the same cluster answers at that address, which needs an invitation first. It does not lapse, however long the node there has had no cluster.
+
+**Open.**
+
+**Test.** `test_a_restart_undoes_a_mistaken_init` in `tests/faults/test_mistaken_foundings.py`.

@@ -1,0 +1,46 @@
+"""A stop whose mail is stuck, while other hosts fetch from it."""
+
+import contextlib
+import json
+import subprocess
+import time
+from types import SimpleNamespace
+
+import pytest
+
+import moorings
+from support import MOORINGS, WrongAnswer, demand
+from support.open_bugs import publish_on
+
+
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3645")
+def test_fetches_are_no_progress_for_mail_that_is_stuck(start, connect):
+    cluster = start(2, memory="64MiB")
+    backup, third = cluster.nodes
+    address, reader = f"{cluster.directory}/leaver", connect(third)
+    words = [MOORINGS, "node", "--listen=127.0.0.1:0", f"--join={cluster.join}", "--memory=64MiB"]
+    words += [f"--socket={address}", f"--secret-file={cluster.secret_file}", "--exit-with-stdin"]
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as leaver:
+        try:
+            owner = SimpleNamespace(
+                address=address, id=json.loads(leaver.stdout.readline())["node"]
+            )
+            for day in range(20):
+                publish_on(owner, backup, str(day), bytes(100_000))
+            receiver, held = connect(cluster.add_node(memory="16MiB")), []
+            with contextlib.suppress(moorings.Error):
+                while True:
+                    held.append(receiver.put(bytes(1 << 20), timeout=1))
+            sender = connect(owner)
+            with contextlib.suppress(moorings.Timeout):
+                for _ in range(8):
+                    sender.send(receiver.id, bytes(6 << 20), timeout=1)
+            sender.stats()
+            # That gives it 2 s of patience.
+            leaver.stdin.close()
+            for day in range(20):
+                reader.lookup(str(day)).fetch()
+                time.sleep(0.4)
+            demand(leaver.poll() is not None, "the stop still waits after 8 s")
+        finally:
+            leaver.kill()

@@ -6,6 +6,6 @@
 
 **Cause.** A node that goes back keeps only the groups that the recovered table places on it, and the repair's view was lost. `Table::may_yield_to` looks only at groups that had left the node.
 
-**Open.**
+**Open.** No fix has been tried. A join could name the groups that the host kept in its lost views, and get its place back in each that has had no live keeper since the recovery. In any other, it could overrule later tickets.
 
 **Test.** `test_a_host_that_goes_back_keeps_a_repaired_last_copy` in `tests/faults/test_repairs_in_lost_views.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `Context::ceded` is cleared only when the same cluster answers at that address, which needs an invitation first. It does not lapse, however long the node there has had no cluster.
 
-**Open.**
+**Fix.** An address is not given up to a cluster that has no other node, since that ends with a restart. If others had joined the mistaken cluster, it still takes a member's address in `--join`.
 
 **Test.** `test_a_restart_undoes_a_mistaken_init` in `tests/faults/test_mistaken_foundings.py`.

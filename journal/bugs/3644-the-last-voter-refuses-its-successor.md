@@ -6,6 +6,6 @@
 
 **Cause.** A node that has begun to resign takes in no newcomer (`dispatch` in `crates/control/src/control/mod.rs`), though that now lasts up to 60 s. And `is_counted_on` forgets a host as soon as it is expelled.
 
-**Open.**
+**Fix.** While it waits for a silent host, the last voter takes newcomers in, and so gives one its vote. With none, it still goes once that host has been expelled.
 
 **Test.** `test_the_last_voter_gives_its_vote_to_a_node_that_starts_while_it_waits` in `tests/operations/test_successors_of_the_last_voter.py`.

@@ -6,13 +6,10 @@ import subprocess
 import time
 from types import SimpleNamespace
 
-import pytest
-
-from support import MOORINGS, WrongAnswer, command, demand, eventually, free_port
+from support import MOORINGS, command, demand, eventually, free_port
 from support.faults import paused
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3643")
 def test_a_restart_undoes_a_mistaken_init(tmp_path):
     port = free_port()
 

@@ -6,7 +6,7 @@ import pytest
 
 from faults.test_names_in_doubt import recover
 from moorings._cluster import known_to
-from support import WrongAnswer, command, eventually
+from support import command, eventually
 from support.network import cut_off, heal, isolated
 from support.open_bugs import demand_soon, publish_on
 
@@ -14,7 +14,6 @@ DATA = b"tide" * 25_000
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3642")
 @isolated
 def test_the_object_of_a_lost_name_is_freed_once_its_hosts_go_back(start, connect, tmp_path):
     cluster = start(2, voters=3, memory="64MiB")

@@ -6,14 +6,11 @@ import subprocess
 import time
 from types import SimpleNamespace
 
-import pytest
-
 import moorings
-from support import MOORINGS, WrongAnswer, demand
+from support import MOORINGS, demand
 from support.open_bugs import publish_on
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3645")
 def test_fetches_are_no_progress_for_mail_that_is_stuck(start, connect):
     cluster = start(2, memory="64MiB")
     backup, third = cluster.nodes

@@ -6,13 +6,10 @@ import signal
 import subprocess
 import time
 
-import pytest
-
-from support import MOORINGS, WrongAnswer, demand, eventually
+from support import MOORINGS, demand, eventually
 from support.faults import paused
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3644")
 def test_the_last_voter_gives_its_vote_to_a_node_that_starts_while_it_waits(start, connect):
     cluster = start(3, voters=3, memory="64MiB")
     last, first, silent = cluster.nodes

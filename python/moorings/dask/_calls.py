@@ -52,7 +52,7 @@ def attribute(self: Any, key: str) -> Any:
     def call(*arguments: Any, **keywords: Any) -> Any:
         # Dask's callback gets a copy of the context.
         context, handles = copy_context(), handles_in((arguments, keywords))
-        context.run(accepted.set, {id(handle): Anchor.of(handle) for handle in handles})
+        context.run(accepted.set, {id(it): (it, Anchor.of(it)) for it in handles})
         return context.run(method, *arguments, **keywords)
 
     return call

@@ -33,6 +33,8 @@ A damaged manifest used to take with it all that was known of its save. Now an o
 Of 250 seeds of 60 steps, 14 failed. One was a real fault: a job that had passed over a run in the archive could then take that run back in the other directory. Rivals are now judged by ancestors alone.
 The other 13 failed the model's demand that a job's own earlier saves always go. In the one that was read, another run had hidden that save meanwhile, and it stayed. That loses nothing, so the model now asks it only of a save that a load still took.
 
+A tester then found nine bugs within half an hour, 3681 to 3689. Five were in what a cluster has seen, which is the one part that the histories don't decide. One, 3684, removed a save that nobody had loaded.
+
 ## Costs
 
 - Version 3, which earlier builds refuse. Each save has one more file, and one more sync.

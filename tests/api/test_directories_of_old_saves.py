@@ -58,3 +58,10 @@ def test_two_prefixes_of_version_1_are_joined_as_the_changelog_says(job, add_sav
     worker.save(folder := save.parent)
     assert job().load(folder) == ["air/day", "ocean/day"]
     assert len(list(folder.glob("save-*"))) == 1
+
+
+def test_an_archive_of_version_1_is_not_mixed_into_a_later_save(job, add_save):
+    old = add_save(["sst/day-10"])
+    (worker := job()).publish("sst/day-30", 30)
+    worker.save(old.parent)
+    assert job().load(old.parent) == ["sst/day-30"] and old.exists()

@@ -202,6 +202,16 @@ def test_any_host_that_can_makes_the_last_save(slurm, tmp_path, fault):
     assert "run 2" in slurm.batch("-N3", f"srun umount -q {folder} || true; {run} {count}")
 
 
+def test_a_lost_mount_does_not_bring_a_jobs_last_name_back(slurm, tmp_path):
+    folder, count = tmp_path / "saves", f"{sys.executable} {COUNT_RUNS} 0"
+    run = f"{RUN} --checkpoint={folder} --"
+    remove = f"{MOORINGS} unpublish runs; mount -t tmpfs none {folder}"
+    said = slurm.batch(
+        "-N2", f"{run} {count}; {run} sh -ec '{remove}'; umount {folder}; {run} {count}"
+    )
+    assert said.count("run 1") == 2, said
+
+
 SHUT_DOWN = """
 import socket, moorings, psutil
 with moorings.connect() as worker, socket.socket(socket.AF_UNIX) as probe:

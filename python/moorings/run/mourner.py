@@ -2,20 +2,29 @@
 
 The launcher can't find that out for itself: a host that is cut off hangs up and refuses calls too.
 
-Started by the supervisor as `python -m moorings.run.mourner HOST PORT LISTEN`. Its input is the
-node's output, which ends only when the node does.
+Started by the supervisor as `python -m moorings.run.mourner HOST PORT LISTEN PID DIRECTORY`.
+Its input is the node's output, which ends only when the node does.
 """
 
 import contextlib
 import os
 import select
+import shutil
 import sys
 import time
 
 from .supervisor import ANSWER_SECONDS, REFUSED_SECONDS, SECRET_VARIABLE, UNREACHABLE_SECONDS, call
 
 
-def main(host: str, port: str, listen: str) -> None:
+def main(host: str, port: str, listen: str, supervisor: str, directory: str) -> None:
+    mourn(host, port, listen)
+    # A supervisor that is killed with its node, as by mpirun, can't remove the secret.
+    time.sleep(0.2)
+    if os.getppid() != int(supervisor):
+        shutil.rmtree(directory, ignore_errors=True)
+
+
+def mourn(host: str, port: str, listen: str) -> None:
     secret = os.environ.pop(SECRET_VARIABLE)
     # What the node writes is the supervisor's to read.
     poller = select.poll()

@@ -101,7 +101,7 @@ class Launcher:
         mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
         try:
             self._mourner = subprocess.Popen(
-                [*words, listen],
+                [*words, listen, str(os.getpid()), os.path.dirname(self._node)],
                 env=os.environ | {SECRET_VARIABLE: self._secret},
                 stdin=output,
                 stdout=subprocess.DEVNULL,

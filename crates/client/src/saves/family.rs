@@ -97,7 +97,7 @@ impl Family {
         Ok(chosen)
     }
 
-    fn does_without(&self, number: u64) -> bool {
+    pub fn does_without(&self, number: u64) -> bool {
         self.saves.iter().any(|it| it.does_without(number))
     }
 
@@ -153,6 +153,9 @@ impl Family {
         let clashes = |new: &Lineage, save: &Found| {
             new.clashes_with(save, |name| names.binary_search(&name).is_ok())
                 || memory.is_of_its_run_here(save) && new.overlaps(save)
+                // Version 1 does not say whose ancestor it is.
+                || save.manifest.lineage.is_none()
+                    && save.names().any(|it| it.starts_with(&new.prefix) && !save.is_covered(it, &new.history))
         };
         let clashing = Vec::from_iter(self.saves.iter().rev().filter(|it| clashes(&new, it)));
         // What it has passed over in another directory may still be what this one gives.
@@ -169,7 +172,11 @@ impl Family {
             return Succession { lineage: new, ..next };
         }
         clashing.iter().for_each(|it| new.history.pass_over(&it.lineage.history, &new.prefix));
-        self.find_replaced(&mut new, &mut next);
+        let is_spared = |save: &Found| {
+            memory.has_only_heard_of(save)
+                && save.names().any(|it| names.binary_search(&it).is_err())
+        };
+        self.find_replaced(&mut new, &mut next, is_spared);
         next.covers_names = before.names().any(|(save, name)| save.is_covered(name, &new.history));
 
         let after = self.select_after(new.history.clone());
@@ -181,7 +188,8 @@ impl Family {
         next.remarks.extend(self.damage().map(|why| format!("an earlier save stays, since {why}")));
         let is_foreign = |save: &&Found| {
             let mut under = save.names().filter(|name| name.starts_with(&new.prefix));
-            under.any(|name| !save.is_inherited(name, &new.history))
+            let is_spared = is_spared(save);
+            under.any(|name| is_spared || !save.is_inherited(name, &new.history))
         };
         if let foreign @ [.., newest] = &Vec::from_iter(self.saves.iter().filter(is_foreign))[..] {
             next.remarks.push(format!(
@@ -194,8 +202,13 @@ impl Family {
         Succession { lineage: new, ..next }
     }
 
-    fn find_replaced(&self, new: &mut Lineage, next: &mut Succession) {
-        let is_replaced = |it: &&Found| it.damage.is_none() && new.replaces(it);
+    fn find_replaced(
+        &self,
+        new: &mut Lineage,
+        next: &mut Succession,
+        is_spared: impl Fn(&Found) -> bool,
+    ) {
+        let is_replaced = |it: &&Found| it.damage.is_none() && new.replaces(it) && !is_spared(it);
         let replaced = Vec::from_iter(self.saves.iter().filter(is_replaced));
         for (at, save) in replaced.iter().enumerate() {
             // What it keeps from being loaded must not come back when it goes.

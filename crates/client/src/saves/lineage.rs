@@ -22,6 +22,9 @@ pub(super) struct Lineage {
     pub cluster: String,
     /// Since 1970, and later than that of the cluster's save before, unless no name has changed.
     pub time_us: u64,
+    /// When it was really made, if it keeps an earlier save's time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repeated_us: Option<u64>,
     pub prefix: String,
     /// A fingerprint of where it was made.
     pub directory: String,

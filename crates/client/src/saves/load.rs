@@ -87,12 +87,11 @@ fn open(employer: &Worker, directory: &Path) -> Result<Source> {
         }
         if listing.saves.is_empty() {
             let _locks = Vec::from_iter(Lock::to_read(directory));
-            // Whoever picks one save has passed over the others on purpose.
             let real = directory.canonicalize().unwrap_or_else(|_| directory.into());
             let parent = real.parent().unwrap_or(&real);
             let others = Family::read(&Listing::of(parent).unwrap_or_default().saves);
-            let (family, visit) =
-                (Family::read(&[(0, directory.into())]), memory::visit(&others, parent));
+            let family = Family::read(&[(0, directory.into())]);
+            let visit = memory::visit_for(employer, &family, others, parent)?;
             return Ok(Source { family, home: parent.into(), visit, _locks });
         }
         let _locks = listing.saves.iter().filter_map(|(_, save)| Lock::to_read(save)).collect();

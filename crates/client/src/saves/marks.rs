@@ -38,7 +38,7 @@ pub(super) enum Mark {
         cluster: String,
         time_us: u64,
     },
-    /// So was the one with this number, which could not be read.
+    /// So was the one with this number. That counts only while it can't be read.
     SeenUnread {
         directory: String,
         number: u64,

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use super::{
     family::{Family, Selection},
-    history::History,
+    history::{History, narrower},
     lineage::{Found, Lineage},
     marks::{self, Fact, Mark, fingerprint_of},
 };
@@ -70,13 +70,15 @@ impl Memory {
         history.inherit(&whole, prefix);
 
         let (prefix, unneeded) = (prefix.into(), Default::default());
-        let lineage = Lineage { cluster, time_us, prefix, directory, unneeded, history };
+        let lineage =
+            Lineage { cluster, time_us, repeated_us: None, prefix, directory, unneeded, history };
         let had = folders.iter().filter(|it| marks.contains_key(&it.1)).map(|it| it.0).collect();
         let mut memory = Self { lineage, had, sources, marks };
         if !memory.marks.contains_key(&visited) {
-            let old = family.saves.iter().filter(|it| !memory.may_have_overtaken_it(it));
-            let old = old.map(|it| seen(it, &memory.lineage.directory));
-            let old = old.chain(seen_unread(family, &memory.lineage.directory));
+            let directory = &memory.lineage.directory;
+            let old = family.saves.iter().filter(|it| !memory.may_have_overtaken(it, &whole));
+            let unread = seen_unread(family, directory).filter(|_| memory.sources.is_empty());
+            let old = old.flat_map(|it| sighting(it, directory)).chain(unread);
             let visit = Vec::from_iter(old.chain([visited]).map(|it| (it, 0)));
             marks::remember(employer, &visit)?;
             memory.marks.extend(visit);
@@ -87,21 +89,37 @@ impl Memory {
     /// A save of the very same editions as the one before keeps its time, as a copy would. So a job
     /// that loads a save also descends from its twin in an archive.
     pub fn date(&mut self, employer: &Worker, saved: &Mark) -> Result<()> {
-        let Lineage { cluster, prefix, time_us, history, .. } = &mut self.lineage;
+        let Lineage { cluster, prefix, time_us, repeated_us, history, .. } = &mut self.lineage;
         if let Some(&then) = marks::recall(employer, std::slice::from_ref(saved))?.get(saved)
             && history.ancestors.prefixes(cluster, then + 1).next().is_none()
         {
-            *time_us = then;
+            *repeated_us = Some(std::mem::replace(time_us, then));
         }
         history.ancestors.raise(cluster, prefix, *time_us);
         Ok(())
     }
 
     /// The cluster may have loaded a copy of this directory, or this may be its run's second one.
-    fn may_have_overtaken_it(&self, save: &Found) -> bool {
+    fn may_have_overtaken(&self, save: &Found, whole: &History) -> bool {
+        let made_us = save.lineage.repeated_us.unwrap_or(save.lineage.time_us);
         self.is_of_its_run_here(save)
-            || self.lineage.history.is_related_to(&save.lineage.history)
-                && self.marks.get(&Mark::Began).is_some_and(|it| *it < save.lineage.time_us)
+            || whole.is_related_to(&save.lineage.history)
+                && self.marks.get(&Mark::Began).is_some_and(|it| *it < made_us)
+    }
+
+    /// Whether the cluster descends from it only through a later save that its maker put elsewhere.
+    /// That may have been of quite other things, and nobody may ever have loaded this one.
+    pub fn has_only_heard_of(&self, save: &Found) -> bool {
+        let Lineage { cluster, time_us, .. } = &save.lineage;
+        *cluster != self.lineage.cluster
+            && !self.sources.contains(cluster)
+            && self
+                .lineage
+                .history
+                .ancestors
+                .prefixes(cluster, time_us.saturating_add(1))
+                .next()
+                .is_some()
     }
 
     /// Whether it and the cluster both come from a save of this directory.
@@ -112,8 +130,9 @@ impl Memory {
     /// One that can't be read, and that another cluster has made since this one looked. It may have any name.
     pub fn unreadable_rival<'a>(&self, family: &'a Family) -> Option<&'a Path> {
         let all = family.unreadable.iter().zip(seen_unread(family, &self.lineage.directory));
-        let mut unseen =
-            all.filter(|(_, seen)| !self.marks.contains_key(seen)).map(|(it, _)| &*it.1);
+        let mut unseen = all
+            .filter(|(it, seen)| !self.marks.contains_key(seen) && !family.does_without(it.0))
+            .map(|(it, _)| &*it.1);
         unseen.find(|path| Mark::had(path, "").is_some_and(|it| !self.marks.contains_key(&it)))
     }
 
@@ -129,11 +148,28 @@ pub(super) fn visit(family: &Family, directory: &Path) -> Vec<(Mark, u64)> {
     family
         .saves
         .iter()
-        .map(|it| seen(it, &directory))
+        .flat_map(|it| sighting(it, &directory))
         .chain(seen_unread(family, &directory))
         .chain([visited])
         .map(|it| (it, 0))
         .collect()
+}
+
+/// Whoever picks one save has passed over the others on purpose. But that says nothing of what has
+/// been saved under other prefixes since the cluster last looked.
+pub(super) fn visit_for(
+    employer: &Worker,
+    picked: &Family,
+    mut others: Family,
+    directory: &Path,
+) -> Result<Vec<(Mark, u64)>> {
+    let visited = Mark::Visited { directory: fingerprint_of(directory) };
+    if let [save] = &picked.saves[..]
+        && marks::recall(employer, std::slice::from_ref(&visited))?.contains_key(&visited)
+    {
+        others.saves.retain(|it| narrower(&it.lineage.prefix, &save.lineage.prefix).is_some());
+    }
+    Ok(visit(&others, directory))
 }
 
 /// Comes before the save is written in this folder, so that no whole save is unknown to its cluster.
@@ -181,6 +217,11 @@ fn remember(employer: &Worker, history: &History, others: Vec<(Mark, u64)>) -> R
 fn seen(save: &Found, directory: &str) -> Mark {
     let Lineage { cluster, time_us, .. } = &save.lineage;
     Mark::Seen { directory: directory.into(), cluster: cluster.clone(), time_us: *time_us }
+}
+
+/// By its number too, since it may lose its files later.
+fn sighting(save: &Found, directory: &str) -> [Mark; 2] {
+    [seen(save, directory), Mark::SeenUnread { directory: directory.into(), number: save.number }]
 }
 
 fn seen_unread(family: &Family, directory: &str) -> impl Iterator<Item = Mark> {

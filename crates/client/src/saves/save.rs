@@ -91,7 +91,11 @@ pub(super) fn save(
             && marks::recall(employer, std::slice::from_ref(&now))?.contains_key(&now)
             && would_load(employer, &family, if rival.is_some() { &[] } else { &names }))
     };
-    if is_checkpoint && (names.is_empty() && !covers_names && rival.is_none() || is_unchanged()?) {
+    let has_saves = !unfinished.earlier.saves.is_empty();
+    let sharing = Sharing::of(employer, directory, has_saves, is_checkpoint)?;
+    if sharing == Sharing::NotNeeded
+        && (names.is_empty() && !covers_names && rival.is_none() || is_unchanged()?)
+    {
         return Ok(Checkpoint::Needless);
     }
     if names.is_empty() && !is_checkpoint && family.may_have_names() {
@@ -101,8 +105,6 @@ pub(super) fn save(
             directory.display()
         )));
     }
-    let has_saves = !unfinished.earlier.saves.is_empty();
-    let sharing = Sharing::of(employer, directory, has_saves, is_checkpoint)?;
     memory::remember_save(employer, &lineage, saved, &unfinished.path)?;
     if let Some(rival) = rival {
         let replaced = Family::read(&unfinished.earlier.aside).own_ancestors_of(&lineage);

@@ -1,0 +1,13 @@
+# 3684: loading one dataset removes another
+
+**Found by** a model that tested version 3 of the saves.
+
+**How it showed.** One cluster saved a dataset, removed its names, and saved another elsewhere. A job loaded the second, and saved to the first one's directory. That removed the first. Version 3 caused it.
+
+**Cause.** A save descends from all that its cluster saved before, in any directory.
+
+**Fix.** Such a save is no longer removed if it has names that the new one lacks, and each save says that it stays. The cost is that an archive can keep saves that are really outdated.
+
+**Given up** for the rest: a load of the directory still leaves the dataset out, and only its path gives it. The same calls with other names are a run that archives day 10, saves day 20 to scratch, and whose successor archives day 30. There the first must be left out (bug 3401). Give each dataset a prefix or a directory.
+
+**Test.** `test_loading_one_dataset_gives_no_right_to_remove_its_makers_other` in `tests/api/test_what_a_cluster_has_seen.py`.

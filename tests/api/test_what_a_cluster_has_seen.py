@@ -1,0 +1,84 @@
+"""Which of a directory's saves a cluster may pass over or remove, and which are its rivals."""
+
+import shutil
+
+import pytest
+
+import moorings
+from support import WrongAnswer, demand
+
+from .test_lineage_of_saves import folder as folder
+from .test_lineage_of_saves import job as job
+from .test_lineage_of_saves import loaded, save
+
+
+def assert_is_set_aside(stale, folder, prefix=""):
+    with pytest.raises(moorings.Refused, match="another cluster has saved"):
+        save(stale, folder, {"ocean/day": 20}, prefix)
+
+
+def test_a_save_that_was_seen_is_no_rival_once_its_files_have_gone(job, folder):
+    for day in 40, 10:
+        save(job(), folder, {"day": day})
+    (third := job()).load(folder)
+    for file in folder.glob("save-000001/*"):
+        file.unlink()
+    save(third, folder, {"day": 20})
+    assert loaded(job(), folder) == {"day": 20}
+
+
+def test_an_unreadable_save_is_a_rival_of_a_job_that_loaded_a_copy(job, folder, tmp_path):
+    save(successor := job(), folder, {"ocean/day": 10})
+    (stale := job()).load(shutil.copytree(folder, tmp_path / "staged"))
+    save(successor, folder, {"ocean/day": 40})
+    for file in folder.glob("*/*.json"):
+        file.unlink()
+    assert_is_set_aside(stale, folder)
+
+
+def test_a_repeated_save_is_as_new_as_its_making(job, folder, tmp_path):
+    save(successor := job(), tmp_path / "start", {"ocean/day": 10})
+    save(successor, tmp_path / "scratch", {"ocean/day": 40})
+    (stale := job()).load(tmp_path / "start")
+    successor.save(folder)
+    assert_is_set_aside(stale, folder)
+
+
+def test_a_first_save_of_one_prefix_does_not_see_anothers_rival(job, folder, tmp_path):
+    save(successor := job(), tmp_path / "scratch", {"ocean/day": 10}, "ocean/")
+    (stale := job()).load(tmp_path / "scratch")
+    save(successor, folder, {"ocean/day": 40}, "ocean/")
+    save(stale, folder, {"log/day": 20}, "log/")
+    assert_is_set_aside(stale, folder, "ocean/")
+
+
+def test_a_load_of_one_prefix_by_its_path_does_not_see_anothers_rival(job, folder):
+    save(successor := job(), folder, {"mesh/cells": 1}, "mesh/")
+    save(successor, folder, {"ocean/day": 10}, "ocean/")
+    (stale := job()).load(folder)
+    save(successor, folder, {"ocean/day": 40}, "ocean/")
+    stale.load(folder / "save-000001")
+    assert_is_set_aside(stale, folder, "ocean/")
+
+
+@pytest.fixture
+def results(job, folder, tmp_path):
+    """It has a dataset, and then a save by a job that loaded only its maker's other one."""
+    save(maker := job(), folder, {"observations": 1})
+    maker.unpublish("observations")
+    save(maker, tmp_path / "mesh", {"mesh": 2})
+    (model := job()).load(tmp_path / "mesh")
+    save(model, folder, {"forecast": 3})
+    return folder
+
+
+def test_loading_one_dataset_gives_no_right_to_remove_its_makers_other(job, results, capfd):
+    (later := job()).load(results)
+    later.save(results)
+    assert "save-000001" in capfd.readouterr().err
+    assert loaded(job(), results / "save-000001") == {"observations": 1}
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3684")
+def test_loading_one_dataset_does_not_hide_its_makers_other(job, results):
+    demand("observations" in (names := job().load(results)), names)

@@ -23,6 +23,7 @@ from integrations.test_dask import (
     is_right,
     kill,
     make,
+    stall_the_scheduler,
     with_a_class_of_its_own,
 )
 from support import (
@@ -368,3 +369,24 @@ os._exit(0)
 def test_a_scheduler_that_ends_leaves_no_ticket(cluster, a, how):
     assert run_apart(ENDING, cluster.nodes[0].address, how)[1] == "done\n"
     await_empty(a)
+
+
+class PutsAsItIsPickled(Depths):
+    def __getstate__(self):
+        return {"handle": make(1) if self.handle is None else self.handle}
+
+
+def test_what_an_argument_puts_as_it_is_pickled_outlasts_a_slow_scheduler(client, a):
+    stall_the_scheduler(client)
+    future = client.submit(lambda it: is_right(it.handle, 1), PutsAsItIsPickled(None), pure=False)
+    assert future.result(SECONDS)
+    del future
+    await_empty(a)
+
+
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3624")
+def test_a_plugin_holds_what_it_puts_as_it_is_pickled(client, a):
+    client.register_plugin(PutsAsItIsPickled(None))
+    client.restart()
+    with must_not_raise(*FREED):
+        client.run(lambda dask_worker: is_right(dask_worker.plugins["depths"].handle, 1))

@@ -384,9 +384,21 @@ def test_what_an_argument_puts_as_it_is_pickled_outlasts_a_slow_scheduler(client
     await_empty(a)
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3624")
 def test_a_plugin_holds_what_it_puts_as_it_is_pickled(client, a):
     client.register_plugin(PutsAsItIsPickled(None))
     client.restart()
+    depths = client.run(lambda dask_worker: is_right(dask_worker.plugins["depths"].handle, 1))
+    assert list(depths.values()) == [True, True]
+    client.unregister_worker_plugin("depths")
+    await_empty(a)
+
+
+class PutsEachTime:
+    def __getstate__(self):
+        return {"first": SlowToLoad(), "handle": make(1)}
+
+
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3624")
+def test_what_an_argument_puts_on_the_scheduler_outlasts_a_slow_worker(client):
     with must_not_raise(*FREED):
-        client.run(lambda dask_worker: is_right(dask_worker.plugins["depths"].handle, 1))
+        assert client.submit(lambda it: is_right(it.handle, 1), PutsEachTime(), pure=False).result()

@@ -7,12 +7,14 @@ from __future__ import annotations
 
 import asyncio
 import functools
+import pickle
 from contextvars import copy_context
 from typing import Any
 
 from distributed import Actor, Client
+from distributed.protocol.pickle import dumps
 
-from ._pickles import Anchor, accepted, handles_in
+from ._pickles import Anchor, Call, accepted, handles_in, with_keepers
 from ._shuffles import anchors_of, handles_among
 from ._tickets import NANNY_PLUGIN, WORKER_PLUGIN, hold
 
@@ -34,13 +36,15 @@ def install() -> None:
 
 
 async def register(self: Any, plain: Any, kind: str, plugin: Any, name: str, **rest: Any) -> Any:
-    if not (anchors := anchors_of(handles_among(plugin))):
+    if not anchors_of(handles_among(plugin)):  # This raises for a handle that can't be held.
         return await plain(self, plugin, name, **rest)
+    # Another pickle of it might have other handles.
+    data, keepers = with_keepers(lambda: dumps(plugin))
     try:
-        async with hold(self.scheduler, kind, name, [it.ticket for it in anchors.values()]):
-            return await plain(self, plugin, name, **rest)
+        async with hold(self.scheduler, kind, name, list({it.ticket for it in keepers})):
+            return await plain(self, Call(pickle.loads, data), name, **rest)
     finally:
-        anchors.clear()  # A traceback may keep this frame.
+        keepers.clear()  # A traceback may keep this frame.
 
 
 def attribute(self: Any, key: str) -> Any:

@@ -8,6 +8,6 @@
 
 **Cause.** `_calls.attribute` notes its anchors by the `id` of each handle, and does not keep the handles. Those of the later pickle get the same `id`s, and so the wrong anchors. The fix of bug 3108 caused it: cf8c3f30 is right with `lookup`, and raises `HandleExpired` with `put`.
 
-**Open.**
+**Fix.** Each anchor keeps its handle, so no other can get that `id`.
 
 **Test.** `test_an_actor_gets_the_handles_that_its_argument_makes` in `tests/integrations/test_actor_arguments_that_make_handles.py`.

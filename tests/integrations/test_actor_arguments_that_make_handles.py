@@ -4,9 +4,7 @@ import os
 import subprocess
 import sys
 
-import pytest
-
-from support import WrongAnswer, demand
+from support import await_empty, demand
 
 SOURCE = """
 import sys, numpy as np, moorings, moorings.dask
@@ -33,9 +31,13 @@ with Client(n_workers=1, dashboard_address="127.0.0.1:0") as client:
 """
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3706")
 def test_an_actor_gets_the_handles_that_its_argument_makes(start, connect):
-    settings = {"MOORINGS_NODE": start(2, memory="64MiB").nodes[0].address}
+    node = start(2, memory="64MiB").nodes[0]
+    settings = {"MOORINGS_NODE": node.address}
     words = [sys.executable, "-c", SOURCE, "makes"]
     wrong = subprocess.check_output(words, env=os.environ | settings, text=True)
     demand(wrong == "[]\n", wrong.strip())
+    worker = connect(node)
+    for name in worker.published():
+        worker.unpublish(name)
+    await_empty(worker)

@@ -4,9 +4,7 @@ import os
 import subprocess
 import sys
 
-import pytest
-
-from support import WrongAnswer, demand
+from support import await_empty, demand
 
 SOURCE = """
 import sys, numpy as np, moorings, moorings.dask
@@ -29,9 +27,10 @@ with Client(n_workers=1, dashboard_address="127.0.0.1:0") as client:
 """
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3707")
 def test_a_task_holds_what_its_argument_puts(start, connect):
-    settings = {"MOORINGS_NODE": start(2, memory="64MiB").nodes[0].address}
+    node = start(2, memory="64MiB").nodes[0]
+    settings = {"MOORINGS_NODE": node.address}
     words = [sys.executable, "-c", SOURCE, "makes"]
     answer = subprocess.check_output(words, env=os.environ | settings, text=True)
     demand(answer == "7\n", answer.strip())
+    await_empty(connect(node))

@@ -6,6 +6,6 @@
 
 **Cause.** `Host::has_mail_to_deliver` leaves out the peers that it doubts, so that a dead host holds up no stop.
 
-**Fix.** A stop waits for its mail to every member, until that has it or is expelled. So mail for a host that has just died holds a stop up for about 30 s.
+**Fix.** A stop waits for its mail to every member, until that has it or is expelled. So mail for a host that has just died holds a stop up for about 30 s. If that death has stopped the log, as with two hosts, nobody is expelled: the stop takes 63 s and exits with 1, where it took 3 s and exited with 0.
 
 **Test.** `tests/operations/test_stops_with_paused_receivers.py`.

@@ -48,6 +48,7 @@ Each failed once or twice with 24 tests on 6 or 10 cores, beside other work. Non
 | test | what happened |
 | --- | --- |
 | `test_nothing_is_sent_twice_when_every_link_is_as_slow` | Puts hedged. It then passed 10 of 10. |
+| `each_host_sends_a_large_value_once_and_before_it_has_it_all` | Its chain of hosts did not form, once in nine. We don't know why. |
 | `test_an_enumeration_with_a_long_chain_beside_many_numbers_is_sent_in_good_time` | It takes 4 s of a core, and has 20. |
 | `test_an_item_stays_in_its_queue_while_its_readers_node_is_away` | After the test had passed, a Dask worker took over 5 s to die of SIGKILL. We don't know why. |
 

@@ -6,6 +6,6 @@
 
 **Cause.** `sbatch` passes on the rank's environment, and `python/moorings/run/launchers.py` takes the earlier job's `SLURM_STEP_NUM_TASKS` for this job's.
 
-**Fix.** `run` asks `scontrol` whether this job is running the step that the variables name, with that many tasks. It is still refused if the job has, by chance, such a step in the background.
+**Fix.** `run` reads the title of its `slurmstepd`. We first asked `scontrol` for the step that the variables name, which caused bug 3746.
 
 **Test.** `test_a_rank_can_submit_the_next_job`, in `tests/operations/slurm_jobs.py`.

@@ -12,6 +12,7 @@ from . import Error, LocalCluster
 from ._cluster import announcing_deaths
 from ._local_node import NOT_HANDED_OVER
 from ._node_command import add_options
+from ._stderr import write_line
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -52,7 +53,7 @@ def describe(cluster: LocalCluster, as_json: bool) -> str:
 
 
 def say(text: str) -> None:
-    print(f"moorings up: {text}", file=sys.stderr)
+    write_line(f"moorings up: {text}")
 
 
 def warn_of_too_few(hosts: int, copies: int | None) -> None:

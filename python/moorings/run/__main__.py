@@ -103,7 +103,7 @@ def cluster(options: argparse.Namespace) -> Iterator[Nodes]:
         settings = node_settings(options, hosts)
         with LocalCluster(hosts, **settings) as local, announcing_deaths(local, say):
             sockets = [node.address for node in local.nodes]
-            variables = launchers.variables_for_ranks(sockets[0], options.command)
+            variables = launchers.variables_naming(sockets[0])
             variables["MOORINGS_NODES"] = os.pathsep.join(sockets)
             assert local.arbiter
             yield Nodes(
@@ -136,9 +136,10 @@ def run_command(command: list[str], variables: dict[str, str]) -> tuple[int, boo
         seen.add(arrived.si_signo)
         # The terminal has sent its Ctrl-C to all of our group, and two often mean "abort".
         is_typed = arrived.si_code == SENT_BY_KERNEL and arrived.si_signo != signal.SIGHUP
-        has_it = is_typed and os.getpgid(child) == os.getpgrp()
-        if arrived.si_signo in PASSED_ON and not has_it:
+        if arrived.si_signo in PASSED_ON and not is_typed:
             os.kill(child, arrived.si_signo)
+        elif arrived.si_signo in PASSED_ON and os.getpgid(child) == child:
+            os.killpg(child, arrived.si_signo)
     code = os.waitstatus_to_exitcode(ended[1])
     # One that went to the whole job may have ended the command before it was taken here.
     return code if code >= 0 else 128 - code, signal.SIGUSR1 in seen | signal.sigpending()

@@ -1,9 +1,7 @@
 """The connection between the launcher and a host's supervisor, and what else both use."""
 
-import contextlib
 import fcntl
 import json
-import os
 import socket
 import struct
 import threading
@@ -11,6 +9,7 @@ import time
 from typing import Any
 
 from .._native import Tls
+from .._stderr import write_line
 from ..errors import Refused
 
 SIOCGIFADDR = 0x8915
@@ -74,10 +73,7 @@ class Channel:
 
 
 def say(text: str) -> None:
-    # In one write, so that several hosts' lines don't mix. A line that failed in a buffer would
-    # change the exit code.
-    with contextlib.suppress(OSError):
-        os.write(2, f"moorings run: {text}\n".encode(errors="backslashreplace"))
+    write_line(f"moorings run: {text}")
 
 
 def address_of(interface: str) -> str:

@@ -8,8 +8,8 @@ from ..errors import Refused
 
 MOST_HOSTS = 100_000
 COMMA_BETWEEN_HOSTS = re.compile(r",(?![^\[]*\])")
-# What may follow a host: `slots=4`, or Grid Engine's count and queue.
-ABOUT_A_HOST = re.compile(r"\s+(\S+\s*=|\d+(\s|$)).*")
+# What may follow a host: `:4`, `slots=4`, or a count, after which Grid Engine has its queue.
+ABOUT_A_HOST = re.compile(r"\s*:\s*\d\S*|\s+[\w-]+\s*=\s*\S*|\s+\d+(?!\S)(\s+\S+@.*)?")
 BRACKETS = re.compile(r"\[(\d{1,18}(?:-\d{1,18})?(?:,\d{1,18}(?:-\d{1,18})?)*)\]")
 
 

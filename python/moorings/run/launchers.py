@@ -69,13 +69,18 @@ def choose(options: argparse.Namespace) -> Launcher | None:
 
 
 def is_one_of_several_tasks() -> bool:
-    """A job that a rank submits inherits the variables of that rank's step, so Slurm is asked."""
-    if (tasks := int(os.environ.get("SLURM_STEP_NUM_TASKS", 1))) <= 1:
+    """A job that a rank submits inherits the variables of that rank's step, but is in none."""
+    return int(os.environ.get("SLURM_STEP_NUM_TASKS", 1)) > 1 and not is_in_batch_script()
+
+
+def is_in_batch_script() -> bool:
+    """The parent of a task is its slurmstepd, which has the step in its title."""
+    try:
+        stat = Path(f"/proc/{os.environ.get('SLURM_TASK_PID')}/stat").read_bytes()
+        parent = int(stat.rpartition(b")")[2].split()[1])
+        return b".batch]" in Path(f"/proc/{parent}/cmdline").read_bytes()
+    except OSError:
         return False
-    step = f"{os.environ.get('SLURM_JOB_ID')}.{os.environ.get('SLURM_STEP_ID')}"
-    return {"State=RUNNING", f"Tasks={tasks}"} <= {
-        *output("scontrol", "show", "step", step).split()
-    }
 
 
 def srun(program: str | None) -> Launcher:
@@ -159,11 +164,14 @@ def mpirun(program: str | None, lines: Iterable[str], outlasts_sigterm: bool) ->
     return Launcher(words, [[*options, "-n", str(len(names))]], len(names), environment, {})
 
 
+def variables_naming(node: str) -> dict[str, str]:
+    """Whatever else they are told, srun and Open MPI pass on those with their own prefixes."""
+    return dict.fromkeys(["MOORINGS_NODE", "SLURM_MOORINGS_NODE", "OMPI_MOORINGS_NODE"], node)
+
+
 def variables_for_ranks(node: str, command: list[str]) -> dict[str, str]:
     """What makes the srun or mpirun in a job's command tell ranks on other hosts of their node."""
-    # Whatever else they are told, srun and Open MPI pass on variables with their own prefixes.
-    # The client looks at these too.
-    variables = dict.fromkeys(["MOORINGS_NODE", "SLURM_MOORINGS_NODE", "OMPI_MOORINGS_NODE"], node)
+    variables = variables_naming(node)
 
     def extend(name: str, addition: str, default: str = "", separator: str = ",") -> None:
         variables[name] = separator.join(filter(None, [os.environ.get(name, default), addition]))

@@ -139,6 +139,10 @@ impl Waiting {
         if let Self::Saving { blob, .. } = self { blob.len() } else { 0 }
     }
 
+    fn part_bytes(&self) -> u64 {
+        if let Self::Part { part, .. } = self { part.packed_bytes() } else { 0 }
+    }
+
     /// Whether an event will let it go on, so that the chores need only look at it once it is due.
     fn sleeps(&self) -> bool {
         self.name().is_some()
@@ -208,6 +212,8 @@ pub struct Calls {
     expel_after: Duration,
     by_worker: FxHashMap<WorkerId, OpenCalls>,
     count: usize,
+    /// The bytes of those that are [`Waiting::Part`].
+    part_bytes: u64,
     pulls: FxHashMap<PullId, CallKey>,
     /// The calls that wait for room, by when they began.
     for_room: BTreeSet<(Time, CallKey)>,
@@ -226,6 +232,7 @@ impl Calls {
             expel_after,
             by_worker,
             count: 0,
+            part_bytes: 0,
             pulls,
             for_room,
             for_read,
@@ -278,6 +285,7 @@ impl Calls {
         }
         let calls = self.by_worker.entry(worker).or_default();
         calls.unsaved_bytes += waiting.unsaved_bytes();
+        self.part_bytes += waiting.part_bytes();
         let moving = |bytes| {
             self.expel_after + TIME_TO_RECOVER + Duration::from_secs(bytes / SLOWEST_BYTES_PER_S)
         };
@@ -287,8 +295,10 @@ impl Calls {
             Waiting::Room { .. } => ROOM_WAIT,
             // A put queues behind those that its worker has not waited for.
             Waiting::Saving { .. } => moving(calls.unsaved_bytes),
-            Waiting::Part { part, .. } => moving(part.packed_bytes()),
-            Waiting::Fetching { handle, .. } => moving(handle.size + incoming_bytes),
+            Waiting::Part { .. } => moving(self.part_bytes + incoming_bytes),
+            Waiting::Fetching { handle, .. } => {
+                moving(handle.size + self.part_bytes + incoming_bytes)
+            }
             Waiting::Backup { .. } => BACKUP_WAIT,
             Waiting::View { .. }
             | Waiting::Joiner { .. }
@@ -447,6 +457,7 @@ impl Calls {
 
     fn forget(&mut self, key: CallKey, call: &mut OpenCall) {
         self.count -= 1;
+        self.part_bytes -= call.waiting.part_bytes();
         self.asleep.remove(&(call.deadline, key));
         if let Some(&mut Some(read)) = call.waiting.read() {
             self.for_read.remove(&(read, key));

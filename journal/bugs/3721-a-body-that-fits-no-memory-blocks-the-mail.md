@@ -1,0 +1,13 @@
+# 3721: a body that fits no memory blocks the mail
+
+**Found by** a model that tested the fixes of teams, values, forks and signals.
+
+**How it showed.** A message's body always raises `MemoryError` as it is unpickled. Every later `recv` raises that too, and `recv_many` holds back even the messages before it.
+
+The fix of bug 3208 (db0330c2) caused it: cf8c3f30 raises `BadMessage` once, and goes on.
+
+**Cause.** `decode_with_copies` in body.rs takes any `MemoryError` for a passing lack, and the message is put back. No call can discard it.
+
+**Open.**
+
+**Test.** `test_a_body_that_fits_no_memory_holds_up_no_other` in `tests/api/test_bodies_beyond_memory.py`, an expected failure.

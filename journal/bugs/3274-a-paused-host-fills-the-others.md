@@ -8,5 +8,6 @@
 
 **Given up,** with no attempt. A store can fill well before its receiver is known to be silent, so senders would have to be held back by the size of what they have sent and not heard of.
 That would also stop those who forward large values that they keep anyway, and a worker that is held back stops for all its receivers. The guide's sizing allows for these 30 s, and nothing that was confirmed is lost.
+A partial fix is untried: to hold back senders once their receiver is known to be silent, which would do where a store takes over 2 s to fill.
 
 **Test.** `test_what_is_sent_to_a_paused_host_does_not_stop_the_puts_of_others`, in `tests/faults/test_endless_waits.py`, is expected to fail.

@@ -6,9 +6,9 @@
 
 **Cause.** `irreplaceable` packs the largest group first, onto the host with most room. Owners choose newcomers by the count of groups, in `Placement::newcomer`. So a small group can take part of the only room for a large one, though it would have fitted elsewhere, and nothing moves it again.
 
-**Fix.** Groups of small values are now [small](../placing-by-room.md), so that scene can't be set any more. With single values of those sizes the repairs can still jam.
-So `irreplaceable` no longer assumes a good order: it names a host if its other groups together could take the room of one, on every host that has it.
+**Fixed in part.** Groups of small values are now [small](../placing-by-room.md), so that scene can't be set any more. With single values of those sizes the repairs can still jam.
+So `irreplaceable` no longer assumes a good order: it names a host if its other groups together could take the room of one with a large value, on every host that has it.
 
-**Not built.** Repairs still don't make way for each other. A host could ask for a small group to be moved, but in a cluster that is really full, those half-made copies would take the last room of puts.
+**Open.** Repairs still don't make way for each other. A host could ask for a small group to be moved, but in a cluster that is really full, those half-made copies would take the last room of puts. That has not been tried.
 
-**Test.** `test_a_host_that_status_calls_replaceable_is_replaced` in `tests/faults/test_room_among_repairs.py`.
+**Test.** `test_a_host_that_status_calls_replaceable_is_replaced` in `tests/faults/test_room_among_repairs.py`. `test_repairs_make_way_for_each_other`, beside it, is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** A fix caused it (70c31312); cf8c3f30 gives no warning. `may_jam` supposes that all other groups go first, and to the very hosts that one needs. `status` words that possibility as a fact.
 
-**Open.** The fix of bug 3506 stays, since a missing warning can lose values. Owners choose newcomers each for itself, so no test of room is both sure and exact until repairs make way for each other.
+**Fix.** Only a group with a value of over a sixteenth of a store is now taken to be at risk. Others can still jam unannounced in a very full cluster, which is part of [bug 3506](3506-repairs-take-each-others-room.md).
 
 **Test.** `test_a_cluster_that_is_sized_by_the_guide_gets_no_false_warning` in `tests/operations/test_warnings_of_no_room.py` is expected to fail.

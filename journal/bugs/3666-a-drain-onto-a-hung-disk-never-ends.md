@@ -6,6 +6,6 @@
 
 **Cause.** The fix of bug 3011 is incomplete; cf8c3f30 hangs too. `lacks_room` needs the host to be `irreplaceable`, which counts a hung disk's free bytes as room.
 
-**Open.**
+**Fix.** A disk whose writes have stood still for 8 s counts as having no room.
 
 **Test.** `test_a_drain_ends_though_its_targets_disk_hangs` in `tests/operations/test_drains_onto_hung_disks.py` is expected to fail.

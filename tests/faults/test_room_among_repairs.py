@@ -4,13 +4,17 @@ import itertools
 
 import pytest
 
-from support import MB, await_stats, eventually
+from support import MB, WrongAnswer, await_stats, eventually
 from support.open_bugs import demand_soon, side_by_side
 
+pytestmark = pytest.mark.slow
 
-@pytest.mark.slow
-@pytest.mark.parametrize(("small", "may_jam"), [(4 * MB, True), (2 * MB, False)])
-def test_a_host_that_status_calls_replaceable_is_replaced(start, connect, small, may_jam):
+ORDERS = list(itertools.permutations(range(3)))[:4]
+
+
+def fill_tightly(start, connect, order, small):
+    """Gives a worker, a host whose larger group fits on only one other, and the handles."""
+
     def put_on(owner, backup, size):
         worker, aim = connect(owner), connect(backup)
 
@@ -21,14 +25,33 @@ def test_a_host_that_status_calls_replaceable_is_replaced(start, connect, small,
         # Puts avoid a backup for some seconds once it has been late.
         return eventually(attempt, 120)
 
-    def attempt(order):
-        *rest, x = sorted(start(4, memory="32MiB").nodes, key=lambda node: node.id)
-        a, b, c = (rest[place] for place in order)
-        _held = put_on(a, x, small), put_on(a, c, 14 * MB), put_on(b, x, 15 * MB)
-        await_stats(worker := connect(a), values=3, stored_bytes=2 * (small + 29 * MB))
-        assert (x.id in worker.stats()["irreplaceable"]) == may_jam
-        if not may_jam:
-            x.kill()
-            demand_soon(lambda: not worker.stats()["under_replicated"], 10, "values lack a backup")
+    *rest, x = sorted(start(4, memory="32MiB").nodes, key=lambda node: node.id)
+    a, b, c = (rest[place] for place in order)
+    held = put_on(a, x, small), put_on(a, c, 14 * MB), put_on(b, x, 15 * MB)
+    await_stats(worker := connect(a), values=3, stored_bytes=2 * (small + 29 * MB))
+    return worker, x, held
 
-    side_by_side(attempt, list(itertools.permutations(range(3)))[:4])
+
+def demand_a_repair(worker, node):
+    node.kill()
+    demand_soon(lambda: not worker.stats()["under_replicated"], 10, "values lack a backup")
+
+
+@pytest.mark.parametrize(("small", "may_jam"), [(4 * MB, True), (2 * MB, False)])
+def test_a_host_that_status_calls_replaceable_is_replaced(start, connect, small, may_jam):
+    def attempt(order):
+        worker, node, _held = fill_tightly(start, connect, order, small)
+        assert (node.id in worker.stats()["irreplaceable"]) == may_jam
+        if not may_jam:
+            demand_a_repair(worker, node)
+
+    side_by_side(attempt, ORDERS)
+
+
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3506")
+def test_repairs_make_way_for_each_other(start, connect):
+    def attempt(order):
+        worker, node, _held = fill_tightly(start, connect, order, 4 * MB)
+        demand_a_repair(worker, node)
+
+    side_by_side(attempt, ORDERS)

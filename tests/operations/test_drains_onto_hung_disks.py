@@ -11,7 +11,6 @@ from support import MB, MOORINGS
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=subprocess.TimeoutExpired, reason="bug 3666")
 def test_a_drain_ends_though_its_targets_disk_hangs(start, connect, tmp_path):
     cluster = start(2, memory=128 * MB, expel_after=3)
     worker, disk = connect(cluster.nodes[0]), Disk(tmp_path / "spills")

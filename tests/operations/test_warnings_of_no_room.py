@@ -5,11 +5,10 @@ import time
 import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3665")
 def test_a_cluster_that_is_sized_by_the_guide_gets_no_false_warning(start, connect):
     cluster = start(6, memory=(64 << 30) // 1000)
     workers, kept = list(map(connect, cluster.nodes)), []

@@ -16,6 +16,9 @@ use crate::store::{copies::Copies, spills::Spills};
 const LEAST_PAGE_BYTES: u64 = 4096;
 const LEAST_SLOT_BYTES: u64 = 64;
 
+/// Groups of smaller values jam only in the very worst order, which most healthy clusters would be warned of.
+const LARGE_VALUE_SHARE: u64 = 16;
+
 /// What a value of this size takes of the store.
 fn room_in_store(size: u64) -> u64 {
     match size {
@@ -156,7 +159,7 @@ pub fn irreplaceable(view: &View, hosts: &BTreeMap<NodeId, SpareRoom>) -> Vec<No
     keepers.filter(|keeper| !can_be_replaced(keeper) || may_jam(*keeper)).collect()
 }
 
-/// Whether some of a keeper's groups could take the only room for another. Owners choose each for itself.
+/// Whether some of a keeper's groups could take the only room for one with a large value. Owners choose each for itself.
 fn may_jam(
     view: &View,
     hosts: &BTreeMap<NodeId, SpareRoom>,
@@ -176,14 +179,17 @@ fn may_jam(
                 most_taken = most_taken.max(bytes(host.free) - bytes(left));
             }
         }
-        (!slack.is_empty()).then_some((id, most_taken, slack))
+        (!slack.is_empty()).then_some((id, most_taken, slack, *largest))
     }));
-    groups.iter().any(|(id, _, slack)| {
-        let rivals = groups.iter().filter(|(other, _, places)| {
+    groups.iter().any(|(id, _, slack, largest)| {
+        if slack.keys().all(|node| *largest <= hosts[node].memory_bytes / LARGE_VALUE_SHARE) {
+            return false;
+        }
+        let rivals = groups.iter().filter(|(other, _, places, _)| {
             other != id && places.keys().any(|node| slack.contains_key(node))
         });
         let to_shut_out =
             slack.values().fold(0, |sum: u64, left| sum.saturating_add(*left).saturating_add(1));
-        rivals.map(|(_, bytes, _)| bytes).sum::<u64>() >= to_shut_out
+        rivals.map(|(_, bytes, ..)| bytes).sum::<u64>() >= to_shut_out
     })
 }

@@ -19,7 +19,7 @@ use std::{
 };
 
 use moorings_protocol::{Slab, Table, Time, ValueId};
-use moorings_shm::{Blob, BlobMut, Usage};
+use moorings_shm::{Blob, BlobMut, Usage, awake_time};
 use moorings_spill::{Disk, ReadError, Spilled};
 use rustc_hash::FxHashMap;
 use tracing::{info, warn};
@@ -48,6 +48,9 @@ const SEARCH_AGAIN_AFTER: Duration = Duration::from_millis(20);
 const WRITE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// A disk that wrote this recently is making room.
 const LATELY: Duration = Duration::from_secs(2);
+
+/// A disk that has written nothing for this long has no room that anyone can use.
+const WRITE_HUNG_AFTER: Duration = Duration::from_secs(8);
 
 const MEASURE_EVERY: Duration = Duration::from_millis(500);
 
@@ -78,6 +81,8 @@ pub struct Spills {
     /// Each with its size, and the rank that it had.
     writing: FxHashMap<ValueId, (u64, Rank)>,
     writing_bytes: u64,
+    /// When that was last zero.
+    writing_since: Time,
     /// Each with the latest reading of all of it, which other fetches may share.
     files: Table<ValueId, (Arc<Spilled>, Weak<Reading>)>,
     spilled_bytes: u64,
@@ -123,6 +128,7 @@ impl Spills {
             order: SpillOrder::default(),
             writing: FxHashMap::default(),
             writing_bytes: 0,
+            writing_since: Time::ZERO,
             files: Table::default(),
             spilled_bytes: 0,
             free_bytes: start_measuring(&disk)?,
@@ -212,6 +218,9 @@ impl Spills {
         let may_write = self.failure.as_ref().is_none_or(|(_, again_at)| *again_at <= now);
         let (mut written, mut freed) = (Vec::new(), 0);
         let mut started = Vec::new();
+        if self.writing_bytes == 0 {
+            self.writing_since = now;
+        }
         for (value, rank) in self.order.iter() {
             // What is being written does not excuse those that are written, since the disk may hang.
             let is_due = may_write && freed + self.writing_bytes < bytes;
@@ -318,7 +327,9 @@ impl Spills {
     }
 
     pub fn free_bytes(&self) -> u64 {
-        if self.can_write() { self.free_bytes.load(Relaxed) } else { 0 }
+        let advanced_at = self.writing_since.max(self.disk.wrote_at());
+        let has_hung = self.writing_bytes > 0 && advanced_at + WRITE_HUNG_AFTER <= awake_time();
+        if self.can_write() && !has_hung { self.free_bytes.load(Relaxed) } else { 0 }
     }
 
     pub fn damaged_copies(&self) -> u64 {

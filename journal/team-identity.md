@@ -10,7 +10,7 @@ The n-th team that each rank makes of some workers is one team. If a rank, in a 
 
 | the other rank | then |
 | --- | --- |
-| uses the team | It was late. All goes on. |
+| uses the team, as its news or any answer of rank 0 shows | It was late. All goes on. |
 | lets go of it unused | It was a spare. The calls are refused. If this rank has made no more teams meanwhile, all count afresh. Otherwise they may be at different steps, so later teams are refused too. |
 | goes | `PeerGone`. |
 
@@ -42,3 +42,5 @@ Only the chosen one was built.
 ## Cost
 
 One correct program that used to end now waits: a rank calls in the second team and only then in the first, while another begins the first in a thread before it has made the second. It has to make both teams first. A call that waits for a doubt looks every 20 ms.
+
+A rank that skips a step and keeps that step's team looks like one with a spare, so later teams are refused ([bug 3726](bugs/3726-a-skipped-step-has-every-later-team-refused.md)).

@@ -8,6 +8,6 @@ The fixes of bugs 3417 and 3419 (f9ba451f, ba2d3704) caused it, by the code: cf8
 
 **Cause.** Rank 1 hears rank 0's answer before rank 2's `News::Used`. It lets go of the finished team while that is still in doubt, so `find_spare` in session/teams.rs calls it a spare. An answered call proves that every rank has used the team, and could settle the doubt.
 
-**Open.**
+**Fix.** Rank 0's answer settles every doubt of its team, and news that comes later raises none.
 
-**Test.** `test_a_team_whose_call_has_finished_is_no_spare` in `tests/faults/test_teams_with_late_news.py`, an expected failure.
+**Test.** `test_a_team_whose_call_has_finished_is_no_spare` in `tests/faults/test_teams_with_late_news.py`.

@@ -3,10 +3,8 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 from support.network import cut_off, heal, isolated
 
 
@@ -41,7 +39,6 @@ def scene(control=False):
     return got != [[15] * 3, [35] * 3] and f"the root got {got}"
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3725")
 @isolated
 def test_a_team_whose_call_has_finished_is_no_spare(tmp_path):
     wrong = scene()

@@ -109,6 +109,11 @@ impl Ranks {
         }
     }
 
+    /// Rank 0 answers only once it has heard every rank.
+    pub fn note_answered(&self) {
+        self.worker.session().inbox().teams.of(self.workers).note_met(self.count);
+    }
+
     pub fn note_finished(&self, kind: Kind) {
         self.state().finished[kind as usize] += 1;
     }

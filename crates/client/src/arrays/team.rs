@@ -193,6 +193,7 @@ impl Progress {
             0 => self.answer_all(line)?,
             _ => line.hear(&[0], 1).and_then(|()| open(&line.round.heard[0]))?,
         };
+        line.ranks.note_answered();
         let answer = match answer {
             Ok(Answer::Unless(root, answer)) => verdict_of(root, line)?.map(|()| *answer),
             answer => answer,

@@ -64,6 +64,8 @@ pub(crate) struct Counts {
     /// No team from this count on has been used.
     unused: u64,
     live: FxHashSet<u64>,
+    /// Those of the live that every rank is known to have used.
+    met: FxHashSet<u64>,
     news: Vec<(WorkerId, News)>,
     /// By the team's count, and the worker that has passed it over.
     doubts: BTreeMap<(u64, WorkerId), Passed>,
@@ -91,6 +93,7 @@ impl Teams {
         let teams = self.of(workers);
         teams.leavers(count).for_each(|(leaver, _)| _ = partners.remove(&leaver));
         teams.live.remove(&count);
+        teams.met.remove(&count);
         if next > teams.made {
             (teams.made, teams.unused) = (next, next);
             teams.doubts.clear();
@@ -165,8 +168,17 @@ impl Counts {
         (count < self.unused).then_some(news)
     }
 
+    /// Every rank has used this team, whatever news of it is still on its way.
+    pub fn note_met(&mut self, count: u64) {
+        self.met.extend(self.live.get(&count));
+        self.doubts.retain(|(it, _), _| *it != count);
+    }
+
     /// For a call of this team, whenever it looks at the news.
     pub fn note_doubts(&mut self, count: u64) {
+        if self.met.contains(&count) {
+            return;
+        }
         for (sender, news) in &self.news {
             if let News::PassedOver { counts, made, is_held } = news
                 && counts.contains(&count)

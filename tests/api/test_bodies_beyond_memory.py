@@ -3,10 +3,9 @@
 import contextlib
 
 import numpy as np
-import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 
 class Grid:
@@ -30,7 +29,6 @@ def scene(cluster, a, b, control=False):
     return got != ["before", "after"] and f"eight calls gave only {got}"
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3721")
 def test_a_body_that_fits_no_memory_holds_up_no_other(cluster, a, b):
     wrong = scene(cluster, a, b)
     demand(not wrong, wrong)

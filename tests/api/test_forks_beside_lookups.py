@@ -5,9 +5,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-import pytest
-
-from support import WrongAnswer, demand
+from support import demand
 
 MODEL = """
 import dataclasses, time
@@ -45,7 +43,6 @@ def scene(cluster, a, b, control=False):
     return int(status) and "the child hung"
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3722")
 def test_a_child_that_is_forked_beside_a_lookup_can_look_up(cluster, a, b):
     wrong = scene(cluster, a, b)
     demand(not wrong, wrong)

@@ -208,7 +208,8 @@ pub fn named(py: Python, pickled_name: &[u8]) -> PyResult<Arc<Name>> {
     match NAMES.get(pickled_name) {
         Some(name) if name.still_finds_class(py)? => Ok(name),
         _ => {
-            let name = py.import("pickle")?.call_method1("loads", (pickled_name,))?;
+            let name =
+                py.import("moorings._pickling")?.call_method1("load_name", (pickled_name,))?;
             Ok(NAMES.insert(pickled_name.into(), name.extract()?))
         }
     }

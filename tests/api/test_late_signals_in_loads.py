@@ -5,10 +5,8 @@ import random
 import signal
 import time
 
-import pytest
-
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 
 class Alarm(BaseException):
@@ -54,7 +52,6 @@ def scene(cluster, a, b, control=False):
     return lost and f"{lost} of {len(stopped)} stopped loads lost their values"
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3727")
 def test_a_direct_loads_that_a_signal_stops_has_spent_nothing(cluster, a, b):
     wrong = scene(cluster, a, b)
     demand(not wrong, wrong)

@@ -31,3 +31,34 @@ def test_the_object_of_a_lost_name_is_freed_once_its_hosts_go_back(start, connec
     assert list(worker.published()) == ["checkpoint"]
     worker.unpublish("checkpoint")
     demand_soon(lambda: not worker.stats()["values"], 10, "values are still stored")
+
+
+@pytest.mark.slow
+@isolated
+def test_a_value_that_lost_entries_renamed_lasts_as_long_as_its_first_name(
+    start, connect, tmp_path
+):
+    cluster = start(2, voters=3, memory="64MiB")
+    keepers = list(cluster.nodes)
+    publish_on(*keepers, "first", DATA)
+    behind = cluster.add_node()
+    # So this host keeps the name's body, and only the others keep the value.
+    with connect(behind) as worker:
+        worker.publish("latest", worker.lookup("first"))
+        worker.unpublish("first")
+    time.sleep(1)
+    cut_off([behind], keepers)
+    recover(behind, without=keepers)
+    with connect(keepers[0]) as worker:
+        worker.publish("previous", worker.lookup("latest"))
+        worker.unpublish("latest")
+        time.sleep(2)
+    command("recover", "--accept", node=behind)
+    heal()
+    eventually(lambda: len(set(known_to(behind)) - {node.id for node in keepers}) == 3, 30)
+    time.sleep(3)
+    worker = connect(behind)
+    assert list(worker.published()) == ["latest"]
+    assert worker.lookup("latest").fetch() == DATA
+    worker.unpublish("latest")
+    demand_soon(lambda: not worker.stats()["values"], 10, "values are still stored")

@@ -29,6 +29,7 @@
 mod damage;
 mod follower;
 mod following;
+mod going_back;
 mod holder_list;
 mod inquiries;
 mod inspect;
@@ -71,7 +72,6 @@ use self::{
 use crate::{
     Event, Flaw, GroupId, Handle, Message, NodeId, Opening, TicketId, TicketOp, Time, ValueId,
     context::{Context, Signal},
-    table::published::Published,
     tickets::{calls::Withdrawal, withdrawals::Share},
 };
 
@@ -136,18 +136,6 @@ impl Store {
     /// Those that it has the bytes of.
     pub fn values(&self) -> impl Iterator<Item = Handle> {
         self.keeper.replicas.values().flat_map(|replica| replica.values.that_are(Bytes::Here))
-    }
-
-    /// Ends the published tickets that are not in the table, since nobody else would.
-    pub(crate) fn end_unpublished(&mut self, published: &Published) {
-        let editions = published.editions("").map(|(_, edition)| edition.ticket.id);
-        let known =
-            BTreeSet::from_iter(editions.chain(published.intents()).chain(published.discards()));
-        for (value, id) in self.tickets() {
-            if self.keeper.label(value, id).is_some() && !known.contains(&id) {
-                self.keeper.tickets.end(value, id);
-            }
-        }
     }
 
     pub(crate) fn tickets(&self) -> Vec<(ValueId, TicketId)> {

@@ -51,6 +51,13 @@ impl OpenTickets {
         self.expiries.extend(deadline.time().map(|at| (at, value, id)));
     }
 
+    /// Lets the published ticket `heir` hold a value that the published ticket `id` holds.
+    pub fn share(&mut self, value: ValueId, id: TicketId, heir: TicketId, name: Arc<str>) {
+        let entry = Entry { label: Some(name), ..self.entries[&(value, id)].clone() };
+        self.entries.insert((value, heir), entry);
+        self.by_ticket.insert((heir, value));
+    }
+
     pub fn end(&mut self, value: ValueId, id: TicketId) {
         let Some(entry) = self.entries.remove(&(value, id)) else { return };
         self.by_ticket.remove(&(id, value));

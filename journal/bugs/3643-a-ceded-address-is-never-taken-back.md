@@ -6,6 +6,6 @@
 
 **Cause.** `Context::ceded` is cleared only when the same cluster answers at that address, which needs an invitation first. It does not lapse, however long the node there has had no cluster.
 
-**Fix.** An address is not given up to a cluster that has no other node, since that ends with a restart. If others had joined the mistaken cluster, it still takes a member's address in `--join`.
+**Fix.** A cluster with several voters and a leader goes on inviting where the later cluster has no other node, since that ends with a restart. If others had joined the mistaken cluster, or the real one has one voter, it still takes a member's address in `--join`. The first form of this fix caused bug 3747.
 
 **Test.** `test_a_restart_undoes_a_mistaken_init` in `tests/faults/test_mistaken_foundings.py`.

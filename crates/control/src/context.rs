@@ -1,6 +1,6 @@
 //! What every part may use: this node's own facts, its copy of the log, and the way out.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use moorings_protocol::{
     Flaw, Profile, Settings, Time,
@@ -76,8 +76,10 @@ pub struct Context {
     pub belongs: bool,
     /// Until then it has lately had a leader, or heard from a node that belongs to its cluster.
     bound_until: Time,
-    /// The join addresses at which it has met a cluster that was founded after its own. It invites nobody there.
-    pub ceded: BTreeSet<Route>,
+    /// The join addresses at which it has met a cluster that was founded after its own, and whether that
+    /// ever had several nodes. It invites nobody there, unless that was a lone node and its own
+    /// cluster has several voters, and a leader.
+    pub ceded: BTreeMap<Route, bool>,
     /// The earliest fork that a node has lately been heard from behind, and until when packets go back to that.
     laggard: Option<(u64, Time)>,
     pub is_stopping: bool,
@@ -97,7 +99,7 @@ impl Context {
             superseded: None,
             belongs: false,
             bound_until: Time::ZERO,
-            ceded: BTreeSet::new(),
+            ceded: BTreeMap::new(),
             laggard: None,
             is_stopping: false,
             halt: None,
@@ -177,13 +179,16 @@ impl Context {
     pub fn send_here(&mut self, route: Route, wants_answer: bool) {
         let (terms, lead) = (self.terms(), self.offered_lead());
         let applied = self.applied().unwrap_or(0);
-        let (invites, belongs) = (!self.ceded.contains(&route), self.belongs);
+        let belongs = self.belongs;
         let founded_at = self.roster().map(|roster| roster.founded_at);
         let is_alone = self.table().is_some_and(|table| {
             let nodes = table.view.known().map(|(_, profile)| profile);
             table.liveness.strays().is_empty()
                 && nodes.chain(table.roster.arbiters.values()).all(|it| it.store == self.me())
         });
+        let outranks_one =
+            self.lead.is_some() && self.roster().is_some_and(|it| it.voting().count() > 1);
+        let invites = self.ceded.get(&route).is_none_or(|had_several| !had_several && outranks_one);
         let here =
             Here { wants_answer, invites, belongs, is_alone, founded_at, terms, applied, lead };
         self.send(route, Body::Here(here));

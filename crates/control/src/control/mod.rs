@@ -292,8 +292,7 @@ impl Control {
         }
     }
 
-    /// A join address is the later cluster's, if that has other nodes. A free node starts afresh,
-    /// to follow one that has a leader.
+    /// A join address is the later cluster's. A free node starts afresh, to follow one that has a leader.
     fn meet_other_cluster(&mut self, route: &Route, here: &Here) {
         let own = self.cx.roster().map(|roster| roster.founded_at);
         let is_join_address =
@@ -301,10 +300,9 @@ impl Control {
         let is_at_join_address = self.follower.is_at_join_address;
         if here.founded_at < own {
             self.greeters.extend((!is_join_address).then(|| route.clone()));
-        } else if here.is_alone {
-            self.cx.ceded.remove(route);
         } else if here.founded_at > own && is_join_address {
-            self.cx.ceded.insert(route.clone());
+            // The last node of a cluster that is being stopped is alone too.
+            *self.cx.ceded.entry(route.clone()).or_default() |= !here.is_alone;
         }
         let is_invited = here.invites && (is_join_address || is_at_join_address);
         if is_invited && here.lead.is_some() && here.founded_at >= own && self.cx.is_free() {

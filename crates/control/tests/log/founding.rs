@@ -232,3 +232,20 @@ fn a_node_that_founded_a_cluster_by_mistake_is_invited_back_after_a_restart() {
     world.start(0);
     world.until(seconds(5), World::is_settled);
 }
+
+/// Bug 3747. One of two goes on by itself, and one of three has no leader.
+#[test]
+fn a_leftover_node_invites_nobody_where_it_has_met_a_later_cluster_of_one() {
+    for machines in [2, 3] {
+        let mut world = World::new(1, None).launch(machines, 5);
+        (world.join, world.judge.allows_other_clusters) = (vec![address(0)], true);
+        (1..machines).for_each(|machine| world.at(machine).is_paused = true);
+        world.start(0);
+        assert_eq!(world.command(0, INIT), Ok(Outcome::Founded));
+        world.at(1).is_paused = false;
+        world.run(seconds(10));
+        world.start(0);
+        world.run(seconds(10));
+        assert!(!world.status(0).has_cluster, "{machines}");
+    }
+}

@@ -72,3 +72,14 @@ Threads queued for the lock on its address space for up to 13 s.
 
 CI failed because `test_aimed_puts_leave_room_for_the_consumers_own`, a strict expected failure, passed: where backups went depended on the order in which nodes joined.
 An expected failure is now strict only if no race can let it pass.
+
+## A dead connection that passed for the detour's
+
+`test_long_messages_arrive_soon_after_the_only_third_is_restarted` took 5.6 s in CI, where 3 are allowed. Side by side on 11 cores it failed 3 of 160 times, and 3 of 80 on a build from before the latest fixes.
+In the failures that we read, every detour was found within a second. A trace of one showed a pull that took a pooled connection just as its path changed, and timed out after 5 s.
+
+A change of path had two steps, with a line for the log between them: set the new path, then close the idle connections. A pull that came between took a connection of the cut path, and noted it as the detour's.
+A pull gives its connection up early only if its path is left, and the detour was sound. The two often come together, since a forwarded link starts both a search and the pull of a message's body.
+
+Now the path changes and the pool empties under one lock, and a pull takes a connection and notes its path under that lock too. The test is unchanged, and then passed 200 of 200.
+No test forces that moment, so this one would catch the fault's return only now and then.

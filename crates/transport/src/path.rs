@@ -73,6 +73,11 @@ impl Path {
         *self.through.borrow()
     }
 
+    /// Only for the pool, whose connections depend on it.
+    pub fn replace(&self, through: Through) -> Through {
+        self.through.send_replace(through)
+    }
+
     /// It is ignored during a search and just after one, so say it again while the wait lasts.
     pub fn doubt(&self) {
         self.doubts.notify_waiters();
@@ -331,7 +336,7 @@ impl Pathfinder {
 
     fn choose(&self, through: Through) {
         let peer = self.peer.node;
-        if self.path.through.send_replace(through) == through {
+        if !self.membership.pool(peer).change_path(through) {
             return;
         }
         match through {
@@ -343,7 +348,6 @@ impl Pathfinder {
             None => tracing::info!("{peer} is reached directly again"),
         }
         lock(&self.membership.congestion).note_new_path();
-        self.membership.pool(peer).close_idle();
         (self.shared.on_event)(Event::NewPath { peer });
     }
 }

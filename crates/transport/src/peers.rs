@@ -23,7 +23,7 @@ use crate::{
     handshake::{self, Purpose},
     lock,
     pace::paces::Paces,
-    path::{Path, Taken},
+    path::{Path, Taken, Through},
     reversal::Reversals,
     socket::{STALL_LIMIT, within},
     wire::{Next, Reply, Request},
@@ -230,8 +230,19 @@ impl Pool {
         !lock(&self.state).idle[Lane::Short as usize].is_empty()
     }
 
-    pub fn close_idle(&self) {
-        let _closed_once_unlocked = std::mem::take(&mut lock(&self.state).idle);
+    /// Says whether that is a change. The idle connections go in the same step, since one that passed
+    /// for the new path's would not be given up.
+    pub fn change_path(&self, through: Through) -> bool {
+        let closed_once_unlocked = {
+            let mut state = lock(&self.state);
+            (self.path.replace(through) != through).then(|| std::mem::take(&mut state.idle))
+        };
+        closed_once_unlocked.is_some()
+    }
+
+    fn take_idle(&self, lane: Lane) -> Option<(Box<Channel>, Taken)> {
+        let mut state = lock(&self.state);
+        state.idle[lane as usize].pop().map(|(channel, _)| (channel, self.path.take()))
     }
 
     pub fn take_reversed(&self, lane: Lane, channel: Channel) {
@@ -283,20 +294,19 @@ impl Pool {
         loop {
             // After a dial that a reversal has overtaken, the latest in the pool is new too.
             let may_be_pooled = !std::mem::take(&mut needs_dial);
-            let pooled =
-                may_be_pooled.then(|| lock(&self.state).idle[lane as usize].pop()).flatten();
+            let pooled = may_be_pooled.then(|| self.take_idle(lane)).flatten();
             let may_be_stale = pooled.is_some();
-            let mut channel = match pooled {
-                Some((channel, _)) => channel,
+            let (mut channel, path) = match pooled {
+                Some(idle) => idle,
                 None => {
                     match self.reversals[lane as usize].dial(shared, membership, peer, lane).await?
                     {
-                        Some(channel) => Box::new(channel),
+                        Some(channel) => (Box::new(channel), self.path.take()),
                         None => continue,
                     }
                 }
             };
-            let (asked_at, path) = (Instant::now(), self.path.take());
+            let asked_at = Instant::now();
             let exchange = async {
                 for (request, slab) in requests {
                     channel.queue(request);

@@ -41,6 +41,11 @@ The test that questions share a look asks `ls` in place of `stats`, which had be
 That is the size of a trial of speed, which a late transfer starts, and which sends zeros. The test counted all that the third received. It now leaves out packets of zeros, with the same limits, and its values are noise.
 It then passed 24 of 24 under more load.
 
+## A scene that smaller groups undid
+
+Two cases of `test_a_ticket_call_on_the_last_host_costs_the_expelled_one_nothing` failed every time after the fix of bug 3663. Their second value had kept the group from becoming empty, and now went to a twin.
+The cancel then emptied the group, which needed its absent keeper no more, and was rightly confirmed. Each group now gets a small value that stays. The assertions and limits are as they were.
+
 ## Seen on overloaded cores only
 
 Each failed once or twice with 24 tests on 6 or 10 cores, beside other work. None was changed.

@@ -135,12 +135,15 @@ def outlive_the_last_host(start, connect, survivor, ending, nested, is_in_time=F
     """
     cluster = start(2)
     writer = connect(cluster.nodes[0])
-    tickets = []
+    # A group that becomes empty needs its absent keeper no more, so each gets a value that stays.
+    tickets, ballast = [], [writer.put(bytes(100_000))]
     for _ in range(2):
         saved = Saved.put(writer, 32 * MB)
         with saved.handle, writer.put([saved.handle]) as container:
+            ballast.append(writer.put(bytes(100_000)))
             tickets.append(writer.dumps(container if nested else saved.handle))
     ended, unspent = tickets
+    ballast = writer.dumps(ballast)
     last, away = cluster.nodes[survivor], cluster.nodes[1 - survivor]
     worker = connect(last)
     time.sleep(SETTLE_SECONDS)
@@ -167,6 +170,7 @@ def outlive_the_last_host(start, connect, survivor, ending, nested, is_in_time=F
     def check_the_other():
         with reader.loads(unspent, timeout=10) as handle:
             Saved(handle.fetch(timeout=10)[0] if nested else handle, saved.seed).check()
+        reader.cancel(ballast, timeout=10)
 
     return cluster, reader, ended, check_the_other
 

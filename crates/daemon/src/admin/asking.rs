@@ -24,6 +24,8 @@ const SOUND_OUT_EVERY: Duration = Duration::from_millis(50);
 pub struct Answers<T> {
     pub given: BTreeMap<NodeId, T>,
     pub missing: Vec<Missing>,
+    /// Those whose answers took seconds.
+    pub slow: Vec<NodeId>,
 }
 
 /// What is known of a member whose answer has not come.
@@ -64,9 +66,10 @@ pub fn ask<T: DeserializeOwned>(
     let mut awaited: BTreeMap<_, _> = nodes.iter().map(|n| (*n, Awaited::default())).collect();
     // This keeps its own sender, so that waiting takes its time even when no more can come.
     inbox.send(Input::Ask { nodes, question, reply: reply.clone() });
-    let mut answers = Answers { given: BTreeMap::new(), missing: Vec::new() };
+    let mut answers = Answers { given: BTreeMap::new(), missing: Vec::new(), slow: Vec::new() };
     while !awaited.is_empty() {
         if let Ok((node, text)) = replies.recv_timeout(SOUND_OUT_EVERY) {
+            answers.slow.extend((waited >= SILENT_ANSWER_WITHIN).then_some(node));
             match text.and_then(|text| serde_json::from_slice(&text).ok()) {
                 Some(answer) => answers.given.extend(awaited.remove(&node).map(|_| (node, answer))),
                 None => _ = awaited.entry(node).and_modify(|member| member.has_failed = true),
@@ -86,6 +89,7 @@ pub fn ask<T: DeserializeOwned>(
             verdict.is_none()
         });
     }
+    answers.slow.retain(|node| answers.given.contains_key(node));
     answers.missing.sort_unstable_by_key(|member| member.node);
     answers
 }

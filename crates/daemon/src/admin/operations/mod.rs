@@ -190,7 +190,7 @@ impl<'a> Cluster<'a> {
         topic: Topic,
         concerns: impl Fn(&View, NodeId) -> bool,
     ) -> Result<Surveyed<T>> {
-        let mut missing = Vec::new();
+        let (mut missing, mut slow) = (Vec::new(), BTreeSet::new());
         let (mut newest, mut agree_by) = (self.view.number, None);
         let (mut common, mut tries) = (None::<Box<View>>, 0);
         loop {
@@ -228,6 +228,11 @@ impl<'a> Cluster<'a> {
                     return Err(Failure::new(FailureKind::Unavailable, message));
                 }
             }
+            // The caller has no time for a third slow answer.
+            let late = answers.slow.into_iter().filter(|node| !slow.insert(*node));
+            missing.extend(
+                late.filter(|node| *node != self.me).map(|node| Missing { node, is_silent: false }),
+            );
             *self = Self::reach(self.inbox, self.log)?;
             newest = shares.values().map(|share| share.view).fold(self.view.number, u64::max);
         }
@@ -373,7 +378,7 @@ impl<'a> Cluster<'a> {
         self.read_log();
         *self = Self::reach(self.inbox, self.log)?;
         let mut hosts = BTreeSet::new();
-        let Answers { given, mut missing } =
+        let Answers { given, mut missing, .. } =
             self.ask_all::<(Vec<NodeId>, Vec<Member>)>(Question::Workers);
         let mut workers = Vec::new();
         for (members, own) in given.into_values() {
@@ -564,7 +569,7 @@ impl<'a> Cluster<'a> {
             let cluster = Self::reach(self.inbox, self.log)?;
             // A view from before the ticket's maker joined may name none of the hosts that keep it.
             let mut is_finished = cluster.view.knows_node(ticket.maker.node);
-            let Answers { given, missing } = cluster.ask_all(Question::Cancel(ticket));
+            let Answers { given, missing, .. } = cluster.ask_all(Question::Cancel(ticket));
             for Cancellation { was_here, is_confirmed, view } in given.into_values() {
                 cancelled |= was_here;
                 is_finished &= !was_here && is_confirmed && view == cluster.view.number;

@@ -33,7 +33,7 @@ def test_a_pickle_can_be_loaded_again_long_after_its_interruption(a):
             assert pickle.loads(data)[0].fetch() == VALUE
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 58")
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 58")
 def test_an_object_that_has_cached_its_pickle_can_be_fetched_twice(a):
     with a.put(VALUE) as handle:
         (cached := Cached(handle)).__getstate__()

@@ -316,7 +316,7 @@ def test_an_empty_draft_in_fortran_order_keeps_its_shape(run, a):
     )
 
 
-@pytest.mark.xfail(strict=False, reason="bug 429")
+@pytest.mark.xfail(strict=True, reason="bug 429")
 def test_a_fetch_takes_a_pointer_that_is_undefined(run):
     run(
         [

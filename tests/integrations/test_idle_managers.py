@@ -9,7 +9,7 @@ import pytest
 from support import WrongAnswer, demand
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3537")
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3537")
 def test_a_value_that_has_left_a_managers_queue_is_freed(start, connect):
     worker, context = (
         connect(start(2, memory="64MiB").nodes[0]),

@@ -44,7 +44,12 @@ It then passed 24 of 24 under more load.
 ## A scene that smaller groups undid
 
 Two cases of `test_a_ticket_call_on_the_last_host_costs_the_expelled_one_nothing` failed every time after the fix of bug 3663. Their second value had kept the group from becoming empty, and now went to a twin.
-The cancel then emptied the group, which needed its absent keeper no more, and was rightly confirmed. Each group now gets a small value that stays. The assertions and limits are as they were.
+The cancel then emptied the group, which needed its absent keeper no more. A plain one was rightly confirmed. A nested one timed out for its other group, and had taken effect all the same, as a model that read the change saw. No test has that emptied group now. Each group now gets a small value that stays. The assertions and limits are as they were.
+
+## Leads from reading two of these fixes
+
+- A fresh dial still notes its path afterwards, and `warm` and `take_reversed` pool a connection without checking its path.
+- A late host's room is left out of a survey, which may make `irreplaceable` and a drain's lack of room wrong.
 
 ## Seen on overloaded cores only
 

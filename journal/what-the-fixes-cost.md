@@ -19,8 +19,19 @@ A second series also ran `bench/transpose.py`. The host was busy during its firs
 | cf8c3f30 | 219, 28, 43 | 197,976, 200,247, 199,848 | 181, 119, 130 |
 | a866cc36 | 215, 26, 40 | 193,460, 199,931, 199,858 | 157, 129, 127 |
 
+A third series came after a message with handles stopped waiting for its node's window ([bug 3104](bugs/3104-an-unflushed-message-is-lost.md)).
+
+| build | p99 in ms | handoffs a second | cores for each node |
+| --- | --- | --- | --- |
+| cf8c3f30 | 42, 70, 89 | 199,920, 198,681, 195,814 | 0.098, 0.098, 0.106 |
+| d95265dd | 358, 299, 352 | 183,879, 185,810, 184,464 | 0.217, 0.222, 0.221 |
+
+The machine's cores now run out, so the rate is missed. That fix alone gave 189,000, in shorter runs. We did not trace the rest.
+
 ## Testing
 
 Three models that wrote none of the code tested cf8c3f30, and found 29 bugs in under an hour (3201 to 3230). One recorded 4.3 million calls under 534 faults, on 2 to 66 hosts, with 724,000 datagrams delayed, repeated or altered. Those records showed only bug 3206. The rest came from reading the code and building a scene.
 
 Other models then tried to break the fixes (3321 and up). Every one of them found a bug that a fix had caused, and so did those that tried the fixes of those bugs. Most were in the rules for which save supersedes which, and in when a stopping node gives up. Test those two first after any change.
+
+Three more tested ab790135, and found 46 bugs (3501 to 3577). Their record of 2.4 million calls under 1,114 faults showed no loss or wrong answer. Six then tried the next fixes, and found 45 (3641 and up). Again each found some that a fix had caused.

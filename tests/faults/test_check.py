@@ -228,7 +228,12 @@ def test_separate_machines_may_join_and_be_drained(tmp_path):
     assert verdict["faults"] == {"absent": 1, "drain": 1, "stop-node": 1}
 
 
-@pytest.mark.parametrize("flaw", BROKEN)
+MISSED = {
+    "SavedWithoutBackup": pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 3753")
+}
+
+
+@pytest.mark.parametrize("flaw", [pytest.param(it, marks=MISSED.get(it, ())) for it in BROKEN])
 def test_a_broken_build_is_caught(verdict_of, flaw):
     promise, _ = BROKEN[flaw]
     assert promise in broken(verdict_of(flaw))

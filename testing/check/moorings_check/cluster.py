@@ -148,6 +148,10 @@ class Cluster:
         return f"{self.ip(host)}:{PROXY_PORT if self.proxies else LISTEN_PORT}"
 
     def launch_node(self, host: int, founds: bool = False, in_turn: bool = False) -> None:
+        # A stop waits for its mail to a dead host, and so may outlast its fault.
+        if former := self.nodes.get(host):
+            former.kill()
+            former.wait()
         few = self.plan.hosts if self.plan.hosts <= FEW_HOSTS else SEEDS_AMONG_MANY
         seeds = range(few) if self.plan.voters else [ARBITER]
         ip = behind(self.ip(host)) if self.proxies else self.ip(host)

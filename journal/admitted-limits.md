@@ -28,7 +28,7 @@ The verdicts come from reading, and from the bugs' own pages. Nothing was run fo
 | W27, W29 | The moment of an expulsion varies. | Bug 800. The rest is no bug: none can be agreed with no leader, and an operator's is meant to be prompt. |
 | W28 | A node's restart expels its workers. | No bug. Their memory and holds were that node's. |
 | W30 | A rebooted host does not replace its old self. | No bug. Nothing shows that it is the same machine, and a wrong guess would lose last copies. |
-| W31 to W34 | Memory that stays. | Bugs 94, 96, 97, 3537, 3538 and 3543. An open ticket is a holder. **Not settled:** shared huge pages, parts for a dropped team, and `fire_and_forget`. |
+| W31 to W34 | Memory that stays. | Bugs 94, 96, 97, 3537, 3538, 3543, 3892 and 3893. An open ticket is a holder. **Not settled:** shared huge pages, and parts for a dropped team. |
 | W35 | A node passes its job's limit. | Bug 3122. |
 | W36 | Some tables have no bound. | **Not settled.** Nobody has shown one to fill a host. |
 | W37 | Only small values are carried. | No bug. Larger ones are fetched. |

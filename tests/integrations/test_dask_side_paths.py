@@ -398,7 +398,50 @@ class PutsEachTime:
         return {"first": SlowToLoad(), "handle": make(1)}
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3624")
-def test_what_an_argument_puts_on_the_scheduler_outlasts_a_slow_worker(client):
+def test_what_an_argument_puts_on_the_scheduler_outlasts_a_slow_worker(client, a):
     with must_not_raise(*FREED):
         assert client.submit(lambda it: is_right(it.handle, 1), PutsEachTime(), pure=False).result()
+    await_empty(a)
+
+
+def test_a_task_that_ends_before_fire_and_forget_lets_go_of_its_argument(client, a):
+    futures = [client.submit(is_right, make(1), 1), client.submit(lambda _: 1 / 0, make(2))]
+    kept = client.submit(is_right, make(3), 3)
+    distributed.wait([*futures, kept], SECONDS)
+    distributed.fire_and_forget([*futures, kept])
+    del futures
+    await_stats(a, values=1)
+    assert kept.result(SECONDS)
+    del kept
+    await_empty(a)
+
+
+def test_an_argument_may_wait_for_the_scheduler_for_longer_than_the_ticket_ttl(start, connect):
+    cluster = start(3, memory="64MiB", ticket_ttl=0.2)
+    worker = connect(cluster.nodes[0])
+    with dask_on(cluster) as client:
+        stall_the_scheduler(client)
+        future = client.submit(is_right, make(1), 1)
+        with must_not_raise(*FREED):
+            assert future.result(SECONDS)
+        del future
+        await_empty(worker)
+
+
+KILLED_AFTER_SUBMIT = """
+import os, sys, time
+import distributed, moorings, moorings.dask
+
+worker = moorings.connect(sys.argv[1])
+client = distributed.Client(sys.argv[2])
+moorings.dask.attach(client)
+client.loop.add_callback(time.sleep, 60)
+client.submit(repr, worker.put(bytes(100_000)))
+os._exit(0)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3893")
+def test_a_client_that_dies_as_it_submits_leaves_no_value(cluster, client, a):
+    run_apart(KILLED_AFTER_SUBMIT, cluster.nodes[0].address, client.scheduler.address)
+    demand_empty(a)

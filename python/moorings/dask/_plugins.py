@@ -47,6 +47,8 @@ RECONNECT_SECONDS = 1
 FIND_MAILBOX = "moorings_find_mailbox"
 # A task in one of these may have ended, unknown to its worker.
 RUNNING = "executing", "long-running", "cancelled", "resumed"
+ENDED = "memory", "erred"
+FIRE_AND_FORGET = "fire-and-forget"
 
 
 class Failure(NamedTuple):
@@ -227,6 +229,7 @@ class OnScheduler(SchedulerPlugin):
         self.address = address
         self.results: dict[Any, list[Handle]] = {}
         self.failures: dict[Failure, list[Handle]] = {}
+        self.sent: dict[Any, _pickles.SentTask] = {}
 
     async def start(self, scheduler: Any) -> None:
         install(address := _current_worker(self.address).address)
@@ -307,12 +310,20 @@ class OnScheduler(SchedulerPlugin):
 
     def sweep(self) -> None:
         self.tickets.sweep()
+        # Dask would keep for good a task that had ended before it heard of `fire_and_forget`.
+        forgotten = getattr(self.scheduler.clients.get(FIRE_AND_FORGET), "wants_what", ())
+        if ended := [task.key for task in forgotten if task.state in ENDED]:
+            self.scheduler.client_releases_keys(ended, FIRE_AND_FORGET)
         for failure in list(self.failures):
             task = self.scheduler.tasks.get(failure.key)
             if not task or task.run_id != failure.run or task.state not in ("processing", "erred"):
                 del self.failures[failure]
 
     def transition(self, key: Any, start: str, finish: str, *_: Any, **__: Any) -> None:
+        if finish == "processing" and key not in self.sent:
+            self.sent[key] = _pickles.SentTask(self.scheduler.tasks[key].run_spec)
+        elif finish in (*ENDED, "forgotten"):
+            self.sent.pop(key, None)
         if key in self.results and not is_needed(self.scheduler, key):
             del self.results[key]
         if finish == "forgotten":
@@ -322,6 +333,7 @@ class OnScheduler(SchedulerPlugin):
 
     def restart(self, scheduler: Any) -> None:
         self.results.clear()
+        self.sent.clear()
         self.tickets.forget_all()
 
     async def close(self) -> None:

@@ -124,6 +124,7 @@ test-rust:
 
 test-package test-python test-heavy: build library .venv/requirements-test.txt
 prepare test-python: .tools/other-python/requirements.txt .tools/open-mpi-5/bin/mpirun
+prepare test-python: .tools/mpich/bin/mpirun
 prepare test-python: .tools/libraries/requirements.txt .tools/oldest-numpy/requirements.txt
 
 test-package:
@@ -143,6 +144,10 @@ test-heavy:
 .tools/open-mpi-5/bin/mpirun:
 	-micromamba create --quiet --yes --prefix "$(CURDIR)/.tools/open-mpi-5" \
 		--override-channels --channel conda-forge openmpi=5
+
+.tools/mpich/bin/mpirun:
+	-micromamba create --quiet --yes --prefix "$(CURDIR)/.tools/mpich" \
+		--override-channels --channel conda-forge mpich
 
 .tools/libraries/requirements.txt: pyproject.toml | $(BIN)/python
 	-scripts/install-libraries

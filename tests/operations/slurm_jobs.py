@@ -163,7 +163,7 @@ def test_a_job_that_is_warned_and_then_ended_by_slurm_is_saved(slurm, tmp_path):
     assert "run 2" in slurm.batch("-N2", f"{run} 0")
 
 
-@pytest.mark.parametrize("version", [4, 5])
+@pytest.mark.parametrize("version", [4, 5, "4 with an agent", "MPICH"])
 def test_nodes_that_mpirun_started_outlast_the_jobs_sigterm_until_they_are_saved(
     slurm, tmp_path, monkeypatch, version
 ):
@@ -171,12 +171,25 @@ def test_nodes_that_mpirun_started_outlast_the_jobs_sigterm_until_they_are_saved
         if not (programs := ROOT / ".tools" / "open-mpi-5" / "bin").exists():
             leave_out("needs Open MPI 5, which `make test` installs with micromamba")
         monkeypatch.setenv("PATH", f"{programs}:{os.environ['PATH']}")
+    elif version == "MPICH":
+        if not (programs := ROOT / ".tools" / "mpich" / "bin").exists():
+            leave_out("needs MPICH, which `make test` installs with micromamba")
+        monkeypatch.setenv("PATH", f"{programs}:{os.environ['PATH']}")
+    elif version == "4 with an agent":
+        monkeypatch.setenv("OMPI_MCA_orte_launch_agent", "env OCEAN=1 orted")
     run = f"{BY_MPIRUN} --checkpoint={tmp_path}/saves -- {sys.executable} {COUNT_RUNS}"
     job, said = submitted(tmp_path, "-N2", f"exec env MOORINGS_SAVE_PATIENCE=0 {run} catch")
     output("scancel", job)
     eventually(lambda: not output("squeue", "--noheader"), 90, said.read_text)
     demand(any(tmp_path.glob("saves/save-*")), said.read_text())
     assert "has stopped" not in said.read_text()
+
+
+def test_a_python_that_cannot_be_open_mpis_agent_is_refused_a_checkpoint(slurm, tmp_path):
+    (prefix := tmp_path / "my python").symlink_to(sys.prefix)
+    run = BY_MPIRUN.replace(f"{MOORINGS} run", f"'{prefix}/bin/python' -m moorings.run")
+    said = slurm.batch("-N2", f"{run} --checkpoint={tmp_path}/saves -- true || echo code $?")
+    assert "code 125" in said and "so that srun starts them" in said, said
 
 
 @pytest.mark.parametrize(

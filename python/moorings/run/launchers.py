@@ -154,14 +154,21 @@ def mpirun(program: str | None, lines: Iterable[str], outlasts_sigterm: bool) ->
     version, environment = output(words[0], "--version"), dict(os.environ)
     if "Open MPI" in version or "OpenRTE" in version:
         options = ["--host", ",".join(names), "--map-by", "node", "--bind-to", "none"]
-        # Open MPI splits its agent at blanks.
-        if outlasts_sigterm and "SLURM_JOB_ID" in os.environ and " " not in sys.executable:
-            for variable, daemon in LAUNCH_AGENTS.items():
-                agent = f"{sys.executable} -P -m moorings.run.shield {daemon}"
-                environment.setdefault(variable, agent)
-    else:  # Hydra, of MPICH and its relatives, passes on the whole environment.
+        if outlasts_sigterm and "SLURM_JOB_ID" in os.environ:
+            environment |= shielded_agents()
+    else:  # Hydra, of MPICH and its relatives, passes on all variables, and outlasts SIGTERM.
         options = ["-hosts", ",".join(names), "-ppn", "1"]
     return Launcher(words, [[*options, "-n", str(len(names))]], len(names), environment, {})
+
+
+def shielded_agents() -> dict[str, str]:
+    if " " in sys.executable:  # Open MPI splits its agent at blanks.
+        raise Refused(
+            f"the blank in {sys.executable!r} would make Open MPI end the nodes at the job's "
+            "SIGTERM, before the last save; leave out the list of hosts, so that srun starts them"
+        )
+    shield = f"{sys.executable} -P -m moorings.run.shield"
+    return {it: f"{shield} {os.environ.get(it) or daemon}" for it, daemon in LAUNCH_AGENTS.items()}
 
 
 def variables_naming(node: str) -> dict[str, str]:

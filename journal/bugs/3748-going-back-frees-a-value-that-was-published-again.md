@@ -10,6 +10,6 @@ The finder withdrew its first case, rightly. There the lost entries had also fre
 
 **Fix.** The table names an edition's groups, and not its values. So an edition with no ticket left in one of its groups inherits every value that a lost ticket holds there. To match by name would miss a value that was renamed.
 
-**Cost.** A value that only a lost name held may stay until those editions are replaced. A host makes at most 250,000 such entries, since they number names times values. Past that it leaves the lost tickets in place, and their values leak as in bug 3642. No test reaches that limit.
+**Cost.** A value that only a lost name held may stay until those editions are replaced. A host makes at most 250,000 such entries, since they number names times values. Past that it leaves the lost tickets in place, and their values leak, which is [bug 3894](3894-many-lost-names-keep-their-values.md).
 
 **Test.** `test_a_value_that_lost_entries_renamed_lasts_as_long_as_its_first_name` in `tests/faults/test_names_in_lost_entries.py`.

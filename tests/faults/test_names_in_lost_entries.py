@@ -6,7 +6,7 @@ import pytest
 
 from faults.test_names_in_doubt import recover
 from moorings._cluster import known_to
-from support import command, eventually
+from support import WrongAnswer, command, eventually
 from support.network import cut_off, heal, isolated
 from support.open_bugs import demand_soon, publish_on
 
@@ -62,3 +62,30 @@ def test_a_value_that_lost_entries_renamed_lasts_as_long_as_its_first_name(
     assert worker.lookup("latest").fetch() == DATA
     worker.unpublish("latest")
     demand_soon(lambda: not worker.stats()["values"], 10, "values are still stored")
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3894")
+@isolated
+def test_the_values_of_a_lost_name_are_freed_though_many_names_come_back(start, connect, tmp_path):
+    cluster = start(2, voters=3, memory="64MiB")
+    keepers, names = list(cluster.nodes), [f"tile-{number}" for number in range(300)]
+    with connect(keepers[0]) as worker:
+        for name in names:
+            worker.publish(name, 0)
+    behind = cluster.add_node()
+    time.sleep(1)
+    cut_off([behind], keepers)
+    recover(behind, without=keepers)
+    with connect(keepers[0]) as worker:
+        worker.publish("lost", [worker.put(number) for number in range(2000)])
+        for name in names:
+            worker.unpublish(name)
+        time.sleep(2)
+    command("recover", "--accept", node=behind)
+    heal()
+    eventually(lambda: len(set(known_to(behind)) - {node.id for node in keepers}) == 3, 30)
+    worker = connect(behind)
+    for name in names:
+        worker.unpublish(name)
+    demand_soon(lambda: not worker.stats()["values"], 15, "values are still stored")

@@ -40,6 +40,7 @@ CLEAN = {
     # Twice, so once when every host has long had values, as is not so in "early-repair".
     "parted-keepers": ["partial-long"],
     "paused-arbiter": ["pause-arbiter", "restart"],
+    "slow-backups": ["slow-and-restart"],
 }
 # These are run with `--voters 5`, and with calls about published names.
 VOTING = {
@@ -54,7 +55,7 @@ AIMED = ["restart", "pause-host-33", "isolate", "partial", "drain"]
 BROADCAST_SECONDS, BROADCAST = 130, ["lossy", "slow", "starve"]
 PUBLISHED = ["restart", "pause-host-33", "isolate", "arbiter-outage"]
 BROKEN = {
-    "SavedWithoutBackup": ("1", "restart,delay"),
+    "SavedWithoutBackup": ("1", "slow-and-restart"),
     "ReusePinned": ("2", "crash"),
     "NoHoldInTransit": ("3", "partial,delay"),
     "NeverExpel": ("4", "pause-33,pause-host-33"),
@@ -71,6 +72,7 @@ RUNS += ["slow-hosts", "disks"]
 RUNS += ["published", "broadcasts"]
 RUNS += ["parted-keepers"]
 RUNS += ["paused-arbiter", *VOTING]
+RUNS += ["slow-backups"]
 # They take a quarter of an hour.
 RUNS_PER_CORE = 5
 
@@ -228,12 +230,7 @@ def test_separate_machines_may_join_and_be_drained(tmp_path):
     assert verdict["faults"] == {"absent": 1, "drain": 1, "stop-node": 1}
 
 
-MISSED = {
-    "SavedWithoutBackup": pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 3753")
-}
-
-
-@pytest.mark.parametrize("flaw", [pytest.param(it, marks=MISSED.get(it, ())) for it in BROKEN])
+@pytest.mark.parametrize("flaw", BROKEN)
 def test_a_broken_build_is_caught(verdict_of, flaw):
     promise, _ = BROKEN[flaw]
     assert promise in broken(verdict_of(flaw))

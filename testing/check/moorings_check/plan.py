@@ -177,6 +177,12 @@ EPISODES = {
     "slow-and-lose": Episode(
         40, lambda a, b, _: [Fault("slow", 0, 34, [a]), Fault("kill-node", 8, 20, [b])], "proxies"
     ),
+    # A put that did not wait for its backup has sent little of it by the time of the kill.
+    "slow-and-restart": Episode(
+        26,
+        lambda a, b, _: [Fault("slow", 0, 5, [a]), Fault("kill-node", 1, 7, [a], after_put=True)],
+        "proxies",
+    ),
     "starve": Episode(40, lambda a, b, _: [Fault("starve", 0, 30, [a])]),
     "lossy": Episode(40, lambda a, b, _: [Fault("lossy", 0, 30, [a])], "proxies"),
     "pause-arbiter": Episode(

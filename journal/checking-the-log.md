@@ -38,7 +38,7 @@ After three voters of five had died, `recover` brought back every value with a l
 
 ## What it can't see
 
-The record does not say which host backs up a published name's own object. So when three voters die, the judge accepts the loss of any name that one of them had published.
+Only a listing says which host backs up a published name's own object. For one that no listing has shown, [the judge accepts its loss](narrower-excuses.md) when its publisher's host dies with another.
 
 ## Again, on 69640760
 

@@ -441,4 +441,4 @@ The audit's cuts drop every packet, so they stop the workers' datagrams too. The
 | A plan | `PeerGone`: a rank may be gone. A wait: any client has a fault, since a rank may be waiting in an earlier team. That is wide. |
 | A save, a load, and reading what was loaded | A wait: any host has a fault, a repair may be running, or the log is down. That is wide too. `ValueLost`: `--copies` hosts died within 10 s. `NotFound`: no save had returned. A fifth of the saves are given under 30 ms, and may time out. |
 
-Plans and saves need a shared folder, so a run on separate machines has none. The two short runs in `make test` keep their older load.
+The wide ones [have since been narrowed](narrower-excuses.md). Plans and saves need a shared folder, so a run on separate machines has none. The two short runs in `make test` keep their older load.

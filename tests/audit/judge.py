@@ -8,8 +8,8 @@ import numpy as np
 
 from moorings_check.machine import STARVED_SHARE
 
-from . import archive, crowd_checks, names
-from .history import CARRIED, GRACE, RECLAIM, REPAIRED, History, grouped
+from . import archive, crowd_checks, lost_names, names
+from .history import CARRIED, GRACE, RECLAIM, History, grouped
 from .record import Event
 from .values import MB, TIMEOUT
 
@@ -187,15 +187,7 @@ class Judge:
                 rivals = names.successors(history, call.worker) if is_named else []
                 return any(rival.start < call.end for rival in rivals)
             case "ValueLost" if call.op in NAME_CALLS + SAVE_CALLS:
-                # Nothing says where the object itself is kept.
-                deaths = [
-                    f for f in history.faults if f.kind == "dead" and (f.known or inf) < call.end
-                ]
-                return any(
-                    sum(len(f.hosts) for f in deaths if 0 <= f.start - first.start < REPAIRED)
-                    >= history.run.copies
-                    for first in deaths
-                )
+                return lost_names.explains(history, call)
             case "PeerGone" if call.op == "recv":
                 return history.may_be_gone(call.choice["sender"], call.end)
             case "ValueLost" if call.op == "loads" and made.kind == "pickle":
@@ -246,17 +238,15 @@ class Judge:
                 return history.is_out_of_reach(call.value, call)
             case "read":
                 return any(history.is_out_of_reach(value, call) for value in call["values"])
-            case "save" | "load" | "inspect":
-                # Every host does a share, and nothing says where the loaded values are kept.
+            case "save" | "load":
+                # Every host does a share.
                 is_apart = any(history.is_apart(call, worker) for worker in history.workers)
                 return is_apart or history.lacks_log(call) or waits_for_keeper
             case "plan" | "transpose":
-                # A rank may be waiting in an earlier team, for any worker at all.
                 return any(
                     history.own_trouble(Event(**call | {"worker": worker}))
                     or history.is_apart(call, worker)
-                    for worker, born in history.workers.items()
-                    if not born.is_crowd and not born.name
+                    for worker in self.awaited_by(call)
                 )
             case "send":
                 return history.is_apart(call, call.to)
@@ -271,7 +261,7 @@ class Judge:
                     or any(history.is_out_of_reach(v, call) for v in history.nest(made["values"]))
                     or waits_for_keeper
                 )
-            case "publish" | "lookup" | "unpublish":
+            case "publish" | "lookup" | "unpublish" | "inspect":
                 silent = {h for f in near if history.silences_hosts(f) for h in f.hosts}
                 is_down = len(silent) >= history.run.copies
                 return history.lacks_log(call) or is_down or waits_for_keeper
@@ -279,6 +269,16 @@ class Judge:
                 is_apart = any(history.is_apart(call, worker) for worker in history.workers)
                 return is_apart or history.lacks_log(call)
         return False
+
+    def awaited_by(self, call):
+        """Its team, and in turn each earlier team in which one of those was still waiting."""
+        awaited = set(call.team)
+        calls = (each for op in TEAM_CALLS for each in self.of[op])
+        meanwhile = [each for each in calls if each.overlaps(call.start, call.end)]
+        for each in sorted(meanwhile, key=lambda each: each.turn, reverse=True):
+            if each.worker in awaited and each.turn < call.turn:
+                awaited.update(each.team)
+        return awaited
 
     def expulsions(self):
         history = self.history

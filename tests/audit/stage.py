@@ -226,7 +226,12 @@ class Stage:
             for value in listed["values"]
         }
         short = [value["id"] for value in listed["values"] if value["under_replicated"]]
-        self.recorder.note("ls", start=start, keepers=keepers, short=short)
+        named = collections.defaultdict(list)
+        for value in listed["values"]:
+            for holder in value["holders"]:
+                if holder["kind"] == "published":
+                    named[holder["name"]].append(value["id"])
+        self.recorder.note("ls", start=start, keepers=keepers, short=short, named=named)
         self.listing = list(keepers.values())
         return listed
 

@@ -31,7 +31,7 @@ def sound_record():
     add("recv", worker=FAR, sender=NEAR, number=0, got=["v"], choice={})
     add("fetch", worker=FAR, value="v", digest="v")
     add("read", values=["v"], wanted="part", digest="part")
-    add("transpose", team=[NEAR, FAR], wanted="columns", digest="columns")
+    add("transpose", turn=1, team=[NEAR, FAR], wanted="columns", digest="columns")
     for number in range(7):
         put(f"put {number}", f"v{number}")
     for number in range(7):
@@ -77,6 +77,35 @@ def test_a_run_may_be_refused_only_for_the_failed_put_that_it_names(step, named,
     events["refusal"] = Event(**events["transpose"] | refusal)
     events["full"] = Event(op="fault", kind="disk-full", hosts=[0], start=0, end=10)
     assert objections(events) == (set() if is_sound else {"errors have causes"})
+
+
+@pytest.mark.parametrize(("turn", "is_sound"), [(0, True), (2, False), (None, False)])
+def test_a_plan_may_wait_only_for_its_team_and_their_earlier_teams(turn, is_sound):
+    events = sound_record()
+    events["transpose"].update(error="Timeout", digest=None)
+    events["third"] = Event(op="connect", worker="n2.1", host=2, slot=2, start=0, end=0)
+    events["pause"] = Event(op="fault", kind="frozen", hosts=[2], start=6, end=9)
+    if turn is not None:
+        other = {"worker": FAR, "team": [FAR, "n2.1"], "turn": turn}
+        events["other team"] = Event(**events["transpose"] | other)
+    assert objections(events) == (set() if is_sound else {"errors have causes"})
+
+
+def test_one_silent_host_is_no_reason_to_wait_for_what_was_loaded():
+    events = sound_record()
+    events["inspect 1"].update(error="Timeout", version=None, digests=None)
+    events["pause"] = Event(op="fault", kind="frozen", hosts=[2], start=20, end=40)
+    assert objections(events) == {"errors have causes"}
+
+
+@pytest.mark.parametrize(("keepers", "is_sound"), [([2, 3], True), ([2, 1], False)])
+def test_a_name_may_be_lost_only_with_its_own_keepers(keepers, is_sound):
+    events = sound_record()
+    kept = {"keepers": {"object": keepers}, "named": {NAMES[0]: ["object"]}, "short": []}
+    events["ls"] = Event(op="ls", start=50, end=50, **kept)
+    events["deaths"] = Event(op="fault", kind="dead", hosts=[2, 3], start=51, end=55, known=55)
+    events["lost"] = Event(**events["next save"] | {"start": 60, "end": 60, "error": "ValueLost"})
+    assert ("saved values survive" in objections(events)) != is_sound
 
 
 def version(number):

@@ -81,6 +81,17 @@ def test_a_void_handle_needs_a_put_that_failed_alike_and_with_a_cause(
     assert violations(events, [Fault("drain", 5, 20, [0])] * is_drained) == expected
 
 
+@pytest.mark.parametrize(("backup", "is_explained"), [(1, True), (2, False)])
+def test_a_listed_name_may_be_lost_only_with_its_own_backup(violations, backup, is_explained):
+    published = [*put(1), [2, "changing", "e", "name", [KEY]], [2, "change_made", "e"]]
+    workers = {f"n{host}": f"w{host}" for host in range(5)}
+    listed = [5, "listed", 5, {f"n0 n{backup}": ["v2.1"], "n0 n3": ["v1"]}, workers, {}]
+    lost = [30, "fail", "lookup", {"name": "name"}, 30, "ValueLost", ""]
+    events = {0: published, 4: [listed, [5, "objects", {"v1": "v2.1"}], lost]}
+    found = violations(events, [Fault("kill-node", 10, 20, [0, 1])])
+    assert found == ["lookup ValueLost"] * (not is_explained)
+
+
 def test_a_name_whose_worker_has_gone_explains_no_wait_of_a_flush(violations):
     events = [*put(1), [60, "fail", "flush", [[1, 7]], 50, "Timeout", ""]]
     assert violations({0: events}, [killed(1)]) == ["flush Timeout"]

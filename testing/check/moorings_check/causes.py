@@ -326,8 +326,7 @@ class Causes:
             return True
         own = self.history.editions.get(failure.subject.get("id"))
         editions = [e for e in self.editions.possible(failure.subject["name"], *span) if e.keys]
-        # The record lacks the id of the value that has the object, and so its backup.
-        bodies = [self.keepers.group("", e.maker.host, e.began, *span) for e in editions]
+        bodies = [self.keepers.of_object(edition, *span) for edition in editions]
         if error == "ValueLost":
             named = [self.keepers.of_value(key, *span) for key in own.keys] if own else bodies
             return any(group.may_be_lost() for group in named)

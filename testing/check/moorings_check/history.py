@@ -93,6 +93,7 @@ class Edition:
     made: float = inf  # when it returned
     failed: float = inf
     refused: bool = False  # with an error which says that nothing has changed
+    object_id: str = ""  # of the value that has the object, if a listing has told it
     seen: float = inf  # editions.py works these two out
     last_seen: float = -inf
 
@@ -191,6 +192,7 @@ class History:
         self.editions: dict[str, Edition] = {}
         self.lookups: list[Lookup] = []
         self.kept_names: list[tuple[float, float, list[str]]] = []  # in listings: began, ended
+        self.objects: dict[str, str] = {}  # by the id of a value that is published in each
         self.failures: list[Failure] = []
         self.oddities: list[Oddity] = []
         self.kept: list[tuple[int, str, float, float | None, Worker]] = []
@@ -262,12 +264,20 @@ class History:
         for value, count, at in zip(crowd, counts.tolist(), latest.tolist(), strict=True):
             value.ended, value.last_used = count, max(at, value.last_used)
 
+    def _find_objects(self) -> dict[str, float]:
+        """Returns when each was published, by its id."""
+        for edition in self.editions.values():
+            ids = (self.values[key].id for key in edition.keys if key in self.values)
+            edition.object_id = next((self.objects[id] for id in ids if id in self.objects), "")
+        return {edition.object_id: edition.made for edition in self.editions.values()}
+
     def _find_keepers(self) -> None:
         pairs = self._workers_of_nodes
         host_of = {node: self.workers[id].host for node, id in pairs if id in self.workers}
         for at, group, nodes in self._nodes_named:
             if all(node in host_of for node in nodes.split()):
                 self.named.append((at, group, [host_of[node] for node in nodes.split()]))
+        published_at = self._find_objects()
         self.listings.sort(key=lambda listing: listing[0])
         for began, ended, asker, by_keepers in self.listings:
             for nodes, ids in by_keepers.items():
@@ -278,9 +288,11 @@ class History:
                 for value in filter(None, map(self.by_id.get, ids)):
                     value.keepers = (value.keepers or set()).union(hosts)
                     in_group[group_of(value.id or "")].append(value)
-                for group, found in in_group.items():
+                published = {group_of(id) for id in ids if published_at.get(id, inf) < began}
+                for group in {*in_group, *published}:
+                    found = in_group[group]
                     # One that is still being put is never called short of a copy.
-                    if any(value.saved < began for value in found):
+                    if group in published or any(value.saved < began for value in found):
                         sizes = [value.nbytes for value in found]
                         self.groups[group].append(Listed(began, ended, asker, hosts, sizes))
 
@@ -550,6 +562,9 @@ class Reader:
 
     def on_kept_names(self, at: float, began: float, names: list[str]) -> None:
         self.history.kept_names.append((began + self.correction_s, at, names))
+
+    def on_objects(self, at: float, by_content: dict[str, str]) -> None:
+        self.history.objects.update(by_content)
 
     def on_old(self, at: float, use: str, key: str, outcome: str) -> None:
         if outcome != "Expelled":

@@ -17,6 +17,7 @@ from .record import Clock, Fault, Log
 SAMPLE_EVERY_S = 1.0
 RESPAWN_AFTER_S = 2.0
 HUNG_AFTER_S = 20
+OBJECT_SITE = "the object published as "
 DRAIN_WITHIN_S = 60
 STATUS_ASKERS = 8
 
@@ -141,6 +142,7 @@ class Host:
                 log("open", began, held_by_open_tickets(listing["values"]))
                 if listing["published"]:
                     log("kept_names", began, [ticket["name"] for ticket in listing["published"]])
+                    log("objects", objects_by_content(listing["values"]))
             while moment < self.clock.now():
                 moment += self.plan.hosts * gap_s
 
@@ -186,3 +188,10 @@ def summarise(listed: list[dict]) -> tuple[Keepers, dict[str, str], Keepers]:
 
 def held_by_open_tickets(listed: list[dict]) -> list[str]:
     return [v["id"] for v in listed if any(h["kind"] == "open_ticket" for h in v["holders"])]
+
+
+def objects_by_content(listed: list[dict]) -> dict[str, str]:
+    """For each value that a published name holds, the value that has that name's object."""
+    holds = [(h["id"], v) for v in listed for h in v["holders"] if h["kind"] == "published"]
+    objects = {ticket: v["id"] for ticket, v in holds if (v["site"] or "").startswith(OBJECT_SITE)}
+    return {value["id"]: objects[ticket] for ticket, value in holds if ticket in objects}

@@ -15,7 +15,7 @@ from math import inf
 
 from . import values
 from .client import REPAIR_S
-from .history import History, Listed, Value, group_of
+from .history import Edition, History, Listed, Value, group_of
 from .proxy import DELAY_S
 from .record import Fault
 from .trouble import SETTLE_S, Trouble
@@ -64,6 +64,10 @@ class Keepers:
         value = self.history.values.get(key)
         group = group_of(value.id) if value and value.id else ""
         return self.group(group, values.owner_of(key), value.born if value else -inf, began, ended)
+
+    def of_object(self, edition: Edition, began: float, ended: float) -> "Group":
+        group = group_of(edition.object_id)
+        return self.group(group, edition.maker.host, edition.began, began, ended)
 
     def last_listed(self, group: str, before: float) -> Listed | None:
         listings = self.listed.get(group, [])

@@ -133,9 +133,15 @@ fn hosts_that_are_all_slow_do_not_all_try_each_other() {
 #[test]
 fn hosts_that_have_found_their_peers_to_be_only_slow_start_no_more_repairs() {
     let mut hosts = many();
-    (0..MANY).for_each(|index| _ = hosts.put(index));
-    // At first it can't be told from silence.
-    overload(&mut hosts, seconds(2), 8);
+    let handles: Vec<_> = (0..MANY).map(|index| hosts.put(index)).collect();
+    // At first it can't be told from silence. That may start repairs, but must cost nothing.
+    for _ in 0..8 {
+        overload(&mut hosts, seconds(2), 1);
+        assert_eq!(hosts.expulsions(), [0; MANY]);
+        for handle in &handles {
+            assert!((0..MANY).filter(|it| hosts.has_copy(*it, handle.value)).count() >= 2);
+        }
+    }
     let view = hosts.view().number;
     overload(&mut hosts, seconds(2), 12);
     assert_eq!(hosts.view().number, view);

@@ -61,6 +61,53 @@ def test_a_load_of_one_prefix_by_its_path_does_not_see_anothers_rival(job, folde
     assert_is_set_aside(stale, folder, "ocean/")
 
 
+@pytest.mark.parametrize("has_loaded", ["the directory", "a copy"])
+@pytest.mark.parametrize("mesh, ocean", [("", ""), ("", "ocean/"), ("mesh/", "")])
+def test_a_load_by_path_does_not_see_the_rival_of_other_names(
+    job, folder, tmp_path, mesh, ocean, has_loaded
+):
+    save(job(), folder, {"mesh/cells": 1}, mesh)
+    save(successor := job(), folder, {"ocean/day": 10}, ocean)
+    start = shutil.copytree(folder, tmp_path / "copy") if has_loaded == "a copy" else folder
+    (stale := job()).load(start)
+    save(successor, folder, {"ocean/day": 40}, ocean)
+    stale.load(folder / "save-000001")
+    assert_is_set_aside(stale, folder, ocean)
+
+
+def test_going_on_from_one_prefix_that_was_set_aside_takes_no_other_back(job, folder):
+    save(successor := job(), folder, {"air/day": 10, "ocean/day": 10})
+    (stale := job()).load(folder)
+    save(successor, folder, {"air/day": 40, "ocean/day": 40})
+    with pytest.raises(moorings.Refused):
+        save(stale, folder, {"air/day": 20}, "air/")
+    stale.load(folder / "aside-000001")
+    stale.save(folder, "air/")
+    assert_is_set_aside(stale, folder, "ocean/")
+    assert loaded(job(), folder) == {"air/day": 20, "ocean/day": 40}
+
+
+@pytest.mark.parametrize("prefix", ["", "ocean/"])
+def test_a_job_that_was_overtaken_can_go_back_to_an_earlier_save(job, folder, tmp_path, prefix):
+    save(first := job(), folder, {"ocean/day-10": 10}, prefix)
+    kept = shutil.copytree(folder / "save-000001", tmp_path / "kept")
+    (second := job()).load(folder)
+    save(second, folder, {"ocean/day-40": 40}, prefix)
+    first.load(kept.rename(folder / "save-000001"))
+    save(first, folder, {"ocean/day-20": 20})
+    assert loaded(job(), folder) == {"ocean/day-10": 10, "ocean/day-20": 20}
+
+
+def test_an_archive_that_missed_a_save_does_not_bring_back_a_removed_name(job, folder, tmp_path):
+    """These are the calls of `results`, with other names."""
+    save(first := job(), folder, {"day-10": 1})
+    first.unpublish("day-10")
+    save(first, tmp_path / "scratch", {"day-20": 2})
+    (second := job()).load(tmp_path / "scratch")
+    save(second, folder, {"day-30": 3})
+    assert job().load(folder) == ["day-20", "day-30"]
+
+
 @pytest.fixture
 def results(job, folder, tmp_path):
     """It has a dataset, and then a save by a job that loaded only its maker's other one."""

@@ -29,7 +29,7 @@ pub(super) enum Readers {
 }
 
 pub(super) fn load(employer: &Worker, directory: &Path, readers: Readers) -> Result<Saved> {
-    let Source { family, home, visit, _locks } = open(employer, directory)?;
+    let Source { family, home, beside, _locks } = open(employer, directory)?;
     let selection = family.select()?;
     let parts = &selection.parts;
     if parts.iter().flat_map(|(_, taken)| taken).filter(|it| **it).count() > MOST_NAMES
@@ -59,6 +59,12 @@ pub(super) fn load(employer: &Worker, directory: &Path, readers: Readers) -> Res
     for set in names.chunks(MOST_NAMES) {
         employer.publish_together(set.into(), by, UNTIL_CLOSED)?;
     }
+    let visit = match (&beside, &family.saves[..]) {
+        (Some((others, is_aside)), [picked]) => {
+            memory::visit_for(employer, picked, *is_aside, others, &home)?
+        }
+        _ => memory::visit(&family, &home),
+    };
     memory::remember_load(employer, &selection, &home)?;
     marks::remember(employer, &visit)?;
     selection.remarks.iter().for_each(|it| remark(it));
@@ -72,7 +78,8 @@ struct Source {
     family: Family,
     /// The directory that they are in.
     home: PathBuf,
-    visit: Vec<(marks::Mark, u64)>,
+    /// For a load by path: the saves of that directory, and whether this one was set aside.
+    beside: Option<(Family, bool)>,
     /// No save is removed while its lock is kept.
     _locks: Vec<Lock>,
 }
@@ -89,10 +96,10 @@ fn open(employer: &Worker, directory: &Path) -> Result<Source> {
             let _locks = Vec::from_iter(Lock::to_read(directory));
             let real = directory.canonicalize().unwrap_or_else(|_| directory.into());
             let parent = real.parent().unwrap_or(&real);
-            let others = Family::read(&Listing::of(parent).unwrap_or_default().saves);
+            let Listing { saves, aside, .. } = Listing::of(parent).unwrap_or_default();
+            let beside = Some((Family::read(&saves), aside.iter().any(|it| it.1 == real)));
             let family = Family::read(&[(0, directory.into())]);
-            let visit = memory::visit_for(employer, &family, others, parent)?;
-            return Ok(Source { family, home: parent.into(), visit, _locks });
+            return Ok(Source { family, home: parent.into(), beside, _locks });
         }
         let _locks = listing.saves.iter().filter_map(|(_, save)| Lock::to_read(save)).collect();
         let family = Family::read(&listing.saves);
@@ -100,8 +107,7 @@ fn open(employer: &Worker, directory: &Path) -> Result<Source> {
             for (_, path) in &listing.aside {
                 remark(&format!("{} is not loaded, since a rival was saved first", path.display()));
             }
-            let visit = memory::visit(&family, directory);
-            return Ok(Source { family, home: directory.into(), visit, _locks });
+            return Ok(Source { family, home: directory.into(), beside: None, _locks });
         }
     }
 }

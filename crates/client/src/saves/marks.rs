@@ -32,7 +32,7 @@ pub(super) enum Mark {
     Visited {
         directory: String,
     },
-    /// This save was there at the time.
+    /// This save was there at the time. If a prefix follows the directory, it counts only for saves of that.
     Seen {
         directory: String,
         cluster: String,

@@ -2,14 +2,15 @@
 
 use std::{
     path::Path,
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use rustc_hash::FxHashMap;
 
 use super::{
+    UNTIL_CLOSED,
     family::{Family, Selection},
-    history::{History, narrower},
+    history::History,
     lineage::{Found, Lineage},
     marks::{self, Fact, Mark, fingerprint_of},
 };
@@ -40,9 +41,11 @@ impl Memory {
             family.unreadable.iter().filter_map(|it| Some((it.0, Mark::had(&it.1, prefix)?))),
         );
         let mut asked = vec![visited.clone(), Mark::Began];
-        asked.extend(family.saves.iter().map(|it| seen(it, &directory)));
+        for place in [&directory, &part_of(&directory, prefix)] {
+            asked.extend(family.saves.iter().map(|it| seen(it, place)));
+            asked.extend(seen_unread(family, place));
+        }
         asked.extend(folders.iter().map(|it| it.1.clone()));
-        asked.extend(seen_unread(family, &directory));
         asked.extend(family.unreadable.iter().filter_map(|it| Mark::had(&it.1, "")));
         let marks = marks::recall(employer, &asked)?;
 
@@ -129,15 +132,20 @@ impl Memory {
 
     /// One that can't be read, and that another cluster has made since this one looked. It may have any name.
     pub fn unreadable_rival<'a>(&self, family: &'a Family) -> Option<&'a Path> {
-        let all = family.unreadable.iter().zip(seen_unread(family, &self.lineage.directory));
-        let mut unseen = all
-            .filter(|(it, seen)| !self.marks.contains_key(seen) && !family.does_without(it.0))
-            .map(|(it, _)| &*it.1);
+        let is_seen =
+            |number| self.has_sighting(|directory| Mark::SeenUnread { directory, number });
+        let unseen = family.unreadable.iter().filter(|it| !is_seen(it.0));
+        let mut unseen = unseen.filter(|it| !family.does_without(it.0)).map(|it| &*it.1);
         unseen.find(|path| Mark::had(path, "").is_some_and(|it| !self.marks.contains_key(&it)))
     }
 
     pub fn has_seen(&self, save: &Found) -> bool {
-        self.marks.contains_key(&seen(save, &self.lineage.directory))
+        self.has_sighting(|directory| seen(save, &directory))
+    }
+
+    fn has_sighting(&self, mark: impl Fn(String) -> Mark) -> bool {
+        let Lineage { directory, prefix, .. } = &self.lineage;
+        ["", prefix].iter().any(|it| self.marks.contains_key(&mark(part_of(directory, it))))
     }
 }
 
@@ -155,21 +163,43 @@ pub(super) fn visit(family: &Family, directory: &Path) -> Vec<(Mark, u64)> {
         .collect()
 }
 
-/// Whoever picks one save has passed over the others on purpose. But that says nothing of what has
-/// been saved under other prefixes since the cluster last looked.
+/// What the cluster has seen by loading one save by its path. Comes before [`remember_load`].
+///
+/// Whoever picks a save passes over the other states of its names on purpose. That says nothing of
+/// other prefixes, or of names that the cluster has from elsewhere.
 pub(super) fn visit_for(
     employer: &Worker,
-    picked: &Family,
-    mut others: Family,
+    picked: &Found,
+    is_aside: bool,
+    others: &Family,
     directory: &Path,
 ) -> Result<Vec<(Mark, u64)>> {
-    let visited = Mark::Visited { directory: fingerprint_of(directory) };
-    if let [save] = &picked.saves[..]
-        && marks::recall(employer, std::slice::from_ref(&visited))?.contains_key(&visited)
-    {
-        others.saves.retain(|it| narrower(&it.lineage.prefix, &save.lineage.prefix).is_some());
-    }
-    Ok(visit(&others, directory))
+    let Lineage { prefix, history, .. } = &picked.lineage;
+    let Lineage { directory, history: mut kept, .. } =
+        Memory::recall(employer, others, directory, "")?.lineage;
+    kept.names.retain(|it| !history.names.contains(it));
+    let published = employer.editions("", Duration::ZERO, UNTIL_CLOSED)?.into_iter();
+    kept.names.extend(published.map(|it| it.0).filter(|it| !picked.has(it)));
+    kept.names = kept.names_under(prefix).collect();
+
+    let is_another_state = |other: &&Found| {
+        let Lineage { prefix, history: theirs, .. } = &other.lineage;
+        let is_of_its_names = history.names_in_common(theirs).next().is_some()
+            || history.is_related_to(theirs) && history.names_under(prefix).next().is_some();
+        is_aside || is_of_its_names && kept.names_in_common(theirs).next().is_none()
+    };
+    let part = part_of(&directory, prefix);
+    let read = others.saves.iter().filter(is_another_state).flat_map(|it| {
+        let is_within = it.lineage.history.names.iter().all(|name| name.starts_with(prefix));
+        sighting(it, if is_within { &directory } else { &part })
+    });
+    let unread = seen_unread(others, &part).filter(|_| is_aside || kept.names.is_empty());
+    Ok(read.chain(unread).map(|it| (it, 0)).collect())
+}
+
+/// Stands for the directory in a sighting that counts only for saves of this prefix.
+fn part_of(directory: &str, prefix: &str) -> String {
+    format!("{directory}{prefix}")
 }
 
 /// Comes before the save is written in this folder, so that no whole save is unknown to its cluster.

@@ -9,4 +9,6 @@
 **Fix.** That proof holds only until the machine boots again, so a small file lasts long enough. A node whose generation has left voters out writes the id of the one before beside its socket, before it acts on the new one.
 Its successor tells whoever asks from such a generation, and that node's recovery is then never whole. See [later generations](../later-generations.md).
 
+If that file is lost, [bug 3864](3864-an-emptied-folder-lets-a-generation-fork.md) remains.
+
 **Test.** `tests/faults/test_unheard_generations.py`, and `a_restarted_node_recalls_that_it_had_gone_on_without_the_other` in `crates/control/tests/log`, whose judge sees two clusters without the file.

@@ -5,8 +5,10 @@ import subprocess
 import time
 from types import SimpleNamespace
 
+import pytest
+
 import moorings
-from support import MOORINGS, command, demand, eventually, free_port
+from support import MOORINGS, WrongAnswer, command, demand, eventually, free_port
 from support.faults import paused
 
 
@@ -23,7 +25,18 @@ def test_an_acceptance_that_succeeds_ends_the_doubt(start, connect):
     demand(accepted.returncode != 0 or not connect(first).stats()["in_doubt"], accepted.stdout)
 
 
-def test_a_node_of_an_earlier_cluster_captures_no_restarted_node(tmp_path):
+@pytest.mark.parametrize(
+    "wakes",
+    [
+        "before",
+        "in the restart",
+        pytest.param(
+            "in a reboot",
+            marks=pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3863"),
+        ),
+    ],
+)
+def test_a_node_of_an_earlier_cluster_captures_no_restarted_node(tmp_path, wakes):
     port = free_port()
 
     def launch(name):
@@ -49,14 +62,19 @@ def test_a_node_of_an_earlier_cluster_captures_no_restarted_node(tmp_path):
 
     with contextlib.ExitStack() as stack:
         seed, old = found(10, "old")
-        with paused(old.pid):
-            end(seed)
-            seed, *others = found(40, "a", "b")
-        time.sleep(3)
+        (asleep := stack.enter_context(contextlib.ExitStack())).enter_context(paused(old.pid))
+        end(seed)
+        seed, *others = found(40, "a", "b")
+        if wakes == "before":
+            asleep.close()
+            time.sleep(3)
         # So the old node's invitation would be the first.
         with paused(*(node.pid for node in others)):
             end(seed)
+            for file in [] if wakes == "in the restart" else tmp_path.glob("seed.*"):
+                file.unlink()
             restarted = launch("seed")
+            asleep.close()
             time.sleep(3)
         assert restarted.process.stdout.readline()
         with moorings.connect(restarted.address) as worker:

@@ -7,7 +7,7 @@ import signal
 import pytest
 
 import moorings
-from support import command, demand, eventually
+from support import WrongAnswer, command, demand, eventually
 from support.faults import paused
 from support.network import cut_off, heal, isolated, shell
 
@@ -15,6 +15,17 @@ from support.network import cut_off, heal, isolated, shell
 @pytest.mark.slow
 @isolated
 def test_a_host_that_hears_of_no_later_generation_gives_no_older_edition(start, connect, tmp_path):
+    return_during_a_restart(start, connect, loses_files=False)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3864")
+@isolated
+def test_nor_does_it_if_the_restarted_node_has_lost_its_files(start, connect, tmp_path):
+    return_during_a_restart(start, connect, loses_files=True)
+
+
+def return_during_a_restart(start, connect, loses_files):
     cluster = start(2, voters=5, copies=1, memory="64MiB", expel_after=120)
     first, left_out = cluster.nodes
     connect(left_out).publish("state", 1)
@@ -30,6 +41,8 @@ def test_a_host_that_hears_of_no_later_generation_gives_no_older_edition(start, 
     with paused(later.pid), contextlib.suppress(moorings.Unavailable, moorings.Timeout):
         heal()
         first.kill()
+        if loses_files:
+            os.remove(f"{first.address}.recovered")
         first._launch()
         state = moorings.connect(left_out.address, timeout=40).lookup("state", timeout=40)
         demand(state == 2, "a lookup missed a publish that had returned")

@@ -35,6 +35,8 @@ pub struct Config {
     pub started_at: Duration,
     /// What earlier processes at this place had from [`crate::Control::outlived_generation`].
     pub outlived: Vec<u64>,
+    /// The last that they had from [`crate::Control::shared_founding`].
+    pub last_founded_at: Option<Duration>,
 }
 
 /// The way to another process.
@@ -176,16 +178,20 @@ impl Context {
         self.outputs.push(Output::Send(route, encode(&Packet { from: self.me(), lineage, body })));
     }
 
+    pub fn is_alone(&self) -> bool {
+        self.table().is_some_and(|table| {
+            let nodes = table.view.known().map(|(_, profile)| profile);
+            table.liveness.strays().is_empty()
+                && nodes.chain(table.roster.arbiters.values()).all(|it| it.store == self.me())
+        })
+    }
+
     pub fn send_here(&mut self, route: Route, wants_answer: bool) {
         let (terms, lead) = (self.terms(), self.offered_lead());
         let applied = self.applied().unwrap_or(0);
         let belongs = self.belongs;
         let founded_at = self.roster().map(|roster| roster.founded_at);
-        let is_alone = self.table().is_some_and(|table| {
-            let nodes = table.view.known().map(|(_, profile)| profile);
-            table.liveness.strays().is_empty()
-                && nodes.chain(table.roster.arbiters.values()).all(|it| it.store == self.me())
-        });
+        let is_alone = self.is_alone();
         let outranks_one =
             self.lead.is_some() && self.roster().is_some_and(|it| it.voting().count() > 1);
         let invites = self.ceded.get(&route).is_none_or(|had_several| !had_several && outranks_one);

@@ -157,6 +157,7 @@ mod tests {
             seed: 1,
             started_at: Time::ZERO,
             outlived: Vec::new(),
+            last_founded_at: None,
         };
         let cx = &mut Context::new(Time::ZERO, config);
         founding::found(cx, 1);

@@ -209,6 +209,12 @@ impl Control {
         roster.generations.iter().nth_back(1).map(|parent| parent.id)
     }
 
+    /// When this node's cluster was founded, if it has other nodes. Keep it for the next process at this
+    /// place, which then takes no invitation from an earlier cluster.
+    pub fn shared_founding(&self) -> Option<Duration> {
+        self.cx.roster().filter(|_| !self.cx.is_alone()).map(|roster| roster.founded_at)
+    }
+
     /// The id under which this node takes part in Raft.
     pub fn voter_id(&self) -> Option<u64> {
         self.office.voter.as_ref().map(|voter| voter.id)
@@ -331,7 +337,9 @@ impl Control {
                 if here.wants_answer && cx.replica.is_some() {
                     self.greeters.insert(route.clone());
                 }
-                if may_follow_it && (here.invites || kin != Kin::Inviter) {
+                let is_outdated = matches!(route, Route::Caller(_))
+                    && here.founded_at < cx.config.last_founded_at;
+                if may_follow_it && (here.invites && !is_outdated || kin != Kin::Inviter) {
                     if here.belongs {
                         cx.note_cluster_lives();
                     }

@@ -2,6 +2,7 @@
 //!
 //! It has a thread of its own, so that a busy loop delays no vote. All its decisions are `Control`'s.
 
+mod last_cluster;
 mod outlived;
 mod standing;
 pub mod stops;
@@ -77,6 +78,7 @@ impl Unstarted {
         tell: impl Fn(Vec<News>) + Send + 'static,
     ) -> io::Result<Log> {
         let outlived = outlived::Outlived::beside(&config.socket);
+        let last_cluster = last_cluster::LastCluster::beside(&config.socket, &profile.address);
         let own = moorings_control::Config {
             profile,
             is_arbiter: config.is_arbiter,
@@ -85,14 +87,22 @@ impl Unstarted {
             seed: crate::startup::random()?,
             started_at: UNIX_EPOCH.elapsed().unwrap_or_default(),
             outlived: outlived.generations.clone(),
+            last_founded_at: last_cluster.founded_at,
         };
         let seeds = thread::Seeds::new(&own);
         let control = match config.start {
             Start::Join => Control::new(boottime(), own),
             Start::Found { voters } => Control::found(boottime(), own, voters),
         };
-        let driver =
-            thread::Driver::new(control, seeds, outlived, transport, Box::new(tell), &self.log);
+        let driver = thread::Driver::new(
+            control,
+            seeds,
+            outlived,
+            last_cluster,
+            transport,
+            Box::new(tell),
+            &self.log,
+        );
         std::thread::Builder::new().name("control".into()).spawn(|| driver.run(self.orders))?;
         Ok(self.log)
     }

@@ -40,12 +40,16 @@ impl Outlived {
     }
 
     fn write(&self) -> io::Result<()> {
-        let draft = with_suffix(&self.path, ".new");
-        fs::write(&draft, String::from_iter(self.generations.iter().map(|id| format!("{id}\n"))))?;
-        fs::rename(draft, &self.path)
+        replace(&self.path, &String::from_iter(self.generations.iter().map(|id| format!("{id}\n"))))
     }
 }
 
-fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
+pub fn replace(path: &Path, text: &str) -> io::Result<()> {
+    let draft = with_suffix(path, ".new");
+    fs::write(&draft, text)?;
+    fs::rename(draft, path)
+}
+
+pub fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
     OsString::from_iter([path.as_os_str(), suffix.as_ref()]).into()
 }

@@ -16,7 +16,7 @@ use moorings_shm::{READ_AWAKE_TIME_EVERY, boottime};
 use moorings_transport::{self as transport, ControlEvent, DialFailure, Transport};
 use tracing::{error, info, warn};
 
-use super::{Log, Order, Standing, Verdict, outlived::Outlived};
+use super::{Log, Order, Standing, Verdict, last_cluster::LastCluster, outlived::Outlived};
 use crate::control::News;
 
 /// Taken between two polls, so that a flood of packets holds up no timer.
@@ -37,6 +37,7 @@ pub struct Driver {
     control: Control,
     seeds: Seeds,
     outlived: Outlived,
+    last_cluster: LastCluster,
     transport: Arc<Transport>,
     tell: Box<dyn Fn(Vec<News>) + Send>,
     standing: Arc<Mutex<Standing>>,
@@ -77,12 +78,24 @@ impl Driver {
         control: Control,
         seeds: Seeds,
         outlived: Outlived,
+        last_cluster: LastCluster,
         transport: Arc<Transport>,
         tell: Box<dyn Fn(Vec<News>) + Send>,
         log: &Log,
     ) -> Self {
         let (standing, (last, commands, last_command)) = (log.standing.clone(), Default::default());
-        Self { control, seeds, outlived, transport, tell, standing, last, commands, last_command }
+        Self {
+            control,
+            seeds,
+            outlived,
+            last_cluster,
+            transport,
+            tell,
+            standing,
+            last,
+            commands,
+            last_command,
+        }
     }
 
     pub(super) fn run(mut self, orders: mpsc::Receiver<Order>) {
@@ -149,6 +162,9 @@ impl Driver {
         let outputs = self.control.poll(boottime());
         if let Some(generation) = self.control.outlived_generation() {
             self.outlived.add(generation);
+        }
+        if let Some(founded_at) = self.control.shared_founding() {
+            self.last_cluster.set(founded_at);
         }
         for output in outputs {
             match output {

@@ -65,6 +65,7 @@ struct Place {
     first_commanded_in: Option<u32>,
     /// What its processes have left for the next.
     outlived: Vec<u64>,
+    last_founded_at: Option<Duration>,
     clock_ahead: Duration,
     poll_at: Time,
     /// When its host gets the last thing that it has been given.
@@ -278,6 +279,7 @@ impl Cluster {
             seed,
             started_at: self.now,
             outlived: self.log.places[place].outlived.clone(),
+            last_founded_at: self.log.places[place].last_founded_at,
         };
         let clock_ahead = Duration::from_millis(self.rng.u64(..1_000_000));
         let now = self.now + clock_ahead;
@@ -344,6 +346,7 @@ impl Cluster {
         let outputs = control.poll(now + it.clock_ahead);
         it.outlived.extend(control.outlived_generation());
         it.outlived.dedup();
+        it.last_founded_at = control.shared_founding().or(it.last_founded_at);
         let next = control.next_timer().saturating_sub(it.clock_ahead);
         // A timer that stayed due would otherwise stop the clock.
         self.poll_control_at(place, next.max(now + Duration::from_micros(50)));

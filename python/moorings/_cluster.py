@@ -228,6 +228,14 @@ def announcing_deaths(
     def listeners() -> list[str]:
         return [node.address for node in ([arbiter] if arbiter else alive)]
 
+    def announce(node: LocalNode) -> None:
+        if not keep_announcing_death(node.listen, listeners, stopping):
+            try:
+                node._prove_dead()
+            except (Error, OSError):
+                if not stopping.is_set():
+                    say(f"tell the cluster so, by `moorings expel {node.id} --dead`")
+
     def watch() -> None:
         while not stopping.wait(WATCH_SECONDS):
             if arbiter and not arbiter.running:
@@ -235,11 +243,9 @@ def announcing_deaths(
                 cluster.close()
                 return stopping.set()
             for node in [node for node in alive if not node.running]:
-                if in_background(keep_announcing_death, node.listen, listeners, stopping):
+                if in_background(announce, node):
                     alive.remove(node)
                     say(f"the node on {node.host} has stopped, and its workers are expelled")
-                    if not listeners():
-                        say(f"tell the cluster so, by `moorings expel {node.id} --dead`")
 
     in_background(watch)
     try:

@@ -191,6 +191,13 @@ class LocalNode:
         if repaired:
             self._await_ready()
 
+    def _prove_dead(self) -> None:
+        """By a successor at its address, which leaves as soon as it has joined."""
+        # One that stopped in order has told the cluster itself, and removed its socket.
+        if os.path.exists(self.address):
+            self.restart(repaired=False)
+            os.kill(self.pid, signal.SIGTERM)
+
     def _found(self, voters: int) -> None:
         self._launch("--found", f"--voters={voters}")
         self._await_joined(time.monotonic() + START_SECONDS)

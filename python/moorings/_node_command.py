@@ -104,10 +104,13 @@ def announce_death(listen: str, through: str | Path) -> bool:
 
 def keep_announcing_death(
     listen: str, sockets: Callable[[], Iterable[str]], stopping: threading.Event
-) -> None:
-    while not any(stopping.is_set() or announce_death(listen, it) for it in sockets()):
-        if stopping.wait(ANNOUNCE_AGAIN_SECONDS):
-            return
+) -> bool:
+    """Gives False if no socket is left to tell it through."""
+    while through := list(sockets()):
+        is_settled = any(stopping.is_set() or announce_death(listen, it) for it in through)
+        if is_settled or stopping.wait(ANNOUNCE_AGAIN_SECONDS):
+            return True
+    return False
 
 
 def is_in_use(listen: str) -> bool:

@@ -8,4 +8,6 @@
 
 **Fix.** During the last save the launcher declares an expelled keeper dead, if `status` shows that no name needs it. The wait itself is unchanged: a plain `save` or `lookup` still needs the host's return, or `expel --dead`. The first test passed on the old code too, until the silent host had published a name itself.
 
+That wait breaks no promise. [Promise 1](../../docs/reference/promises.md) has always said that ticket calls wait for a silent keeper in a cluster of two, and reading a name is one. The call ends with an error, nothing is confirmed, and the names and the earlier save stay.
+
 **Test.** `test_the_last_save_does_without_a_silent_host_that_none_can_replace`, in `tests/operations/test_last_saves.py`.

@@ -10,4 +10,9 @@
 
 **Given up** for a save whose whole process is suspended, or whose disk hangs for that thread too. The directory is then just as a killed save leaves it, for any time. Waiting for it would let one kill stop every later job (bug 3379). That save has not been confirmed, and whichever of the two is made second is set aside, and says so.
 
+Two more fixes were built:
+
+- **Refuse the job** while a silent partial save is there. That passed this bug's test, but no job started after a killed save: `test_with_no_locks_a_last_save_does_not_wait_again_for_a_killed_one` failed. A kill at the time limit is an ordinary end.
+- **Remove the partial save,** so that its writer can only fail. With a last save really suspended, the second job still began afresh. The first tried again and was saved, and the second was set aside, just as now.
+
 **Test.** `test_with_no_locks_a_job_waits_for_a_save_that_stalls_but_lives` in `tests/operations/test_stalled_saves_without_locks.py`, and `test_with_no_locks_a_job_does_not_start_from_before_a_stalled_save` for what is open.

@@ -8,4 +8,6 @@
 
 **Given up.** The directory can't be told from [that of two prefixes](3290-two-prefixes-in-version-1.md), whose older save is the only copy of its names. Keeping a save is the safe mistake. The changelog now gives the step.
 
+A build in which a save of version 1 descends from every earlier one passed this test. But it left the older of two prefixes out in silence, as an ancestor that the next save may remove.
+
 **Test.** `test_an_upgraded_run_keeps_only_two_saves` in `tests/operations/test_upgraded_checkpoints.py`.

@@ -5,7 +5,7 @@ import json
 import numpy as np
 import pytest
 
-from support import demand
+from support import WrongAnswer, demand
 from support.open_bugs import must_not_raise
 
 WIDE = np.ones(3, [(f"tracer_{number}", "f4") for number in range(4000)])
@@ -48,3 +48,12 @@ def test_numpy_reads_a_saved_array_of_an_unusual_kind(a, tmp_path, kind):
 @pytest.mark.parametrize("form", [np.asarray, np.ma.asarray], ids=["plain", "masked"])
 def test_numpy_reads_the_4000_fields_of_a_saved_array(a, tmp_path, form):
     demand_that_numpy_reads(form(WIDE), a, tmp_path / "saves")
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3866")
+def test_a_saved_array_of_objects_is_an_npy_file(a, tmp_path):
+    a.publish("tides", a.put(np.array(["ebb", None], object)))
+    a.save(folder := tmp_path / "saves")
+    (file,) = folder.glob("save-*/n*/*")
+    demand(file.suffix == ".npy", file.name)
+    assert np.load(file, allow_pickle=True).tolist() == ["ebb", None]

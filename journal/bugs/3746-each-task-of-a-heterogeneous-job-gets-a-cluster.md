@@ -6,6 +6,6 @@
 
 **Cause.** `is_one_of_several_tasks` refuses only if `scontrol show step JOB.STEP` shows a running step of that many tasks, and for such a job it does not. The fix of bug 3133 caused it.
 
-**Fix.** `run` no longer asks `scontrol`. It refuses unless the title of its task's `slurmstepd` says that this is a batch script. Where `/proc` hides other users' processes, bug 3133's job is still refused.
+**Fix.** `run` no longer asks `scontrol`. It refuses unless the title of its task's `slurmstepd` says that this is a batch script. Where `/proc` hides other users' processes, bug 3133's job was still refused, which was [bug 3865](3865-a-chained-job-is-refused-under-hidepid.md).
 
 **Test.** `test_a_cluster_for_each_task_of_a_heterogeneous_job_is_refused`, in `tests/operations/test_heterogeneous_steps.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** `listening_for_warning` in `python/moorings/run/lookout.py` starts no step if `SLURM_STEP_ID` is set. The job has inherited that from the rank. It is the mistake of bug 3133, whose fix missed this place. `--host-list` takes the same path.
 
-**Open.**
+**Fix.** It asks `is_in_batch_script`, as the refusal of bug 3133 does.
 
 **Test.** `test_a_job_that_a_rank_submitted_hears_the_warning`, in `tests/operations/test_warnings_in_chained_jobs.py`.

@@ -8,6 +8,8 @@
 
 **Cause.** The nodes are a step, so every supervisor gets the signal. `python/moorings/run/supervisor.py` asks the launcher whether a SIGTERM was for the whole job, but leaves at once on the other two of `STOP_SIGNALS`.
 
-**Open.**
+**Fix.** Under `--checkpoint`, all three are blocked in the supervisors, their nodes and Open MPI's daemons. A supervisor now asks its node to hand over with SIGPWR. In a Slurm job with no terminal they are also blocked in the nodes of `--hosts` and the arbiter, and SIGINT does not end the last save, in which a warning could land too.
 
-**Test.** `test_a_job_that_ends_well_after_a_sigint_to_its_steps_is_saved`, in `tests/operations/test_warnings_by_sigint.py`.
+The cost is that a SIGINT or SIGHUP to one such supervisor or node does nothing. SIGTERM still makes it hand over.
+
+**Test.** `test_a_job_that_ends_well_after_a_sigint_to_its_steps_is_saved`, in `tests/operations/test_warnings_by_sigint.py`, and `tests/operations/test_signals_to_every_step.py`.

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from support import WrongAnswer, demand
+from support import demand
 
 from .test_warnings_in_chained_jobs import unless_saved
 
@@ -31,7 +31,6 @@ def scene(control=False):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="bug 3842", strict=True, raises=WrongAnswer)
 def test_a_job_that_ends_well_after_a_sigint_to_its_steps_is_saved():
     wrong = scene()
     demand(not wrong, wrong)

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from support import MOORINGS, ROOT, WrongAnswer, demand, leave_out
+from support import MOORINGS, ROOT, demand, leave_out
 from support.toolchain import PROGRAMS, need
 
 from .test_heterogeneous_steps import UNSHARE
@@ -50,7 +50,6 @@ def scene(control=False):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="bug 3841", strict=True, raises=WrongAnswer)
 def test_a_job_that_a_rank_submitted_hears_the_warning():
     wrong = scene()
     demand(not wrong, wrong)

@@ -273,6 +273,8 @@ fn abort_on_panic(log: Arc<Outlet>) {
 }
 
 fn stop_when_asked(stopper: Stopper, exit_with_stdin: bool) -> Result<()> {
+    /// For `moorings run --checkpoint`, which blocks the usual ones.
+    const SIGPWR: i32 = rustix::process::Signal::POWER.as_raw();
     if exit_with_stdin {
         let stopper = stopper.clone();
         let watch = move || {
@@ -282,13 +284,13 @@ fn stop_when_asked(stopper: Stopper, exit_with_stdin: bool) -> Result<()> {
         thread::Builder::new().spawn(watch).context(NO_THREAD)?;
     }
     // A batch system sends the last two to all of a job, to warn it. They must end nothing.
-    let mut signals = Signals::new([SIGINT, SIGTERM, SIGQUIT, SIGUSR1, SIGUSR2])?;
+    let mut signals = Signals::new([SIGINT, SIGTERM, SIGPWR, SIGQUIT, SIGUSR1, SIGUSR2])?;
     if !ignores_hang_ups() {
         signals.add_signal(SIGHUP)?;
     }
     let watch = move || {
         signals.forever().for_each(|signal| match signal {
-            SIGHUP | SIGINT | SIGTERM => stopper.stop(STOP_PATIENCE),
+            SIGHUP | SIGINT | SIGTERM | SIGPWR => stopper.stop(STOP_PATIENCE),
             SIGQUIT => stopper.stop(Duration::ZERO),
             _ => {}
         })

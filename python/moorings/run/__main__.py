@@ -153,7 +153,8 @@ def run(options: argparse.Namespace) -> int:
     checkpoint = None if options.checkpoint is None else checkpoints.Checkpoint(options.checkpoint)
     own_release()
     # The nodes inherit the mask, and so outlast a SIGTERM to the whole job until they are saved.
-    mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM] if checkpoint else [])
+    outlasted = checkpoints.signals_to_outlast() if checkpoint else set()
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, outlasted)
     with cluster(options) as nodes:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         if nodes.page:

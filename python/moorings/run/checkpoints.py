@@ -20,6 +20,7 @@ from ..errors import Error, NotSaved, Refused
 from .channel import say
 
 WARNED = "warned"
+STOP_SIGNALS = signal.SIGHUP, signal.SIGINT, signal.SIGTERM
 # The command's exit code for a save that is whole, but beside a rival's.
 SET_ASIDE = 3
 PATIENCE_VARIABLE = "MOORINGS_SAVE_PATIENCE"
@@ -39,6 +40,12 @@ def note_warning(beside_node: Path) -> None:
 
 def was_node_warned(node: str) -> bool:
     return Path(node).with_name(WARNED).exists()
+
+
+def signals_to_outlast() -> set[signal.Signals]:
+    """In a Slurm job with no terminal, a SIGINT is the warning of `--signal=INT`, and no Ctrl-C."""
+    is_batch = "SLURM_JOB_ID" in os.environ and not any(map(os.isatty, range(3)))
+    return set(STOP_SIGNALS) if is_batch else {signal.SIGTERM}
 
 
 class Checkpoint:
@@ -67,7 +74,7 @@ class Checkpoint:
 
     def save(self, savers: Callable[[], Iterable[Saver]], arbiter: str) -> None:
         # Only Ctrl-C stops it. After a SIGTERM, a batch system leaves time in which it may finish.
-        signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGINT})
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGINT} - signals_to_outlast())
         with doing_without_absent_hosts(arbiter):
             codes = (save(self._folder) for save in self._tries(savers))
             code = next((code for code in codes if code in (0, SET_ASIDE)), None)

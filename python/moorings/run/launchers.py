@@ -75,12 +75,14 @@ def is_one_of_several_tasks() -> bool:
 
 def is_in_batch_script() -> bool:
     """The parent of a task is its slurmstepd, which has the step in its title."""
+    task, job = (os.environ.get(it, "0") for it in ("SLURM_TASK_PID", "SLURM_JOB_ID"))
     try:
-        stat = Path(f"/proc/{os.environ.get('SLURM_TASK_PID')}/stat").read_bytes()
+        stat = Path(f"/proc/{task}/stat").read_bytes()
         parent = int(stat.rpartition(b")")[2].split()[1])
         return b".batch]" in Path(f"/proc/{parent}/cmdline").read_bytes()
-    except OSError:
-        return False
+    except OSError:  # /proc may hide other users' processes.
+        rows = output("scontrol", "listpids", job) if shutil.which("scontrol") else ""
+        return any(row.split()[:3] == [task, job, "batch"] for row in rows.splitlines())
 
 
 def srun(program: str | None) -> Launcher:

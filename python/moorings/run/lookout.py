@@ -16,15 +16,16 @@ from .channel import STOP_SECONDS, say
 from .checkpoints import WARNED
 
 # It ends with its input, and so with the launcher.
-SCRIPT = """trap '' USR2; trap ': >"$0"' USR1; echo; read _; exit 0"""
+SCRIPT = """trap '' HUP INT USR2; trap ': >"$0"' USR1; echo; read _; exit 0"""
 
 
 @contextlib.contextmanager
 def listening_for_warning(node: str) -> Iterator[None]:
     """Afterwards there is a mark beside the node, if a warning has come."""
     host = os.environ.get("SLURMD_NODENAME")
+    is_a_step = "SLURM_STEP_ID" in os.environ and not launchers.is_in_batch_script()
     # A step hears for itself, and under an older Slurm one more would hold up the job's own.
-    if not host or "SLURM_STEP_ID" in os.environ or not launchers.can_overlap_unasked():
+    if not host or is_a_step or not launchers.can_overlap_unasked():
         yield
         return
     words = ["srun", *launchers.step_options(1), f"--nodelist={host}", "--quiet", "--chdir=/"]

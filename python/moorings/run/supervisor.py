@@ -24,7 +24,7 @@ from typing import IO, Any, NoReturn
 from .._node_command import executable, in_background, make_log_directory
 from ..errors import Error, Refused
 from .channel import LEAVE, PING, STOP, Channel, address_of, say
-from .checkpoints import note_warning, own_release, run_native
+from .checkpoints import STOP_SIGNALS, note_warning, own_release, run_native
 from .launchers import TOKEN_VARIABLE
 
 # For the mourner. No launcher forwards it.
@@ -39,7 +39,6 @@ PING_SECONDS = 1
 # How long the launcher's port must refuse, or its host be out of reach, for an orphan to stop.
 REFUSED_SECONDS = 5
 UNREACHABLE_SECONDS = 900
-STOP_SIGNALS = signal.SIGHUP, signal.SIGINT, signal.SIGTERM
 HOST = socket.gethostname()
 PARENT = os.getppid()
 
@@ -216,7 +215,7 @@ def leave(*_: object) -> NoReturn:
 
 def hand_over(launcher: Launcher, pid: int, output: IO[bytes]) -> None:
     """Has the node give what only it keeps to the hosts that stay, unless the job ends first."""
-    os.kill(pid, signal.SIGINT)
+    os.kill(pid, signal.SIGPWR)
     watched: list[socket.socket | IO[bytes]] = [output]
     if (stream := launcher.channel.stream).fileno() >= 0:
         watched.append(stream)
@@ -244,7 +243,8 @@ def keep_node(launcher: Launcher, directory: Path, interface: str | None) -> Non
         settings = launcher.introduce(hello)
         own_release()
         if settings.pop("outlasts_sigterm"):
-            signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM})  # The node inherits this.
+            # The node inherits this. A batch system may send any of them to all of a job.
+            signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
         pid, output = stack.enter_context(node(directory, **settings))
         # Only now, so that the node has begun by ignoring it.
         signal.signal(signal.SIGUSR1, lambda *_: note_warning(directory))

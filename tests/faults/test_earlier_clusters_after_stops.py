@@ -58,6 +58,7 @@ def scene(control=False):
             time.sleep(2 if node is nodes[0] else 0)
             node.kill() if control or node is nodes[0] else node.terminate()
             node.wait(70)
+        Path(folder, "seed.cluster").unlink()  # As in a reboot, so only the inviter can hold back.
         if not select.select([launch("seed").stdout], [], [], 6)[0]:
             return None
         with moorings.connect(f"{folder}/seed") as worker:

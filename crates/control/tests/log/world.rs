@@ -45,7 +45,6 @@ pub struct World {
     pub judge: Judge,
     /// What each machine's processes have left for the next.
     pub outlived: BTreeMap<usize, BTreeSet<u64>>,
-    foundings: BTreeMap<usize, Duration>,
     flying: BTreeMap<Time, Vec<Flight>>,
     /// By number: the machine and store that dialled, and what it dialled.
     connections: Vec<(usize, u64, String)>,
@@ -79,7 +78,6 @@ impl World {
             largest_packet: 0,
             judge: Judge::default(),
             outlived: BTreeMap::new(),
-            foundings: BTreeMap::new(),
             flying: BTreeMap::new(),
             connections: Vec::new(),
             numbers: BTreeMap::new(),
@@ -145,7 +143,7 @@ impl World {
             seed: self.random(u64::MAX),
             started_at,
             outlived,
-            last_founded_at: self.foundings.get(&machine).copied(),
+            last_founded_at: None,
         }
     }
 
@@ -302,7 +300,6 @@ impl World {
                     .entry(machine)
                     .or_default()
                     .extend(process.control.outlived_generation());
-                self.foundings.extend(process.control.shared_founding().map(|it| (machine, it)));
                 for (route, packet) in packets {
                     self.send(machine, store, route, packet);
                 }

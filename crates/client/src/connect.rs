@@ -61,12 +61,12 @@ pub(crate) fn greet_as_worker(
     replace: bool,
     wait: Wait,
 ) -> Result<Greeted<Welcome>> {
-    let purpose = Purpose::Work { name, replace };
+    let purpose = || Purpose::Work { name: name.clone(), replace };
     if !replace {
-        return greet(address, purpose, wait);
+        return wait.outlast_node(|| greet(address, purpose(), wait));
     }
-    greet::<()>(address, Purpose::AwaitLeader, wait)?;
-    greet(address, purpose, wait.extended_by(TAKE_OVER_GRACE)).map_err(|error| match error.kind {
+    wait.outlast_node(|| greet::<()>(address, Purpose::AwaitLeader, wait))?;
+    greet(address, purpose(), wait.extended_by(TAKE_OVER_GRACE)).map_err(|error| match error.kind {
         ErrorKind::Timeout => Error::new(
             error.kind,
             "timed out, and the outcome of the take-over is unknown: the name's holder may yet lose \

@@ -224,7 +224,7 @@ impl Worker {
 
     /// The published names that start with `prefix`, sorted.
     pub fn published(&self, prefix: &str, wait: Wait) -> Result<Vec<String>> {
-        match self.ask(PublishedCall::List { prefix: prefix.into() }, wait)? {
+        match wait.outlast_node(|| self.ask(PublishedCall::List { prefix: prefix.into() }, wait))? {
             Outcome::Names(names) => Ok(names),
             _ => Err(nonsense("the node's list of names")),
         }

@@ -11,6 +11,9 @@ const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How far a call may overrun its deadline to hear from the node why it was waiting.
 pub(crate) const GRACE: Duration = Duration::from_millis(100);
 
+/// A node waits 10 s for the log. What it says much sooner is a verdict.
+const LEAST_WAIT_FOR_LOG: Duration = Duration::from_secs(5);
+
 /// The limits on one blocking call. Time for which the process is suspended does not count.
 #[derive(Clone, Copy)]
 pub struct Wait<'a> {
@@ -64,6 +67,27 @@ impl<'a> Wait<'a> {
     /// Whether the caller has named a time, and that is still to come.
     pub(crate) fn has_time_left(&self) -> bool {
         self.deadline.is_some() && !self.has_run_out()
+    }
+
+    /// Asks again whenever the node gives up on the log, since its limit is for callers who give none.
+    pub(crate) fn outlast_node<T>(self, mut ask: impl FnMut() -> Result<T>) -> Result<T> {
+        let mut cause = None;
+        loop {
+            let began = awake_time();
+            match ask() {
+                Err(error)
+                    if error.kind == ErrorKind::Unavailable
+                        && self.has_time_left()
+                        && awake_time() >= began + LEAST_WAIT_FOR_LOG =>
+                {
+                    cause = Some(error)
+                }
+                Err(error) if error.kind == ErrorKind::Timeout => {
+                    return Err(cause.unwrap_or(error));
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     pub(crate) fn with_grace(self) -> Self {

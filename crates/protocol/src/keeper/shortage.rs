@@ -16,14 +16,19 @@ impl Replica {
 }
 
 impl Keeper {
-    /// Whether this node owns a value that it or another keeper is known to lack.
+    /// Whether this node owns a value that it or another keeper is known to lack, or is about to leave one short.
     pub fn has_damage(&self, cx: &Context) -> bool {
-        self.replicas.iter().any(|(id, replica)| {
-            let Role::Owner(owner) = &replica.role else { return false };
-            let is_keeper = |node| cx.view().groups[id].keepers.contains(&node);
-            owner.inquiries.len() + replica.values.doubted().len() > 0
-                || owner.lacking().any(is_keeper)
-        })
+        self.is_taking_copies_away(cx)
+            || self.replicas.iter().any(|(id, replica)| {
+                let Role::Owner(owner) = &replica.role else { return false };
+                let is_keeper = |node| cx.view().groups[id].keepers.contains(&node);
+                owner.inquiries.len() + replica.values.doubted().len() > 0
+                    || owner.lacking().any(is_keeper)
+            })
+    }
+
+    fn is_taking_copies_away(&self, cx: &Context) -> bool {
+        cx.is_stopping() && !self.charges(cx).is_empty()
     }
 
     /// The groups that others may count on this node for.
@@ -78,6 +83,9 @@ impl Keeper {
                 shortage.awaited += saved.max(1) as u64;
             }
         }
+        // Its copies are about to go, and only it is sure to know that. A warning need not wait for them.
+        let warns = shortage.without_host + shortage.without_room > 0;
+        shortage.awaited += u64::from(self.is_taking_copies_away(cx) && !warns);
         shortage
     }
 }

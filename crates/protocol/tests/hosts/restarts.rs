@@ -44,6 +44,24 @@ fn a_host_that_joins_a_sound_cluster_is_ready_at_once() {
     assert_eq!(verdict(&mut hosts, new, STEP * 5), Some(Ok(())));
 }
 
+/// Bug 3874.
+#[test]
+fn the_copies_of_a_stopping_host_are_no_backups() {
+    for (count, expected) in [(2, Err(Unrepaired::NoHost(1))), (3, Ok(()))] {
+        let mut hosts = Hosts::new(count);
+        let handle = hosts.put(0);
+        hosts.leave_in_ticket(0, &[handle]);
+        _ = hosts.all[0].host.hand_over();
+        let new = restart(&mut hosts, 1, 0);
+        assert_eq!(verdict(&mut hosts, new, seconds(5)), None, "{count}");
+        hosts.all[0].host.leave();
+        hosts.run(STEP * 2);
+        hosts.paused.insert(0);
+        assert_eq!(verdict(&mut hosts, new, seconds(5)), Some(expected));
+        assert_eq!(copies(&hosts, handle), count - 1);
+    }
+}
+
 #[test]
 fn a_repair_is_awaited_for_as_long_as_it_advances_and_no_longer() {
     let mut hosts = Hosts::new(2);

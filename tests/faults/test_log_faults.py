@@ -11,6 +11,7 @@ import moorings
 from moorings._cluster import status_of
 from support import MB, SETTLE_SECONDS, arbiter, await_empty, await_stats, eventually, noise, takes
 from support.faults import EXPELLED_BY_SECONDS, Saved, Traffic, keepers, leader, paused
+from support.open_bugs import begin
 
 pytestmark = pytest.mark.slow
 
@@ -96,7 +97,8 @@ def test_a_value_that_was_saved_without_the_log_outlives_its_owner(start, connec
     eventually(lambda: all(node.running for node in keepers(loaded, cluster)), 60)
 
 
-def test_a_load_waits_for_the_record_of_a_group_whose_opener_has_gone(start, connect, tmp_path):
+@contextlib.contextmanager
+def ticket_of_an_unrecorded_group(start, connect, tmp_path):
     with three_arbiters(tmp_path) as arbiters, contextlib.ExitStack() as pause:
         cluster = start(9, join=",".join(it.listen for it in arbiters))
         workers = {node.id: connect(node) for node in cluster.nodes}
@@ -115,6 +117,19 @@ def test_a_load_waits_for_the_record_of_a_group_whose_opener_has_gone(start, con
         loader = next(workers[it.id] for it in cluster.nodes if it.running and it not in kept_by)
         owner.restart(repaired=False)
         eventually(lambda: opener not in loader.stats()["hosts"], 30)
+        yield loader, ticket, data, pause
+
+
+def test_a_cancel_waits_for_the_record_of_a_group_whose_opener_has_gone(start, connect, tmp_path):
+    with ticket_of_an_unrecorded_group(start, connect, tmp_path) as (worker, ticket, _, pause):
+        cancelling = begin(lambda: worker.cancel(ticket, timeout=60))
+        time.sleep(0.5)
+        pause.close()
+        cancelling.result()
+
+
+def test_a_load_waits_for_the_record_of_a_group_whose_opener_has_gone(start, connect, tmp_path):
+    with ticket_of_an_unrecorded_group(start, connect, tmp_path) as (loader, ticket, data, pause):
         with takes(0.9, 30), pytest.raises((moorings.Timeout, moorings.Unavailable)):
             loader.loads(ticket, timeout=1)
         pause.close()

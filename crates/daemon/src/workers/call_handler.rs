@@ -444,7 +444,7 @@ impl CallHandler<'_> {
                 call.take().map(|call| Waiting::View { after: view, call })
             }
             // Its opener has gone, but a backup may be about to have it recorded.
-            (Reason::Down, Waiting::Peers(call)) if loads_unknown_group(self.view, call) => {
+            (Reason::Down, Waiting::Peers(call)) if awaits_record(self.view, call) => {
                 call.take().map(|call| Waiting::View { after: view, call })
             }
             (Reason::NoBackup, Waiting::Peers(call)) => {
@@ -594,7 +594,9 @@ fn is_held_back(host: &Host, worker: WorkerId, kind: PutKind) -> bool {
     kind != PutKind::Body && host.node().is_some_and(|node| node.holds_back_puts_of(worker))
 }
 
-fn loads_unknown_group(view: Option<&View>, call: &Option<Call>) -> bool {
-    let (Some(view), Some(Call::Load { ticket, .. })) = (view, call) else { return false };
+fn awaits_record(view: Option<&View>, call: &Option<Call>) -> bool {
+    let (Some(view), Some(Call::Load { ticket, .. } | Call::Cancel(ticket))) = (view, call) else {
+        return false;
+    };
     ticket.handles.iter().any(|handle| !view.knows_group(handle.value.group()))
 }

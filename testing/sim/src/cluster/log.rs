@@ -182,10 +182,16 @@ impl Cluster {
         parties.any(|(_, store)| self.stores.contains(&Some(store)))
     }
 
-    /// Whether the group is unrecorded, and no member that runs has heard of it, so that it never will be.
+    /// Whether the group is unrecorded, and never will be: its opener has ended, no member that runs has heard
+    /// of it, and no process has a value of it.
     pub fn is_forgotten(&self, group: GroupId) -> bool {
         let mut nodes = (0..self.machines.len()).filter_map(|machine| self.node(machine));
-        self.log.is_unrecorded(group) && !nodes.any(|node| node.view().knows_group(group))
+        let mut processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        let is_orphan = |it: &Arc<Opening>| it.group == group && !self.is_alive(it.keepers[0].0);
+        self.log.is_unrecorded(group)
+            && self.log.openings.iter().any(is_orphan)
+            && !processes.any(|it| it.store.keys().any(|value| value.group() == group))
+            && !nodes.any(|node| node.view().knows_group(group))
     }
 
     pub(super) fn note_opening(&mut self, opening: Arc<Opening>) {

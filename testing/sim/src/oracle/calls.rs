@@ -255,8 +255,9 @@ impl Oracle {
             let group = node.view().group_of(handle.value);
             group.is_some_and(|group| group.keepers.iter().all(|keeper| self.is_lost(*keeper)))
                 // Only a ticket can come ahead of the word of its group.
+                // The daemon makes such a call again in each view, so no worker sees this.
                 || matches!(call.goal, Goal::Load(_) | Goal::Cancel(_))
-                    && unheard_of(handle).is_some_and(|opening| self.is_lost(opening.keepers[0].0))
+                    && unheard_of(handle).is_some_and(|it| node.view().has_expelled(it.keepers[0].0))
         };
         match (&call.goal, why) {
             (Goal::Put { .. }, Reason::NoBackup) => {

@@ -136,11 +136,15 @@ impl Oracle {
             renewing.fold(0, |set: Machines, (node, _)| set | 1 << cluster.log.machine_of(*node));
         let renewing = (renewing & !(1 << machine)).count_ones() as usize;
         // It answers no member whose join it has not read.
-        let has_stranger = self.joined_at.values().any(|at| {
+        let has_stranger = self.joined_at.iter().any(|(stranger, at)| {
             let hides_it = |t: &Trouble| {
                 t.machine == Some(machine) && t.stops_renewals && t.during.contains(at)
             };
-            *at > renewed && self.troubles.iter().any(hides_it)
+            let judges =
+                view.members.contains_key(stranger) && self.renewed_at[stranger] > renewed + GRACE;
+            let table = cluster.host(machine).and_then(|host| host.table());
+            let has_read_it = table.is_some_and(|table| table.view.knows_node(*stranger));
+            *at > renewed && judges && !has_read_it && self.troubles.iter().any(hides_it)
         });
         let judges = (0..cluster.machines.len()).filter(|judge| *judge != machine);
         let unheard = judges.map(|judge| self.longest_unheard(cluster, node, judge, renewed)).max();

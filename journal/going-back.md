@@ -22,7 +22,24 @@ A node that waits still answers, where one that had halted did not. In a simulat
 A lost view may have moved a group off this node, which then discarded it. If the new table still has it as one of that group's keepers, it could become the owner, and have the others discard their copies.
 So it refuses the snapshot until the group has been repaired without it, or the other keepers are said to be dead.
 
+## Places that a lost view gave
+
+[Bug 3641](bugs/3641-going-back-discards-a-repaired-copy.md). A repair in a lost view may have left the last copy on a node that the new table does not count.
+
+**Its join names the groups that it kept. It is a keeper again of each that no keeper has served since the recovery.**
+
+| option | outcome |
+| --- | --- |
+| It gets every place back. | Not built. As the owner it could undo puts and tickets that were confirmed since. |
+| It waits to join until the other keepers are expelled. | Not built. That takes 30 s, in which their restart would lose the group. |
+| **The table lists the groups that are dormant.** | Chosen. A beat that hears a keeper, or a view with a new one, takes a group off the list. |
+
+The list has the first view that was lost. So after a second recovery, a node that missed the first gets no place in a group that was served between them.
+
+Such a node may take the group over, as any keeper that goes back may. A keeper that returns after it follows its inventory, and so also frees what the lost entries had freed.
+
 ## What is left
 
-- Only the groups that the new table places on the node come back. What was put in a group of a lost view is lost with those entries, as `recover --accept` says.
+- A copy may come back [too late](bugs/3871-a-repaired-copy-comes-back-too-late.md), and an open ticket be [forgotten](bugs/3872-going-back-forgets-an-open-ticket.md).
+- What was put in a group of a lost view is lost with those entries, as `recover --accept` says.
 - What the node freed on the word of lost entries stays freed. So a name that those had replaced raises an error, until it is published again.

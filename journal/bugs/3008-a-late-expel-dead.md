@@ -11,7 +11,10 @@ The majority used to have half a second, since the last beat, in which to go. No
 
 **Given up** for that round trip. The suggested rule was that a death takes effect only if the host is still silent after it is committed. That is what we built, and it only moves the question to the second entry.
 Some entry has to be the last. Say that the voters have it in their sockets as they are paused. When they wake, it may have been committed: a leader that has died since may have had their answers, and its workers `ValueLost`, which is final.
-So they must commit it, though the host is back. The command then says that its outcome is unknown. What is left to try is to salvage a struck host's bytes under new ids, which would mend no name or handle.
+So they must commit it, though the host is back. The command then says that its outcome is unknown.
+
+To salvage the struck host's bytes under new ids can't mend it either. Every handle and ticket has the old id, for which `ValueLost` is final. A name could be given the new ids, but that is a `publish` which nobody made:
+a lookup would give an object after an earlier one had called it lost, and its program had started afresh.
 
 **Test.** `no_death_is_appended_once_the_majority_has_been_gone_for_a_round_trip`, in `crates/control/tests/log`, tries the pause at each millisecond. `a_death_is_not_committed_after_its_host_has_returned` shows what is left, and is expected to fail.
 `test_an_expel_dead_that_failed_spares_a_host_that_is_back`, in `tests/faults/test_stranded_copies.py`, could still hit that moment, so it keeps its mark.

@@ -6,6 +6,9 @@
 
 **Cause.** A node that goes back keeps only the groups that the recovered table places on it, and the repair's view was lost. `Table::may_yield_to` looks only at groups that had left the node.
 
-**Open.** No fix has been tried. A join could name the groups that the host kept in its lost views, and get its place back in each that has had no live keeper since the recovery. In any other, it could overrule later tickets.
+**Fix.** Its join names the groups that it kept, and it [gets its place back](../going-back.md#places-that-a-lost-view-gave) in each that no keeper has served since the recovery.
+[Bug 3871](3871-a-repaired-copy-comes-back-too-late.md) is what is left.
 
-**Test.** `test_a_host_that_goes_back_keeps_a_repaired_last_copy` in `tests/faults/test_repairs_in_lost_views.py`.
+**Cost.** A field in the join and one in the table, in wire version 39.
+
+**Test.** `test_a_host_that_goes_back_keeps_a_repaired_last_copy` and the one after it, in `tests/faults/test_repairs_in_lost_views.py`. `a_place_from_a_lost_view_is_given_back_only_if_no_keeper_has_served_since`, in `crates/protocol/tests/hosts`, has the cases that must be refused.

@@ -21,6 +21,9 @@ We tried having each node ask every member in turn for a dial-back. Owners kept 
 That discarded good copies and lost a checkpoint with one rack (bug [1160](1160-a-wall-puts-both-copies-in-one-rack.md)), shut off a larger side for good ([1161](1161-a-larger-side-is-shut-off.md)), and stopped drains ([1162](1162-no-drain-onto-a-walled-side.md)). Either half of the rule can empty a rack, so both were undone.
 `test_two_hosts_behind_one_firewall_do_not_vouch_for_each_other` is expected to fail.
 
+One more idea is to discard nothing, and only not count a walled host towards a new put. That can't mend it, so it was not built. A put is confirmed only once its backup has the bytes, so both copies are real, and either outlives the other.
+What is out of the other side's reach stays so wherever new puts go. And each side is walled to the other, so the rule must choose one. That side's puts then raise `NotSaved` (bug 1161), and behind a one-way wall between racks every new checkpoint has both copies in one (bug 1160).
+
 **Third fix.** A long message, such as the inventory of a thousand values, jams a link across such a wall. An owner whose links to most members are jammed is like the smaller side of a partition, and started no repair beside a keeper that had died until somebody said so.
 It now starts one as soon as that keeper has been expelled. `so_it_does_beside_a_keeper_that_has_been_expelled`, in `keeper/repair.rs`, shows it.
 

@@ -118,6 +118,9 @@ def ticket_of_an_unrecorded_group(start, connect, tmp_path):
         owner.restart(repaired=False)
         eventually(lambda: opener not in loader.stats()["hosts"], 30)
         yield loader, ticket, data, pause
+    # With the arbiters gone, they would try for a minute to hand their values over.
+    for node in cluster.nodes:
+        node.kill()
 
 
 def test_a_cancel_waits_for_the_record_of_a_group_whose_opener_has_gone(start, connect, tmp_path):
@@ -134,9 +137,6 @@ def test_a_load_waits_for_the_record_of_a_group_whose_opener_has_gone(start, con
             loader.loads(ticket, timeout=1)
         pause.close()
         assert bytes(loader.loads(ticket, timeout=60).fetch(timeout=20)) == bytes(data)
-    # With the arbiters gone, they would try for a minute to hand their values over.
-    for node in cluster.nodes:
-        node.kill()
 
 
 def test_the_arbiter_may_be_away_for_a_minute_and_come_back(start, connect):

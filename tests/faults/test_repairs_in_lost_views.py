@@ -113,10 +113,10 @@ def test_an_open_ticket_outlasts_its_keepers_going_back(start, connect, tmp_path
         command("recover", "--accept", node=behind)
         for node in owner, heir:
             command("expel", node.id, node=behind)
+        reader = connect(behind)
+        reader.unpublish("checkpoint")
+        let_loose_values_go(behind)
         heal()
-    reader = connect(behind)
     eventually(lambda: len(reader.stats()["hosts"]) == 2, 20)
-    reader.unpublish("checkpoint")
-    let_loose_values_go(behind)
     with must_not_raise(moorings.HandleExpired):
         assert reader.loads(ticket).fetch() == DATA

@@ -10,7 +10,7 @@ from support import ROOT
 # Where each version is, the crates whose types it covers, and the digest of those under it.
 # A digest that has been released never changes: raise the version, and replace the pair.
 FORMATS = {
-    "between hosts": ("transport/src/handshake.rs", "*", (38, "33d9aaec668a8ee1")),
+    "between hosts": ("transport/src/handshake.rs", "*", (39, "4b852e8febf7588d")),
     "on a host": ("ipc/src/lib.rs", "client ipc types", (25, "093e284681c054cf")),
 }
 # Saves have a version and samples of their own.

@@ -1,0 +1,15 @@
+# 3871: a repaired copy comes back too late
+
+**Found by** the model that fixed [bug 3641](3641-going-back-discards-a-repaired-copy.md), of which it is the rest.
+
+**How it shows.** A value is repaired onto a host in entries that a recovery loses. Before that host is back, the first keepers are restarted or said to be dead. The host then discards the last copy.
+By reading, it does so too if it never heard that its repair was complete, or if a lone keeper that the lost entries had drained is back first.
+
+**Cause.** The recovered table knows only the first keepers, so with their deaths the group is lost.
+
+**Given up,** since the promises leave no choice. Once all of a value's keepers are known to be dead a fetch must raise `ValueLost`, and that is final. The survivors have seen the same whether or not there was a repair, so they must raise it in both cases.
+To wait for every host that the recovery left out would not be enough, since the repair may have gone to one that joined in the lost entries.
+
+No fix was tried for the other two cases. A host that may have only part of a group could, as its owner, have a whole keeper discard the rest.
+
+**Test.** `test_a_repaired_copy_comes_back_after_its_first_keepers_are_dead`, in `tests/faults/test_repairs_in_lost_views.py`, is expected to fail.

@@ -25,6 +25,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Reading the log](reading-the-log.md): eight faults in starting and stopping, and what held.
 - [Simulating the log](simulating-the-log.md): a real log for seeds and a perfect one for searches.
 - [Simulating `recover`](simulating-recover.md): an operator in the simulator, and the two faults that it found.
+- [The simulator's excuses, and its lost scenes](narrower-excuses.md): what each was narrowed to, and what then failed.
 - [Checking the log](checking-the-log.md): what the checker lacked, and the times of elections. [Earlier checks](earlier-promise-checks.md) were of the registry.
 - [Reading the redesigns](reading-the-redesigns.md): verdicts on the changed fault tests, and one fault in fused sends.
 - [Test changes for the log](test-changes-for-the-log.md): a verdict on each fault test and judge that the two redesigns changed.

@@ -1,22 +1,39 @@
-# Narrowing what the judges excuse
+# The simulator's excuses, and its lost scenes
 
-**The problem.** A judge passes an error if some fault explains it. Several excuses asked only whether there was such a fault anywhere, so a real bug beside it would have passed. A model that read the judges listed them as K56, K60, K61 and K64, and some eased tests as K66.
+**The problem.** Readers had called three of the oracle's excuses wider than their causes, and four scenes had been dropped or never traced.
 
-| item | was | is |
+## Excuses
+
+| excuse | was | is |
 | --- | --- | --- |
-| K60, a plan's wait | Any client has a fault. | A rank of its team has one, or of an earlier team in which one of those was still waiting. |
-| K60, `ValueLost` from a name, a save or a load | Any two hosts died within 10 s. | The last listing shows that they kept something of that name, or one of them published it since. `tests/audit/lost_names.py`. |
-| K60, a wait to read what was loaded | Any host has a fault. | As for a lookup: no log, as many silent hosts as there are copies, or a repair that is not yet due. |
-| K60, a wait of a save or a load | Any host has a fault. | The same. Every host writes or reads a share, so any of them really holds it up. |
-| K64, a lost name in `moorings check` | Its publisher's host died with any other. | Its object's own keepers died. A listing ties the object to the values in it, by their ticket. |
-| K56 and K61, `Refused` in a plan | Any rank's put failed in that step. | It names the rank whose put failed, and that error needs a cause. [Such an error ends the team](teams-in-step.md), so every rank must raise. |
-| K61, "in doubt" | Counts as `HandleExpired`. | The same. It passes only between a `recover` and 5 s after its `--accept`, and only for a ticket that may have ended. |
-| K66, overload | Says nothing of the first 16 s. | In those, nobody is expelled and no value loses a copy. |
-| K66, bytes sent ahead | One try in ten is enough. | The same. The tries only set the scene, which is a guess made for speed, and each try's value is checked. |
-| K66, bug 1350 | `send` may block. | The same, and only past the documented limit on unread bodies. That such a send can wait for good is bug 3277. |
-| K66, bug 155 | Its test could not fail. | It is an expected failure. |
+| `Down` for a group that the caller has not heard of | A load or a cancel, once the opener was lost. | Only once the caller's own view has expelled the opener. The daemon then makes the call again, so no worker sees the error. |
+| A forgotten group need not be repaired or retired | No running member had heard of it. | Its opener must also have ended, and no process may have a value of it. |
+| A minority may expel a node that has missed a join | Any join during a fault that stopped its renewals. | The joiner must be a member that renews, and the node's table must really lack it. |
 
-Each narrower rule of a judge has a made-up record that the old rule passed, in `test_audit_judge.py` or `test_check_judge.py`.
+The daemon made only a load again, so the first hid [bug 3875](bugs/3875-a-cancel-gives-up-on-a-live-backup.md). We found that by reading, and showed it on real nodes: 5,000 seeds with no excuse for such a cancel did not.
 
-**What is still wide.** A name that was published after the last listing, or during another fault, has an unknown backup. So has one of `moorings check` whose values are all too small to be listed.
-To record the object's id at the `publish` would close that, but the client does not give it out. Where faults overlap, most waits still have a cause.
+A node that cancels a ticket of a forgotten group keeps one entry for it. With no excuse for that, seed 100368 (`--steady --aimed`) fails. The excuse stays, for exactly one entry a ticket.
+No value is kept, and the node can't tell a forgotten group from one whose keeper will return, and must then hear of the cancel.
+
+## Scenes
+
+A seed plays its scene only in the code of its day, so we replayed the last three on bd4219ee.
+
+| seed | scene | now |
+| --- | --- | --- |
+| 20 | The last member drained, and gave its vote to a host that had left. | [Fixed](simulating-recover.md), and back in the workload. `the_last_member_keeps_the_log_while_it_drains_and_the_other_host_leaves` has it. |
+| 620 | Of three voters one stopped, and another died. 200 ms later the leader dropped the first. | The leader must first hear most of the rest. |
+| 869 | Of five voters one died. 1.3 s later another was drained, and a third died just before it was dropped. | The same. |
+| 389 | Of three voters one died, a second stopped, and the learner died before it was given the dead one's vote. | Most voters were gone, which needs `recover`. The simulator now runs that, and judges the rest of the trial. |
+
+A death can still come just after the leader has heard that voter. Then half of the two or four that are left are dead, and the log waits until they are restarted or said to be dead, as in any cluster of that size.
+One of the first 1,500 seeds with `--voters --ambush --laggards` does so (1151), and its recovery is whole.
+`a_death_at_any_moment_of_another_voters_leaving_loses_no_entry`, in `crates/control/tests/log`, plays the scenes of 620 and 869 at each millisecond.
+
+## What else failed
+
+All seeds had 1,000 actions.
+
+- **100838** (`--voters --recoveries --ambush`) is [bug 3876](bugs/3876-two-recoveries-give-out-one-id.md). No excuse had a part in it.
+- **100786** (`--voters --ambush --laggards`) says that a minority expelled a node. That was cut from the log a millisecond after its join, never read it, and so answered nobody for 29 s. It had no workers.
+  The oracle means to allow that for a node that never ran, but counts one that ends itself as having run. No join followed, so the wider excuse would not have applied either. We left the oracle as it is, and the seed still fails.

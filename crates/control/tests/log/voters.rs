@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use moorings_control::{Command, Outcome};
 use moorings_protocol::{Change, Flaw, table::ToLog};
 
 use crate::{
@@ -467,6 +468,35 @@ fn a_voter_that_stops_just_after_another_has_died_leaves_the_log_running() {
         stop(&mut world, &[stopped], seconds(4));
         assert_eq!(world.processes.len(), 1);
         world.claim(3 - dead - stopped, "after");
+    }
+}
+
+/// A voter leaves, and so half of the rest are dead. If they died first, the log must go on by itself.
+#[test]
+fn a_death_at_any_moment_of_another_voters_leaving_loses_no_entry() {
+    for (hosts, drains) in [(3, false), (3, true), (5, false), (5, true)] {
+        for moment in (0..12).chain([50, 200]) {
+            let mut world = World::with_voters(1, hosts);
+            let dead = Vec::from_iter(hosts / 2 + 1..hosts);
+            world.claim(0, "before");
+            dead[1..].iter().for_each(|machine| world.kill(*machine));
+            world.run(millis(1300));
+            let (id, now) = (world.processes[&1].id().unwrap(), world.now);
+            match drains {
+                true => world.at(1).host.as_mut().unwrap().order(Change::Drain(id)),
+                false => world.at(1).control.begin_to_stop(now),
+            }
+            (0..moment).for_each(|_| world.run(millis(1)));
+            world.kill(dead[0]);
+            world.run(seconds(5));
+            if moment > 0 && world.leader(0).is_none() {
+                let without = dead.into_iter().map(address).collect();
+                let outcome = world.command(0, Command::RecoverWhole { without });
+                assert_eq!(outcome, Ok(Outcome::Recovered { is_whole: true }));
+            }
+            world.claim(0, "after");
+            assert!(world.table(0).names.holder("before").is_some());
+        }
     }
 }
 

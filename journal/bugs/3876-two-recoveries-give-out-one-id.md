@@ -1,0 +1,12 @@
+# 3876: two recoveries give out one id
+
+**Found by** the simulator, in seed 100838 with `--voters --recoveries --ambush --actions 1000`. It has not been shown on real nodes.
+
+**How it shows.** A node makes a recovery that loses entries, joins, and dies before any other has those entries. The operator recovers again, and the next node to join gets the dead one's id.
+We know of no loss or wrong answer from it: each membership counts its values and workers from a random start.
+
+**Cause.** Both recoveries start from one table, and skip the same number of ids.
+
+**Open.** No fix has been tried. The skip could grow with the number of the recovery's seal, which the second one knows to be higher. But each interrupted attempt raises that, and there are group ids for only about 190 skips.
+
+**Test.** `a_second_recovery_gives_out_no_id_that_an_unheard_one_gave`, in `crates/protocol/tests/table/going_back.rs`, is expected to fail.

@@ -8,6 +8,6 @@
 
 **Cause.** In a Slurm job, Open MPI starts its daemons with `srun`. That step does not overlap, so it has all that the job has on the other hosts. `mpirun` in `python/moorings/run/launchers.py` passes on none of `step_options`. With `SLURM_OVERLAP=1` in the environment, the job runs. The other tests of this run their command on the first host, which has no daemon.
 
-**Open.**
+**Fix.** In a Slurm job, the nodes' `mpirun` gets `SLURM_OVERLAP`. Before Slurm 22.05 the command does too.
 
 **Test.** `test_a_jobs_step_runs_beside_nodes_that_mpirun_started`, in `tests/operations/test_host_lists_under_slurm.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** Only `srun` in `python/moorings/run/launchers.py` calls `memory_of`. `mpirun` gives no shares, and `cluster` in `__main__.py` gives a local cluster no `job_memory`.
 
-**Open.**
+**Fix.** All three ways to start nodes ask for the job's shares. That costs one call of `scontrol`.
 
 **Test.** `test_nodes_that_srun_does_not_start_are_sized_for_the_job_too`, in `tests/operations/test_memory_of_slurm_jobs.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** `host_names` in `python/moorings/run/host_lists.py` splits a line at its commas before it takes out what follows a host. The release has it too. Other words after a count, as in Torque's `ebb np=4 gpu`, are now hosts as well, which they were not in the release.
 
-**Open.**
+**Fix.** Numbers that go on a setting, or the word after a queue, are taken out first. `ebb np=4 gpu` is left: that is the form of Torque's own configuration, and no MPI host file, and it reads just as `ebb slots=4 flood` does.
 
 **Test.** `test_the_cores_in_a_host_file_are_not_taken_for_hosts`, in `tests/operations/test_host_files_with_bindings.py`.

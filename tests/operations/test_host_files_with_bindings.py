@@ -4,9 +4,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-import pytest
-
-from support import MOORINGS, WrongAnswer, demand
+from support import MOORINGS, demand
 
 
 def scene(control=False):
@@ -25,7 +23,6 @@ def scene(control=False):
     return None
 
 
-@pytest.mark.xfail(reason="bug 3845", strict=True, raises=WrongAnswer)
 def test_the_cores_in_a_host_file_are_not_taken_for_hosts():
     wrong = scene()
     demand(not wrong, wrong)

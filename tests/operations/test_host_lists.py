@@ -35,6 +35,7 @@ WAYS_TO_PASS_ON = {
         (["r[1-2]n[1,3]"], "r1n1 r1n3 r2n1 r2n3"),
         (["c[1-2] slots=4  # c3, c4", "", "c2:4", "a", "a"], "c1 c2 a"),
         (["a b:2\tc[1-2]", "d slots = 4 max_slots=8", "e 4 all.q@e UNDEFINED"], "a b c1 c2 d e"),
+        (["a slots=2,10.0.0.2:4,3com", "b:2 binding=user:0+1,2-3,c"], "a 10.0.0.2 3com b c"),
         (["10.0.0.1 10.0.0.2"], "10.0.0.1 10.0.0.2"),
     ],
 )

@@ -7,7 +7,7 @@ import tempfile
 
 import pytest
 
-from support import MOORINGS, ROOT, WrongAnswer, demand, leave_out
+from support import MOORINGS, ROOT, demand, leave_out
 from support.toolchain import need
 
 from .test_heterogeneous_steps import UNSHARE
@@ -35,7 +35,6 @@ def scene(control=False):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="bug 3843", strict=True, raises=WrongAnswer)
 def test_a_jobs_step_runs_beside_nodes_that_mpirun_started():
     need("sbatch")
     need("mpirun")

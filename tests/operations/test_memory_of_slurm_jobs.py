@@ -8,7 +8,7 @@ import tempfile
 
 import pytest
 
-from support import MB, MOORINGS, ROOT, WrongAnswer, demand, leave_out
+from support import MB, MOORINGS, ROOT, demand, leave_out
 from support.toolchain import PROGRAMS, need
 
 from .test_heterogeneous_steps import UNSHARE
@@ -30,7 +30,6 @@ def scene(control=False):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="bug 3844", strict=True, raises=WrongAnswer)
 def test_nodes_that_srun_does_not_start_are_sized_for_the_job_too():
     need("sbatch")
     need("mpirun")

@@ -101,6 +101,7 @@ def cluster(options: argparse.Namespace) -> Iterator[Nodes]:
     else:
         hosts = 1 if options.hosts is None else options.hosts
         settings = node_settings(options, hosts)
+        settings["job_memory"] = launchers.job_memory().get(os.environ.get("SLURMD_NODENAME", ""))
         with LocalCluster(hosts, **settings) as local, announcing_deaths(local, say):
             sockets = [node.address for node in local.nodes]
             variables = launchers.variables_naming(sockets[0])

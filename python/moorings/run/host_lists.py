@@ -10,12 +10,14 @@ MOST_HOSTS = 100_000
 COMMA_BETWEEN_HOSTS = re.compile(r",(?![^\[]*\])")
 # What may follow a host: `:4`, `slots=4`, or a count, after which Grid Engine has its queue.
 ABOUT_A_HOST = re.compile(r"\s*:\s*\d\S*|\s+[\w-]+\s*=\s*\S*|\s+\d+(?!\S)(\s+\S+@.*)?")
+# The numbers that go on a setting, or the word after a queue, as in `binding=user:0,2`.
+MORE_CORES = re.compile(r"((?:=\s*|@[^\s,]+\s+)[^\s,]+)(?:,\d[\d:+-]*(?![^\s,]))+")
 BRACKETS = re.compile(r"\[(\d{1,18}(?:-\d{1,18})?(?:,\d{1,18}(?:-\d{1,18})?)*)\]")
 
 
 def host_names(lines: Iterable[str]) -> list[str]:
     """Each host once, from lines such as `a,b c`, `a:4`, `c[01-16,20]` and `a slots=4 # note`."""
-    texts = (line.partition("#")[0] for line in lines)
+    texts = (MORE_CORES.sub(r"\1", line.partition("#")[0]) for line in lines)
     entries = (entry.strip() for text in texts for entry in COMMA_BETWEEN_HOSTS.split(text))
     words = (word for entry in entries for word in ABOUT_A_HOST.sub("", entry).split())
     patterns = dict.fromkeys(word.partition(":")[0] for word in words)

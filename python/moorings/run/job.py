@@ -159,7 +159,9 @@ class Job:
         for channel in in_order:
             address = hellos[channel]["address"]
             listen = f"{own_address if is_loopback(address) else address}:0"
-            memory = self._launcher.memory.get(hellos[channel]["slurm_name"])
+            # An mpirun may give every host this one's name in Slurm, or none.
+            shares, host = self._launcher.memory, hellos[channel]["host"].partition(".")[0]
+            memory = shares.get(host, shares.get(hellos[channel]["slurm_name"]))
             words = flags(settings | {"listen": listen, "job_memory": memory})
             order = {"secret": self._secret, "flags": words, "logs": logs}
             channel.send(order | {"outlasts_sigterm": self._outlasts_sigterm})

@@ -98,14 +98,23 @@ def srun(program: str | None) -> Launcher:
         say("before Slurm 22.05 your steps need --overlap too, so SLURM_OVERLAP is set for them")
         for_command["SLURM_OVERLAP"] = "1"
     groups = range(int(os.environ.get("SLURM_HET_SIZE", 0)))
-    suffixes = [f"_HET_GROUP_{group}" for group in groups] or [""]
-    counts = [int(os.environ[f"SLURM_JOB_NUM_NODES{it}"]) for it in suffixes]
+    counts = [int(os.environ[f"SLURM_JOB_NUM_NODES{it}"]) for it in suffixes_of_parts()]
     parts = [step_options(hosts) for hosts in counts]
     for group in groups:
         parts[group].insert(0, f"--het-group={group}")
     environment = environment_for_step()
-    jobs = [job for it in suffixes if (job := os.environ.get(f"SLURM_JOB_ID{it}"))]
-    return Launcher(words, parts, sum(counts), environment, memory_of(jobs), for_command)
+    return Launcher(words, parts, sum(counts), environment, job_memory(), for_command)
+
+
+def suffixes_of_parts() -> list[str]:
+    groups = range(int(os.environ.get("SLURM_HET_SIZE", 0)))
+    return [f"_HET_GROUP_{group}" for group in groups] or [""]
+
+
+def job_memory() -> dict[str, int]:
+    """It is empty outside a Slurm job."""
+    jobs = (os.environ.get(f"SLURM_JOB_ID{it}") for it in suffixes_of_parts())
+    return memory_of([job for job in jobs if job])
 
 
 def slurm_version(program: str) -> tuple[int, int]:
@@ -160,7 +169,13 @@ def mpirun(program: str | None, lines: Iterable[str], outlasts_sigterm: bool) ->
             environment |= shielded_agents()
     else:  # Hydra, of MPICH and its relatives, passes on all variables, and outlasts SIGTERM.
         options = ["-hosts", ",".join(names), "-ppn", "1"]
-    return Launcher(words, [[*options, "-n", str(len(names))]], len(names), environment, {})
+    for_command = {}
+    if "SLURM_JOB_ID" in os.environ:  # Its daemons are then a step, which would hold up the job's.
+        environment["SLURM_OVERLAP"] = "1"
+        if not can_overlap_unasked():
+            for_command["SLURM_OVERLAP"] = "1"
+    parts = [[*options, "-n", str(len(names))]]
+    return Launcher(words, parts, len(names), environment, job_memory(), for_command)
 
 
 def shielded_agents() -> dict[str, str]:

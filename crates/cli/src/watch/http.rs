@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result};
 use moorings_client::Operation;
 
-use super::{Snapshot, ask, metrics};
+use super::{Snapshot, ask, metrics, visitor};
 use crate::secret::hex;
 
 const MAX_CONNECTIONS: usize = 32;
@@ -34,8 +34,9 @@ struct Server {
     node: PathBuf,
     /// What a request may call this host, besides an IP address.
     names: [String; 3],
-    /// What a request must show, unless only this host can make one.
-    token: Option<String>,
+    /// What a request must show, unless the page is on loopback and the node's own user makes it.
+    token: String,
+    is_on_loopback: bool,
     snapshot: Cache,
     metrics: Cache,
 }
@@ -84,9 +85,9 @@ pub fn serve(address: &str, node: PathBuf, secret: &[u8]) -> Result<String> {
     let hostname = rustix::system::uname().nodename().to_string_lossy().into_owned();
     let bound = listener.local_addr()?;
     // From the secret, so that it survives a restart and is the same on every node.
-    let token = (!bound.ip().to_canonical().is_loopback())
-        .then(|| hex(&moorings_tls::derive(secret, &[b"token of the page"])[..16]));
-    let query = token.as_ref().map(|token| format!("?token={token}")).unwrap_or_default();
+    let token = hex(&moorings_tls::derive(secret, &[b"token of the page"])[..16]);
+    let is_on_loopback = bound.ip().to_canonical().is_loopback();
+    let query = if is_on_loopback { String::new() } else { format!("?token={token}") };
     let url = match bound.ip().is_unspecified() {
         true => format!("http://{hostname}:{}/{query}", bound.port()),
         false => format!("http://{bound}/{query}"),
@@ -96,6 +97,7 @@ pub fn serve(address: &str, node: PathBuf, secret: &[u8]) -> Result<String> {
         node,
         names,
         token,
+        is_on_loopback,
         snapshot: Cache::default(),
         metrics: Cache::default(),
     });
@@ -140,19 +142,22 @@ impl Server {
             let mut headers = [httparse::EMPTY_HEADER; 100];
             let mut request = httparse::Request::new(&mut headers);
             if request.parse(&bytes[..len]).map_err(io::Error::other)?.is_complete() {
-                return Ok(self.route(&request));
+                return Ok(self.route(&request, stream));
             }
         }
     }
 
-    fn route(&self, request: &httparse::Request) -> Response {
+    fn route(&self, request: &httparse::Request, stream: &TcpStream) -> Response {
         let host = request.headers.iter().find(|header| header.name.eq_ignore_ascii_case("host"));
         if !host.is_some_and(|host| self.is_own_name(&String::from_utf8_lossy(host.value))) {
             let advice = "use this host's IP address, localhost, or the name given to --http";
             return Response::refusal("403 Forbidden", advice);
         }
-        if self.token.as_ref().is_some_and(|token| !shows(request, token)) {
-            let advice = "use the URL that was printed at the start, which ends in ?token=...";
+        if !(shows(request, &self.token) || self.is_on_loopback && visitor::is_own_user(stream)) {
+            let advice = match self.is_on_loopback {
+                true => "another user needs ?token=..., which the node's user can read at /token",
+                false => "use the URL that was printed at the start, which ends in ?token=...",
+            };
             return Response::refusal("403 Forbidden", advice);
         }
         if request.method != Some("GET") {
@@ -160,13 +165,17 @@ impl Server {
         }
         match request.path.and_then(|path| path.split('?').next()) {
             Some("/") => Response::ok("text/html", include_str!("page.html")),
+            Some("/token") => Response::ok("text/plain", &self.token),
             Some("/snapshot") => self.snapshot.get("application/json", || {
                 Ok(serde_json::to_string(&Snapshot::take(&self.node)?)?)
             }),
             Some("/metrics") => self.metrics.get("text/plain; version=0.0.4", || {
                 Ok(metrics::render(&ask(&self.node, Operation::Status)?))
             }),
-            _ => Response::refusal("404 Not Found", "there is only /, /snapshot and /metrics"),
+            _ => Response::refusal(
+                "404 Not Found",
+                "there is only /, /snapshot, /metrics and /token",
+            ),
         }
     }
 

@@ -6,6 +6,7 @@
 pub mod http;
 mod metrics;
 pub mod top;
+mod visitor;
 
 use std::{path::Path, thread, time::Duration};
 

@@ -2,7 +2,7 @@
 //! name or asking the cluster means waiting.
 
 use std::{
-    fs,
+    env, fs,
     io::{self, Read, Write},
     net::Shutdown,
     os::{
@@ -113,6 +113,7 @@ fn listen(path: &Path) -> io::Result<UnixListener> {
     if let Some(folder) = path.parent() {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         check_owner(folder)?;
+        check_modes(folder)?;
     }
     if UnixStream::connect(path).is_ok() {
         return Err(io::Error::new(io::ErrorKind::AddrInUse, "another node is there"));
@@ -135,6 +136,28 @@ fn check_owner(folder: &Path) -> io::Result<()> {
         }
         None => Ok(()),
     }
+}
+
+/// Whoever can write to a directory can move what is in it, unless it is sticky. Only the user's own are
+/// refused, and not those for temporary files, which containers often leave so.
+fn check_modes(folder: &Path) -> io::Result<()> {
+    const STICKY: u32 = 0o1000;
+    const ANYONE_WRITES: u32 = 0o002;
+    let temporary =
+        Vec::from_iter([env::temp_dir(), "/tmp".into()].iter().flat_map(fs::canonicalize));
+    let is_open = |above: &&Path| {
+        !temporary.iter().any(|it| it.starts_with(above))
+            && fs::metadata(above).is_ok_and(|found| {
+                found.uid() == socket::own_uid()
+                    && found.mode() & (STICKY | ANYONE_WRITES) == ANYONE_WRITES
+            })
+    };
+    let Ok(folder) = fs::canonicalize(Path::new(".").join(folder)) else { return Ok(()) };
+    folder.ancestors().find(is_open).map_or(Ok(()), |above| {
+        let problem =
+            format!("anyone can move what is in {0}, until you run chmod +t {0}", above.display());
+        Err(io::Error::new(io::ErrorKind::PermissionDenied, problem))
+    })
 }
 
 impl Porter {

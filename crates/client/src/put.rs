@@ -3,11 +3,12 @@
 use std::{
     borrow::Cow,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
 };
 
 use moorings_ipc::{Call, LEAST_COLD_DRAFT_BYTES, Outcome, Pin, Request};
 use moorings_shm::{
-    Window, page_bytes,
+    Window, awake_time, page_bytes,
     sums::{self, Sum},
 };
 use moorings_types as protocol;
@@ -19,10 +20,14 @@ use crate::{
     label::{Label, Tail},
     packing::write_carried,
     session::{Loan, Pending, Session, allowance::Share},
+    task,
 };
 
 /// From this size the copy takes long enough to hide the backup's getting ready.
 const LEAST_BYTES_TO_START_EARLY: u64 = 256 << 10;
+
+/// A put that has given way stays out of the line for this long.
+const TIME_TO_TAKE_ROOM: Duration = Duration::from_millis(50);
 
 pub(crate) const WHAT: &str = "a value to be saved";
 
@@ -83,17 +88,29 @@ impl Worker {
         let inner = self.hold_inner(value, wait)?;
         let parts = inner.after(value.parts);
         let stored = inner.stored(value, &parts);
-        let (_room, saving) = if total_len(&parts) < LEAST_BYTES_TO_START_EARLY {
+        let (_room, outcome) = if total_len(&parts) < LEAST_BYTES_TO_START_EARLY {
             let (room, call) = self.copy_first(stored, wait)?;
-            (room, self.session().start(|| Ok(call))?)
+            (room, await_saved(self.session().start(|| Ok(call))?, had_lease, wait)?)
         } else {
-            let (room, saving) =
-                self.copy_while_saving(self.session().new_call_id(), stored, wait)?;
-            (room, saving.spin(total_len(&parts))?)
+            self.save_long(stored, had_lease, wait)?
         };
-        let outcome = await_saved(saving, had_lease, wait)?;
         Handle::from_outcome(self, outcome, &new_label(inner.tail, value.meta))?
             .containing(inner.handles)
+    }
+
+    /// Starts again whenever the node gives the room to another host's put.
+    fn save_long(&self, value: Value, had_lease: bool, wait: Wait) -> Result<(Place, Outcome)> {
+        let (began, mut tried_for) = (awake_time(), Duration::ZERO);
+        loop {
+            let put = self.session().new_call_id();
+            let (room, saving) = self.copy_while_saving(put, value, Some(tried_for), wait)?;
+            match await_saved(saving.spin(total_len(value.parts))?, had_lease, wait)? {
+                Outcome::Nothing => drop(room),
+                outcome => return Ok((room, outcome)),
+            }
+            task::sleep(TIME_TO_TAKE_ROOM)?;
+            tried_for = awake_time().saturating_sub(began);
+        }
     }
 
     /// Returns once the value has been copied; `wait` limits only that. If it returns `Ok`, `done`
@@ -121,7 +138,7 @@ impl Worker {
             let (room, call) = self.copy_first(stored, wait)?;
             (room, session.start_as(put, || Ok(call))?)
         } else {
-            self.copy_while_saving(put, stored, wait)?
+            self.copy_while_saving(put, stored, None, wait)?
         };
         // Nobody need ever take the answer. Room in the store is the node's to keep from now on.
         if let Place::Ring { _share: share } = room {
@@ -191,12 +208,13 @@ impl Worker {
         &self,
         put: protocol::CallId,
         value: Value,
+        tried_for: Option<Duration>,
         wait: Wait,
     ) -> Result<(Place, Pending<'_>)> {
         let (session, len, site) = (self.session(), total_len(value.parts), value.site.into());
         let to = self.hosts_of(value.to);
         let [allocating, saving] =
-            session.start_two(Call::AllocateAndPut { len, put, site, to }, put)?;
+            session.start_two(Call::AllocateAndPut { len, put, site, to, tried_for }, put)?;
         let mut room = self.await_room(allocating.spin(len)?, len, wait)?;
         let pin = room.pin().id();
         let tell = |bytes, sum| session.tell(&Request::Written { pin, bytes, sum }, true);

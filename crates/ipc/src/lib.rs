@@ -22,7 +22,7 @@ pub use paths::{default_socket, path_as_typed};
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever anything in this crate, or the layout of a session, does.
-pub const VERSION: u32 = 25;
+pub const VERSION: u32 = 26;
 
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
@@ -271,7 +271,15 @@ pub enum Call {
     Put { pin: u64, site: String, to: Vec<NodeId> },
     /// An `Allocate`, and at once a `Put` of it as the call `put`, so that the backup gets ready while
     /// the worker wakes and writes. Both are answered. Nothing counts as [`Request::Written`] yet.
-    AllocateAndPut { len: u64, put: CallId, site: String, to: Vec<NodeId> },
+    /// A worker that could write the bytes again says how long its earlier tries took. Its put may then give
+    /// `Nothing`: another host's put needs the room first.
+    AllocateAndPut {
+        len: u64,
+        put: CallId,
+        site: String,
+        to: Vec<NodeId>,
+        tried_for: Option<Duration>,
+    },
     /// An `Allocate` for a long body. A full store still has a little room for those. One that the
     /// store of the node `to` could never take is refused.
     AllocateBody { len: u64, to: NodeId },

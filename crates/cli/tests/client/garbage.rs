@@ -350,7 +350,10 @@ fn in_a_call_that_has_the_id_of_a_put_that_waits_for_room() {
     let (len, site) = (5 * MB as u64, String::new());
     vandal.ask(&[
         call(1, Call::Allocate { len }),
-        call(2, Call::AllocateAndPut { len, put: CallId(3), site, to: Vec::new() }),
+        call(
+            2,
+            Call::AllocateAndPut { len, put: CallId(3), site, to: Vec::new(), tried_for: None },
+        ),
     ]);
     let_windows_pass();
     vandal.ask(&[Request::Unpin(1), call(3, Call::Allocate { len: 1 })]);

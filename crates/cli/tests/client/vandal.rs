@@ -205,6 +205,7 @@ impl Vandal {
             },
             _ if seldom(random) => Call::Allocate { len: number(random) | 1 << 40 },
             (15, _) if random.bool() => Call::AllocateAndPut {
+                tried_for: self.calls.is_multiple_of(2).then_some(std::time::Duration::ZERO),
                 to: hosts(self.pins.len() as u64),
                 len: number(random) % 20_000,
                 put: match seldom(random) {

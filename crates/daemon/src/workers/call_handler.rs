@@ -14,7 +14,7 @@ use crate::{
     store::copies::Copies,
     workers::{
         Workers,
-        calls::{CallKey, Calls, NextPut, ROOM_WAIT, UseOfRoom, Waiting},
+        calls::{CallKey, Calls, GivingWay, NextPut, ROOM_WAIT, UseOfRoom, Waiting},
         names::Names,
         session::PinUse,
     },
@@ -24,6 +24,11 @@ use crate::{
 const MOST_REFUSALS: usize = 32;
 
 const RESPITE: Duration = Duration::from_secs(2);
+
+/// Of two hosts whose puts wait for each other's room, the one that joined later gives way. The other
+/// does if that has not helped, since a put may be unable to.
+const GIVE_WAY_AFTER: Duration = Duration::from_millis(100);
+const GIVE_WAY_ANYHOW_AFTER: Duration = Duration::from_secs(2);
 
 /// All that a call can need, borrowed for one step. The lender then acts on the protocol's events.
 pub struct CallHandler<'a> {
@@ -88,8 +93,16 @@ impl CallHandler<'_> {
                 self.answer(key, Ok(pin.map_or(Outcome::Nothing, Outcome::Pinned)));
                 return Ok(());
             }
-            Call::AllocateAndPut { len, put, site, to } => {
-                room(len, for_put, UseOfRoom::LendAndPut(NextPut { id: put, site, to }))
+            Call::AllocateAndPut { len, put, site, to, tried_for } => {
+                let next = NextPut { id: put, site, to, can_give_way: tried_for.is_some() };
+                let since = self.now.saturating_sub(tried_for.unwrap_or_default().min(ROOM_WAIT));
+                Waiting::Room {
+                    len,
+                    since,
+                    then: UseOfRoom::LendAndPut(next),
+                    purpose: for_put,
+                    kind,
+                }
             }
             Call::PutBytes { ref bytes, .. } if bytes.len() > MAX_INLINE_BODY => {
                 return Err(Misuse);
@@ -106,12 +119,19 @@ impl CallHandler<'_> {
                     site: site.as_str().into(),
                     room_by,
                     retry: Some((view, call)),
+                    giving_way: GivingWay::Never,
                 }
             }
             Call::Wrap { pin } => {
                 let blob = self.workers.blob_to_save(worker, pin).ok_or(Misuse)?;
                 node.wrap(worker, id, blob.len())?;
-                Waiting::Saving { blob, site: "a long message".into(), room_by, retry: None }
+                Waiting::Saving {
+                    blob,
+                    site: "a long message".into(),
+                    room_by,
+                    retry: None,
+                    giving_way: GivingWay::Never,
+                }
             }
             Call::Resave(handle) if node.has_keepers(handle) => {
                 node.duplicate(worker, handle)?;
@@ -131,7 +151,13 @@ impl CallHandler<'_> {
                 let blob = self.copies.blob(handle.value).ok_or(Misuse)?;
                 node.resave(worker, id, handle)?;
                 let site = format!("{}-{}, put again", node.view().cluster, handle.value).into();
-                Waiting::Saving { blob, site, room_by, retry: Some((view, call)) }
+                Waiting::Saving {
+                    blob,
+                    site,
+                    room_by,
+                    retry: Some((view, call)),
+                    giving_way: GivingWay::Never,
+                }
             }
             Call::Fetch { handle, .. } if !handle.has_value() => return Err(Misuse),
             Call::Fetch { handle, slab: None } if self.copies.is_only_on_disk(handle.value) => {
@@ -224,8 +250,12 @@ impl CallHandler<'_> {
                 self.fetch_part(key, handle, part)
             }
             Some(Waiting::Saving { room_by, .. }) if *room_by <= self.now => {
-                self.host.node_mut().into_iter().for_each(|n| n.abandon_if_refused(key.0, key.1));
+                self.host
+                    .node_mut()
+                    .into_iter()
+                    .for_each(|n| _ = n.abandon_if_refused(key.0, key.1));
             }
+            Some(Waiting::Saving { giving_way: GivingWay::Possible, .. }) => self.give_way(key),
             Some(Waiting::View { after, .. } | Waiting::Backup { after, .. }) if *after < view => {
                 self.call_again(key)
             }
@@ -425,11 +455,36 @@ impl CallHandler<'_> {
         self.workers.notify(worker, &Notice::Done(id, answer));
     }
 
-    fn begin_put(&mut self, worker: WorkerId, NextPut { id, site, to }: NextPut, pin: Pin) {
+    fn begin_put(&mut self, worker: WorkerId, next: NextPut, pin: Pin) {
+        let NextPut { id, site, to, can_give_way } = next;
         let begun = (self.workers.note_written(worker, pin.id, 0..0, None))
             .and_then(|()| self.on_call((worker, id), Call::Put { pin: pin.id, site, to }));
         if begun.is_err() {
             self.workers.notify(worker, &Notice::Done(id, Err(failures::dropped_meanwhile())));
+        } else if can_give_way
+            && let Some(Waiting::Saving { giving_way, .. }) = self.calls.waiting((worker, id))
+        {
+            *giving_way = GivingWay::Possible;
+        }
+    }
+
+    /// Ends a put that waits for room on its backups, if another host's put waits for its room in turn.
+    fn give_way(&mut self, key @ (worker, id): CallKey) {
+        let Some(node) = self.host.node_mut() else { return };
+        let is_owed_room = |(value, len, since): (ValueId, u64, Time)| {
+            let goes_first = node.view().owner_of(value).is_some_and(|owner| owner < node.id());
+            since + if goes_first { GIVE_WAY_AFTER } else { GIVE_WAY_ANYHOW_AFTER } <= self.now
+                && self
+                    .copies
+                    .admission
+                    .space()
+                    .fits_only_without(len, || self.calls.unsaved_bytes())
+        };
+        if self.copies.admission.waiting_backups().take(MOST_REFUSALS).any(is_owed_room)
+            && node.abandon_if_refused(worker, id)
+            && let Some(Waiting::Saving { giving_way, .. }) = self.calls.waiting(key)
+        {
+            *giving_way = GivingWay::Done;
         }
     }
 
@@ -440,6 +495,9 @@ impl CallHandler<'_> {
         let view = self.view_revision();
         let Some(waiting) = self.calls.waiting(key) else { return };
         let retry = match (reason, &mut *waiting) {
+            (Reason::BackupFull, Waiting::Saving { giving_way: GivingWay::Done, .. }) => {
+                return self.answer(key, Ok(Outcome::Nothing));
+            }
             (Reason::Behind, Waiting::Peers(call)) => {
                 call.take().map(|call| Waiting::View { after: view, call })
             }
@@ -508,7 +566,10 @@ impl CallHandler<'_> {
             && node.put_to(worker, id, blob.len(), to).is_ok()
         {
             let (site, retry) = (site.as_str().into(), Some((node.view().revision(), call)));
-            self.wait(key, Waiting::Saving { blob, site, room_by, retry });
+            self.wait(
+                key,
+                Waiting::Saving { blob, site, room_by, retry, giving_way: GivingWay::Never },
+            );
         } else {
             self.answer(key, Err(failures::dropped_meanwhile()));
         }

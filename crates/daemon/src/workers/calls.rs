@@ -103,6 +103,7 @@ pub enum Waiting {
         room_by: Time,
         /// The view that it began in, and the call to make again if that has no backup for it.
         retry: Option<(u64, Call)>,
+        giving_way: GivingWay,
     },
     /// The protocol is bringing the whole value, of which the caller may want only a part.
     Fetching {
@@ -178,6 +179,14 @@ impl Waiting {
     }
 }
 
+/// Whether a put gives its room to another host's, and is made again by its worker.
+#[derive(Clone, Copy)]
+pub enum GivingWay {
+    Never,
+    Possible,
+    Done,
+}
+
 pub enum UseOfRoom {
     /// The worker is lent it.
     Lend,
@@ -191,6 +200,7 @@ pub struct NextPut {
     pub id: CallId,
     pub site: String,
     pub to: Vec<NodeId>,
+    pub can_give_way: bool,
 }
 
 struct OpenCall {
@@ -292,6 +302,9 @@ impl Calls {
         let patience = match &waiting {
             Waiting::Name { .. } | Waiting::Appearance { .. } => self.expel_after,
             Waiting::Edition { .. } | Waiting::List { .. } | Waiting::Marks { .. } => LOG_WAIT,
+            Waiting::Room { since, then: UseOfRoom::LendAndPut(_), .. } => {
+                (*since + ROOM_WAIT).saturating_sub(now)
+            }
             Waiting::Room { .. } => ROOM_WAIT,
             // A put queues behind those that its worker has not waited for.
             Waiting::Saving { .. } => moving(calls.unsaved_bytes),
@@ -492,7 +505,13 @@ mod tests {
         let key = |n| (WorkerId { node: NodeId(1), index: 1 }, CallId(n));
         for n in 0..COUNT {
             let (blob, site) = (blob.clone(), "".into());
-            let saving = Waiting::Saving { blob, site, room_by: Time::ZERO, retry: None };
+            let saving = Waiting::Saving {
+                blob,
+                site,
+                room_by: Time::ZERO,
+                retry: None,
+                giving_way: GivingWay::Never,
+            };
             calls.wait(key(n), saving, Time::ZERO, 0);
             assert!(began.elapsed().as_secs() < 20, "the node would have lost its lease");
         }

@@ -270,6 +270,15 @@ impl<S> Admission<S> {
         !self.line.is_empty()
     }
 
+    /// The other hosts' puts that wait for room, each with its size and when it began to.
+    pub fn waiting_backups(&self) -> impl Iterator<Item = (ValueId, u64, Time)> {
+        self.line.iter().filter_map(|value| {
+            let Wanted { size, purpose, since, state, .. } = self.wanted.get(value)?;
+            matches!((purpose, state), (Purpose::Backup, State::Waiting(_)))
+                .then_some((*value, *size, *since))
+        })
+    }
+
     pub fn has_running_repairs(&self) -> bool {
         self.repairs.are_running()
     }

@@ -248,12 +248,12 @@ impl Node {
         }
     }
 
-    /// Ends a put if all that it waits for is room on its backups. One that is moving goes on.
-    pub fn abandon_if_refused(&mut self, worker: WorkerId, call: CallId) {
-        if self.has_worker(worker) || self.is_put_awaited(worker, call) {
-            self.puts.abandon_if_refused(&mut self.cx, (worker.index, call));
-            self.route_signals();
-        }
+    /// Ends a put if all that it waits for is room on its backups. One that is moving goes on. Says whether it ended.
+    pub fn abandon_if_refused(&mut self, worker: WorkerId, call: CallId) -> bool {
+        let has_ended = (self.has_worker(worker) || self.is_put_awaited(worker, call))
+            && self.puts.abandon_if_refused(&mut self.cx, (worker.index, call));
+        self.route_signals();
+        has_ended
     }
 
     /// Posts a parcel to each receiver whose host is a member. The call ends when all have arrived.

@@ -49,6 +49,8 @@ pub(crate) struct Puts {
     sizes: Sizes,
     last_serial: u64,
     company: Company,
+    /// Until then a group with room may be on its way, and a put waits for that rather than load a laden backup.
+    roomy_group_by: Time,
 }
 
 /// The most that a put may have to go wherever the last one went.
@@ -72,7 +74,7 @@ struct Put {
     /// The attempt that they were told of, which is the first.
     announced: Option<ValueId>,
     attempts: Vec<ValueId>,
-    /// Absent once it has tried every group, and waits for another.
+    /// Absent once it has tried every group, and waits for another. With no attempt, it is when to make the first.
     hedge_at: Option<Time>,
     /// Only for a long put: when its latest attempt began.
     long_since: Option<Time>,
@@ -188,10 +190,12 @@ impl Puts {
         }
     }
 
-    pub fn abandon_if_refused(&mut self, cx: &mut Context, key: CallKey) {
-        if self.puts.get(&key).is_some_and(|put| put.waits_only_for_room(cx)) {
+    pub fn abandon_if_refused(&mut self, cx: &mut Context, key: CallKey) -> bool {
+        let is_refused = self.puts.get(&key).is_some_and(|put| put.waits_only_for_room(cx));
+        if is_refused {
             self.abandon(cx, key);
         }
+        is_refused
     }
 
     pub fn abandon_all_of(
@@ -309,6 +313,10 @@ impl Puts {
         awaited: impl Fn(ValueId) -> &'a [NodeId],
     ) {
         self.go_round(cx, peer, 1, awaited);
+        if self.roomy_group_by <= cx.now() && self.wanted_for_room(cx, &Health::default()).is_some()
+        {
+            self.roomy_group_by = cx.now() + cx.settings().hedge_after;
+        }
     }
 
     /// Hedges the puts that wait for this peer, but for so many, if there is a better group.
@@ -333,7 +341,10 @@ impl Puts {
     pub fn advance<'a>(&mut self, cx: &mut Context, awaited: impl Fn(ValueId) -> &'a [NodeId]) {
         while let Some(&(_, key)) = self.hedges.first().filter(|(at, _)| *at <= cx.now()) {
             let put = &self.puts[&key];
-            let latest = *put.attempts.last().expect("only an attempt is timed");
+            let Some(&latest) = put.attempts.last() else {
+                self.attempt(cx, key);
+                continue;
+            };
             let next_look = self.next_look(cx, put, awaited(latest));
             if next_look > cx.now() {
                 self.set_hedge(key, Some(next_look));
@@ -475,6 +486,12 @@ impl Puts {
 
     fn attempt(&mut self, cx: &mut Context, key: CallKey) {
         let Some(group) = self.choose_group(cx, key) else { return self.wait_for_a_group(cx, key) };
+        if cx.now() < self.roomy_group_by
+            && self.puts[&key].announced.is_none()
+            && cx.view().groups[&group].followers().any(|backup| cx.is_laden(backup))
+        {
+            return self.set_hedge(key, Some(self.roomy_group_by));
+        }
         let size = self.puts[&key].size;
         let value = self.name_value(cx, key, group);
         let handle = Handle { value, size, is_body: false };

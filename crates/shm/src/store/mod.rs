@@ -143,6 +143,10 @@ impl Store {
         self.shared().lock().space_map.most_resident = bytes;
     }
 
+    pub fn most_resident(&self) -> u64 {
+        self.shared().lock().space_map.most_resident
+    }
+
     /// `None` means that there is no room now. The stretch starts on a page if it is over half a
     /// page long, and otherwise on a multiple of 64 bytes.
     pub fn allocate(&self, len: u64, room: Room) -> Option<BlobMut> {

@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from support import MB, WrongAnswer, await_stats, eventually
-from support.open_bugs import demand_soon, side_by_side
+from support.open_bugs import demand_soon, publish_on, side_by_side
 
 pytestmark = pytest.mark.slow
 
@@ -48,10 +48,37 @@ def test_a_host_that_status_calls_replaceable_is_replaced(start, connect, small,
     side_by_side(attempt, ORDERS)
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3506")
 def test_repairs_make_way_for_each_other(start, connect):
     def attempt(order):
         worker, node, _held = fill_tightly(start, connect, order, 4 * MB)
         demand_a_repair(worker, node)
 
     side_by_side(attempt, ORDERS)
+
+
+def lay_out(start, connect, places):
+    """Gives a worker of the second host, the nodes, and what each name means."""
+    nodes, values = start(4, memory="32MiB").nodes, {}
+    for number, (owner, backup, megabytes) in enumerate(places):
+        values[str(number)] = bytes([number + 1]) * (megabytes * MB)
+        publish_on(nodes[owner], nodes[backup], str(number), values[str(number)])
+    return connect(nodes[1]), nodes, values
+
+
+@pytest.mark.parametrize("second", [0, 2])
+def test_a_death_after_groups_have_made_way_loses_nothing(start, connect, second):
+    worker, nodes, values = lay_out(start, connect, [(0, 2, 4), (2, 0, 15), (1, 3, 15)])
+    nodes[3].kill()
+    demand_soon(lambda: not worker.stats()["under_replicated"], 25, "values lack a backup")
+    handles = {name: worker.lookup(name) for name in values}
+    nodes[second].kill()
+    assert all(handles[name].fetch() == value for name, value in values.items())
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3881")
+def test_two_groups_change_places_to_make_way(start, connect):
+    # There is room if the 12 MB go to the second host, and its 8 MB to the third.
+    places = [(0, 2, 12), (0, 1, 8), (1, 3, 17)]
+    worker, nodes, _ = lay_out(start, connect, places)
+    _draft = connect(nodes[2]).create(6 * MB, "uint8")
+    demand_a_repair(worker, nodes[3])

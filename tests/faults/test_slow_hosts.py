@@ -125,6 +125,17 @@ def test_a_slow_host_with_a_long_listing_is_not_taken_for_silent(tmp_path):
 
 
 @isolated
+def test_status_does_not_count_on_the_room_of_a_late_host(tmp_path):
+    asked, *others = start_hosts(tmp_path, 3)
+    handle = asked.worker.put(noise(MB))
+    for host in others:
+        asked.hand(None, host)
+    assert asked.worker.stats()["irreplaceable"] == []
+    shell("ip netns exec h0 sh -c 'echo 1-65535 > /proc/sys/net/ipv4/ip_local_reserved_ports'")
+    assert set(asked.worker.stats()["irreplaceable"]) == set(handle.hosts)
+
+
+@isolated
 def test_a_host_whose_answer_does_not_come_is_late_while_it_lives_and_then_silent(tmp_path):
     asked, owner, _ = hosts = start_hosts(tmp_path, 3)
     handles, kept = [], set()

@@ -10,14 +10,22 @@ import pytest
 import moorings
 from support import MB, MOORINGS
 
+NEITHER_CAN_GIVE_WAY = pytest.mark.xfail(strict=False, raises=moorings.StoreFull, reason="bug 3882")
 
-@pytest.mark.xfail(strict=False, raises=moorings.StoreFull, reason="bug 3332")
-def test_two_hosts_on_default_memory_do_not_wait_for_each_other(start):
+
+@pytest.mark.parametrize(
+    ("asynchronous", "steps"),
+    [([], 20), ([1], 3), pytest.param([0, 1], 20, marks=[NEITHER_CAN_GIVE_WAY, pytest.mark.slow])],
+)
+def test_two_hosts_on_default_memory_do_not_wait_for_each_other(start, asynchronous, steps):
     cluster, workers, together = start(2, memory=16 * MB), [], threading.Barrier(2)
 
     def put_and_drop(worker):
         together.wait()
-        worker.put(bytes(100 * MB), timeout=12).drop()
+        if workers.index(worker) in asynchronous:
+            worker.put_async(bytes(100 * MB)).result().drop()
+        else:
+            worker.put(bytes(100 * MB), timeout=12).drop()
 
     with contextlib.ExitStack() as stack, concurrent.futures.ThreadPoolExecutor() as pool:
         for number in 20, 21:
@@ -32,5 +40,5 @@ def test_two_hosts_on_default_memory_do_not_wait_for_each_other(start):
         for node in cluster.nodes:
             node.kill()
         # The puts of a step have to overlap.
-        for _ in range(20):
+        for _ in range(steps):
             list(pool.map(put_and_drop, workers))

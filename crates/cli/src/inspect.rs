@@ -154,7 +154,10 @@ pub fn status(target: &Target) -> Result<()> {
         if !status.repairs.is_empty() {
             writeln!(out, "repairs under way: {}", repairs(&status).join(", "))?;
         }
-        if !status.irreplaceable.is_empty() {
+        if !status.irreplaceable.is_empty() && hosts.iter().any(|(_, host)| host.late) {
+            let named = status.irreplaceable.join(" or ");
+            writeln!(out, "the hosts that answered could not repair the loss of {named}; ask again")?;
+        } else if !status.irreplaceable.is_empty() {
             writeln!(
                 out,
                 "no room to repair the loss of {}; keep less, add a host, or give the nodes more \

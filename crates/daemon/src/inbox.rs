@@ -59,6 +59,8 @@ pub enum Input {
     Order(Change),
     /// The command that gave this order has ended.
     Withdraw(Change),
+    /// A drain that began in this view has been undone.
+    TakePlacesBack(Arc<View>),
     /// See [`Stopper::stop`].
     Stop {
         patience: Duration,

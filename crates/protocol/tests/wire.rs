@@ -159,6 +159,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Room { unused_bytes: n, keepable_bytes: n },
         Message::MakeRoom(group),
         Message::Yield(group),
+        Message::Move { group, from: NodeId(2), to: NodeId(small) },
         Message::Inherits { group, is_heir: true },
         Message::AskHeir,
         Message::Heir { groups: [value(n).group()].into(), progress: n },

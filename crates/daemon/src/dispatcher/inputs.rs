@@ -83,6 +83,9 @@ impl Dispatcher {
             }
             Input::Order(change) => self.host.order(change),
             Input::Withdraw(change) => self.host.withdraw(&change),
+            Input::TakePlacesBack(before) => {
+                self.host.node_mut().into_iter().for_each(|node| node.take_places_back(&before))
+            }
             Input::Stop { patience } => self.begin_to_stop(patience),
             Input::Fail(why) => self.fail(why),
         }

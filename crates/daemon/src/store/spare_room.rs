@@ -133,8 +133,12 @@ pub fn bytes_in_one_rack(view: &View, hosts: &BTreeMap<NodeId, SpareRoom>) -> u6
 }
 
 /// The keepers whose groups might not all find another. A group that every member keeps is left out,
-/// since no amount of memory would help it.
-pub fn irreplaceable(view: &View, hosts: &BTreeMap<NodeId, SpareRoom>) -> Vec<NodeId> {
+/// since no amount of memory would help it. A member that is `late` may have no room.
+pub fn irreplaceable(
+    view: &View,
+    hosts: &BTreeMap<NodeId, SpareRoom>,
+    late: &[NodeId],
+) -> Vec<NodeId> {
     let mut groups: Vec<_> = hosts.values().flat_map(|host| &host.groups).collect();
     groups.sort_unstable_by_key(|(_, needed, _)| Reverse(needed.stored_bytes));
     let can_be_replaced = |keeper: &NodeId| {
@@ -149,6 +153,10 @@ pub fn irreplaceable(view: &View, hosts: &BTreeMap<NodeId, SpareRoom>) -> Vec<No
                 (left.filter(|_| largest <= host.memory_bytes), free)
             });
             let best = offers.max_by_key(|(left, _)| left.map(|left| left.stored_bytes));
+            let may_join = |node: &NodeId| view.is_staying(*node) && !group.keepers.contains(node);
+            if best.is_none() && largest > 0 && late.iter().any(may_join) {
+                return false;
+            }
             best.is_none_or(|(left, free)| left.map(|left| *free = left).is_some())
         })
     };

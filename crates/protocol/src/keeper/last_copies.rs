@@ -185,7 +185,7 @@ mod tests {
             keeper.receive(&mut cx, from, 2, message);
         }
         keeper.on_arrived(&mut cx, handle(1).value);
-        keeper.on_no_room(&mut cx, ValueId::new(group, 1));
+        keeper.on_no_room(&mut cx, ValueId::new(group, 1), 0);
         (keeper, cx)
     }
 

@@ -11,6 +11,7 @@
 //! | [`sweeps`] | how far each pass over many values has got |
 //! | [`load`] | who has been told that this host has its share of backups |
 //! | [`last_copies`] | which backups are giving way to a stopping node's values |
+//! | [`making_way`] | which groups are moving, so that a repair fits here |
 //! | [`rooms`] | which hosts have lately had room for a repair |
 //! | [`repair`] | nothing: it decides what to ask of the view |
 //!
@@ -37,6 +38,7 @@ mod inventories;
 mod last_copies;
 mod lists;
 mod load;
+mod making_way;
 mod open_tickets;
 mod owner;
 mod owning;
@@ -55,12 +57,12 @@ use std::{
     time::Duration,
 };
 
-pub(crate) use self::open_tickets::FIRST_TICKET;
 use self::{
     follower::Follower,
     last_copies::{Pressure, Yielding},
     lists::Lists,
     load::OwnLoad,
+    making_way::{Jams, Move},
     open_tickets::OpenTickets,
     owner::Owner,
     repair::Attempt,
@@ -69,6 +71,7 @@ use self::{
     sweeps::Sweeps,
     values::{Bytes, Stored, Values},
 };
+pub(crate) use self::{making_way::take_places_back, open_tickets::FIRST_TICKET};
 use crate::{
     Event, Flaw, GroupId, Handle, Message, NodeId, Opening, TicketId, TicketOp, Time, ValueId,
     context::{Context, Signal},
@@ -86,6 +89,7 @@ pub(crate) struct Keeper {
     sweeps: Sweeps,
     load: OwnLoad,
     rooms: Rooms,
+    jams: Jams,
 }
 
 /// This node's copy of one group.
@@ -105,6 +109,8 @@ struct Replica {
     is_pressing: bool,
     pressure: Option<Pressure>,
     yielding: Option<Yielding>,
+    /// An owner's. See [`making_way`].
+    moving: Option<Move>,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -257,6 +263,12 @@ impl Keeper {
                 self.review_load(cx);
                 cx.want_view();
             }
+            (Role::Owner(_), Message::Move { from, to, .. })
+                if cx.view().groups[&group].newcomer.is_none() =>
+            {
+                replica.moving = Some(Move { from, to, asked_at: cx.now() });
+                cx.want_view();
+            }
             (_, Message::Yield(_)) => {
                 let is_heir = replica.is_heir(cx, group);
                 cx.tell(from, Message::Inherits { group, is_heir });
@@ -275,6 +287,7 @@ impl Keeper {
 
     pub fn on_room(&mut self, from: NodeId, measures: [u64; 2]) {
         self.rooms.on_answer(from, measures);
+        self.jams.on_answer(from, measures);
     }
 
     fn replica(&mut self, group: GroupId) -> &mut Replica {

@@ -14,6 +14,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use super::making_way::Move;
 use crate::{
     Flaw, Group, Health, NodeId, Step, Time,
     context::Context,
@@ -81,6 +82,7 @@ pub(super) struct Situation {
     pub has_doubts: bool,
     /// They are [last copies](super::last_copies), for which even a crowded host makes room.
     pub is_pressing: bool,
+    pub moving: Option<Move>,
     /// See [`super::rooms::Rooms::misfits`].
     pub misfits: BTreeMap<NodeId, usize>,
     /// The members that lately had no room for it, and the keepers that still have none, with the time
@@ -174,6 +176,15 @@ impl<'a> Repair<'a> {
             }
             let surplus = self.surplus_keeper(group, situation);
             let surplus = surplus.filter(|keeper| self.may_drop(*keeper, group, situation));
+            if surplus.is_none()
+                && let Some(Move { from, to, .. }) = self.sound_move(group, situation)
+            {
+                if group.newcomer.is_none() {
+                    return Some(Step::Recruit(Some(to)));
+                }
+                let is_whole = situation.has_everything(group.newcomer);
+                return is_whole.then_some(Step::Promote { replacing: Some(from) });
+            }
             return surplus.map(Step::Drop).or_else(|| self.step_to_span_racks(group, situation));
         }
 
@@ -226,6 +237,20 @@ impl<'a> Repair<'a> {
         }
         let is_due = longest_full.is_some_and(|(_, age)| age >= TRY_FULL_EVERY);
         is_due.then_some(Step::Recruit(next))
+    }
+
+    fn sound_move(&self, group: &Group, situation: &Situation) -> Option<Move> {
+        situation.moving.filter(|Move { from, to, .. }| {
+            group.keepers.contains(from)
+                && !group.keepers.contains(to)
+                && self.may_be_filled(*to)
+                && situation.is_welcome_at(self.cx, *to)
+                && !self.cx.shut_off().contains(to)
+                && !self.cx.slow().contains(to)
+                && !situation.full.contains_key(to)
+                && !situation.lacking.contains(to)
+                && !situation.has_unreadable_values
+        })
     }
 
     /// One that can go, since enough fit keepers besides it have confirmed that they have everything.

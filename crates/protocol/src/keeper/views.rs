@@ -38,6 +38,7 @@ impl Keeper {
     pub fn install(&mut self, cx: &mut Context) {
         let (view, me) = (cx.view().clone(), cx.me());
         self.lists.install(cx);
+        self.jams.forget_old(cx.now());
         // An unrecorded group may name this store by an earlier membership.
         let is_named = |id: &GroupId| {
             view.groups.get(id).is_some_and(|group| group.names(me))
@@ -108,6 +109,7 @@ impl Keeper {
                     has_unreadable_values: owner.inquiries.len() > 0,
                     has_doubts: !doubted.is_empty() && !is_stranded,
                     is_pressing: replica.is_pressing,
+                    moving: replica.moving.filter(|it| it.stands(group, cx.now())),
                     misfits: match replica.full_until.is_empty() {
                         true => Default::default(),
                         false => self.rooms.misfits(cx, replica.values.bytes()),
@@ -150,6 +152,7 @@ impl Keeper {
         (replica.epoch, replica.role) = (group.epoch, role);
         (replica.pressure, replica.yielding) = (None, None);
         replica.is_pressing &= owner == cx.me();
+        replica.moving.take_if(|it| owner != cx.me() || group.newcomer != Some(it.to));
         replica.press_newcomer(cx, id);
         if is_named_anew {
             // If it has copies, it has skipped a view that left it out. They are no better than spares.

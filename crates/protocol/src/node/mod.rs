@@ -311,7 +311,13 @@ impl Node {
 
     /// The driver has no room yet for a value that this node is to keep.
     pub fn no_room(&mut self, value: ValueId) {
-        self.keeper.on_no_room(&mut self.cx, value);
+        self.keeper.on_no_room(&mut self.cx, value, self.unused_bytes);
+        self.route_signals();
+    }
+
+    /// For a drain that began in that view, and has been undone.
+    pub fn take_places_back(&mut self, before: &View) {
+        crate::keeper::take_places_back(&mut self.cx, before);
         self.route_signals();
     }
 
@@ -378,6 +384,11 @@ impl Node {
     /// A transfer with this peer has stalled. For this long, new puts prefer others if all else is equal.
     pub fn shun(&mut self, peer: NodeId, time: Duration) {
         self.puts.shun(peer, self.cx.now() + time);
+    }
+
+    /// Whether what it keeps takes over half of a store that can't spill.
+    pub(crate) fn is_half_full(&self) -> bool {
+        self.copies.kept_bytes() > self.cx.settings().capacity / 2
     }
 
     pub(crate) fn set_link_full(&mut self, peer: NodeId, is_full: bool) {

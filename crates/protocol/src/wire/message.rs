@@ -218,6 +218,12 @@ pub enum Message {
         group: GroupId,
         is_heir: bool,
     },
+    /// To the owner: put another host in this keeper's place, since its room is needed.
+    Move {
+        group: GroupId,
+        from: NodeId,
+        to: NodeId,
+    },
 }
 
 /// Whether a host has room for more of other hosts' values.
@@ -257,6 +263,7 @@ impl Message {
             | Self::Crawls(group)
             | Self::MakeRoom(group)
             | Self::Yield(group)
+            | Self::Move { group, .. }
             | Self::Inherits { group, .. }
             | Self::Mirror { group, .. }
             | Self::Mirrored(group) => Some(*group),

@@ -1,6 +1,6 @@
 //! `moorings drain`
 
-use std::{sync::Mutex, thread, time::Duration};
+use std::{collections::BTreeMap, sync::Mutex, thread, time::Duration};
 
 use moorings_ipc::{Failure, FailureKind};
 use moorings_protocol::{Change, Host, NodeId, View};
@@ -15,7 +15,7 @@ use crate::{
     failures::{not_a_member, refused},
     inbox::Input,
     report::NOBODY,
-    store::spare_room::irreplaceable,
+    store::spare_room::{SpareRoom, irreplaceable},
 };
 
 /// Longer than a silent host stays a member by default, so that only a lasting wall ends a drain.
@@ -89,10 +89,12 @@ impl Cluster<'_> {
             }
             Ok(false)
         };
+        let mut has_begun = false;
         let outcome = is_done(&self.view).and_then(|_| {
             // A put fails once its group has moved, and a drain that has moved them all can't be undone.
             self.await_deliveries(commander, "the drain has not begun")?;
             self.inbox.send(Input::Order(Change::Drain(me)));
+            has_begun = true;
             let mut progress = Progress::new(&self.view);
             self.wait_until(|view| {
                 commander.check_waits()?;
@@ -112,6 +114,12 @@ impl Cluster<'_> {
             self.wait_until(|view| Ok(view.is_staying(me) || is_drained(view)))?;
             // If not, it has finished after all.
             if self.view_now()?.is_staying(me) {
+                // What has moved would leave the others full, and this host's puts with no backup.
+                let lacked_room =
+                    outcome.as_ref().is_err_and(|it| it.kind == FailureKind::StoreFull);
+                if lacked_room || has_begun && self.would_not_fit(|_, _| true).unwrap_or(false) {
+                    self.inbox.send(Input::TakePlacesBack(self.view.clone()));
+                }
                 return outcome;
             }
         }
@@ -128,13 +136,21 @@ impl Cluster<'_> {
 
     /// Whether this host's groups would not fit on the others, and none of them is being copied.
     fn lacks_room(&self) -> Result<bool> {
+        self.would_not_fit(|view, room| {
+            let groups = view.groups.values().filter(|group| group.names(self.me));
+            let mut newcomers = groups.filter_map(|group| group.newcomer);
+            newcomers.all(|node| room.get(&node).is_some_and(|host| !host.is_filling))
+        })
+    }
+
+    fn would_not_fit(
+        &self,
+        is_settled: impl Fn(&View, &BTreeMap<NodeId, SpareRoom>) -> bool,
+    ) -> Result<bool> {
         let mut cluster = Cluster::reach(self.inbox, self.log)?;
         let Ok(mut surveyed) = cluster.survey(Topic::Status, |_, _| true) else { return Ok(false) };
         let (room, view) = (surveyed.take_spare_room(), &cluster.view);
-        let groups = view.groups.values().filter(|group| group.names(self.me));
-        let mut newcomers = groups.filter_map(|group| group.newcomer);
-        Ok(newcomers.all(|node| room.get(&node).is_some_and(|host| !host.is_filling))
-            && irreplaceable(view, &room).contains(&self.me))
+        Ok(is_settled(view, &room) && irreplaceable(view, &room, &[]).contains(&self.me))
     }
 
     /// Waits for the mail that has been sent so far. This host may have the only bytes of it.

@@ -325,7 +325,8 @@ impl<'a> Cluster<'a> {
         let names_unread = self.add_names(&mut surveyed);
         let (view, mut counts) = (&self.view, Counts::default());
         let room = surveyed.take_spare_room();
-        let irreplaceable = spare_room::irreplaceable(&self.view, &room);
+        let late = surveyed.missing.iter().filter(|it| !it.is_silent).map(|it| it.node);
+        let irreplaceable = spare_room::irreplaceable(view, &room, &Vec::from_iter(late));
         let hosts = view.members.iter().map(|(node, member)| {
             let host = surveyed.findings.remove(node).unwrap_or_default();
             counts += &host.counts;

@@ -38,7 +38,6 @@ def test_a_default_cluster_outlives_its_arbiter(start, connect):
         assert handle.fetch(timeout=3) == bytes(MB)
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3274")
 def test_what_is_sent_to_a_paused_host_does_not_stop_the_puts_of_others(start, connect):
     here, *_, silent = start(4, memory="32MiB", expel_after=120).nodes
     sender, neighbour, receiver = connect(here), connect(here), connect(silent)
@@ -49,6 +48,17 @@ def test_what_is_sent_to_a_paused_host_does_not_stop_the_puts_of_others(start, c
                     sender.send(receiver, handle, timeout=5)
         with must_not_raise(moorings.StoreFull):
             neighbour.put(bytes(MB), timeout=3)
+
+
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3884")
+def test_what_is_forwarded_to_a_paused_host_does_not_stop_the_puts_of_others(start, connect):
+    here, between, _, silent = start(4, memory="32MiB").nodes
+    maker, forwarder, receiver = connect(here), connect(between), connect(silent)
+    with paused(silent.pid), contextlib.suppress(moorings.Timeout):
+        for _ in range(100):
+            with must_not_raise(moorings.StoreFull), maker.put(bytes(MB), timeout=3) as handle:
+                maker.send(forwarder, handle)
+            forwarder.send(receiver, forwarder.recv().body, timeout=3)
 
 
 @pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 1260")

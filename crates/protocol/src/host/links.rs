@@ -204,6 +204,18 @@ impl Host {
         let is_cargo =
             matches!(message, Some(Message::Parcel(_) | Message::Ahead(..) | Message::Short(_)));
         let link = self.links.entry(to).or_default();
+        let mut must_hail = false;
+        if let (Some(Message::Parcel(parcel)), Some(node)) = (&message, &self.node)
+            && node.is_half_full()
+        {
+            let is_own = |value| {
+                node.view()
+                    .group_of(value)
+                    .is_some_and(|it| it.is_open && it.owner == Some(node.id()))
+            };
+            let (number, capacity) = (link.sent() + 1, self.settings.capacity);
+            must_hail = link.pinned.note(number, &parcel.handles, capacity, is_own);
+        }
         let length = link.push(view, message);
         if !is_cargo {
             self.bookkeeping.messages += 1;
@@ -215,6 +227,10 @@ impl Host {
         if !link.may_wait(&self.settings) {
             link.release();
             self.note_written(to);
+        }
+        // A peer that is well answers at once, so the senders don't wait for its next window.
+        if must_hail {
+            self.transmit(to, view, Some(Message::Hail));
         }
     }
 

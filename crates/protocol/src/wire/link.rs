@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 use crate::{
     Content, Flaw, Message, Parcel, Settings,
-    wire::{self, Frame},
+    wire::{self, Frame, pinned::Pinned},
 };
 
 /// Above this many unacknowledged bytes, workers that send on the link are throttled.
@@ -72,6 +72,7 @@ pub(crate) struct Link {
     /// The latest view that the peer is known to have.
     peers_view: u64,
     waiting: Waiting,
+    pub pinned: Pinned,
 }
 
 /// The last frames, if they are copies of direct messages that are not to be written yet.
@@ -142,6 +143,7 @@ impl Link {
             return Err(LinkError::Gap);
         }
         self.acknowledged = self.acknowledged.max(frame.received);
+        self.pinned.on_acknowledged(self.acknowledged);
         self.peers_view = self.peers_view.max(frame.view);
         self.forget_acknowledged();
         let Some(message) = frame.message else { return Ok(()) };
@@ -215,6 +217,9 @@ impl Link {
     }
 
     pub fn is_full(&self) -> bool {
+        if self.pinned.is_too_much() {
+            return true;
+        }
         self.weight() > BACKLOG_LIMIT + self.extra_backlog
             || self.body_bytes > BACKLOG_LIMIT.max(self.extra_body_bytes)
     }

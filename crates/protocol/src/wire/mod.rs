@@ -5,6 +5,7 @@
 
 pub(crate) mod link;
 pub(crate) mod message;
+mod pinned;
 
 use moorings_types::append;
 use serde::{Deserialize, Serialize};

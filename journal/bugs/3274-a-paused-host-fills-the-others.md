@@ -6,8 +6,9 @@
 
 **Cause.** Nothing that was sent to a silent host can be freed until it answers or is expelled, and nothing slows those who send to it.
 
-**Given up,** with no attempt. A store can fill well before its receiver is known to be silent, so senders would have to be held back by the size of what they have sent and not heard of.
-That would also stop those who forward large values that they keep anyway, and a worker that is held back stops for all its receivers. The guide's sizing allows for these 30 s, and nothing that was confirmed is lost.
-A partial fix is untried: to hold back senders once their receiver is known to be silent, which would do where a store takes over 2 s to fill.
+**Fix.** While a store that can't spill is over half full, its node counts the bytes of its own new values whose handles a peer has not acknowledged. Beyond an eighth of the store, senders to that peer are held back.
+The peer is hailed then, so one that is well ends that in a round trip. Waiting until it is known to be silent would be too late, since a store can fill sooner.
+A value that is sent again and again counts once. But a sender may now wait for a silent host though it would have kept those values anyway.
+Other hosts' values don't count, which is [bug 3884](3884-handles-forwarded-to-a-paused-host.md).
 
-**Test.** `test_what_is_sent_to_a_paused_host_does_not_stop_the_puts_of_others`, in `tests/faults/test_endless_waits.py`, is expected to fail.
+**Test.** `test_what_is_sent_to_a_paused_host_does_not_stop_the_puts_of_others`, in `tests/faults/test_endless_waits.py`.

@@ -6,8 +6,8 @@
 
 **Cause.** Each host's own put holds its room while it waits for its backup. The overdraft used to let one backup in, but `most_resident` in `crates/shm/src/store/space_map.rs` now refuses both, and neither put gives way.
 
-**Still open.** The fix of bug 3122 stays, since that bug was worse: the kernel kills the node, where this raises `StoreFull` before anything is confirmed. Each host would need 78% of its limit for the two copies, and 117% with the array that is being put.
-Letting backups pass the bound would bring bug 3122 back by another door. One of the two puts could give its room back, and copy its value again afterwards. That would fix a blocking put, and is untried. It would not help `put_async` or a sealed draft, which have no other copy by then.
-The guide's sizing asks for 156% of this store for such a load.
+**Fix.** A blocking put that waits only for room on its backups gives its own room back, if another host's put could get in no other way. Its worker then copies the value again.
+The host that joined later gives way after 0.1 s, and the other after 2 s. All the tries share the 20 s for room. Letting backups pass the bound would have brought bug 3122 back.
+It costs a second copy, and ipc 26. Two puts that can't copy again are [bug 3882](3882-two-puts-that-cannot-give-way.md).
 
 **Test.** `test_two_hosts_on_default_memory_do_not_wait_for_each_other` in `tests/operations/test_puts_on_default_memory.py`.

@@ -9,6 +9,6 @@
 **Fixed in part.** Groups of small values are now [small](../placing-by-room.md), so that scene can't be set any more. With single values of those sizes the repairs can still jam.
 So `irreplaceable` no longer assumes a good order: it names a host if its other groups together could take the room of one with a large value, on every host that has it.
 
-**Open.** Repairs still don't make way for each other. A host could ask for a small group to be moved, but in a cluster that is really full, those half-made copies would take the last room of puts. That has not been tried.
+**Fix.** A newcomer that stays full [moves other groups away](../making-way.md), if that makes enough room. What needs two moves in a row is [bug 3881](3881-groups-do-not-change-places.md).
 
-**Test.** `test_a_host_that_status_calls_replaceable_is_replaced` in `tests/faults/test_room_among_repairs.py`. `test_repairs_make_way_for_each_other`, beside it, is expected to fail.
+**Test.** `test_a_death_after_groups_have_made_way_loses_nothing`, in `tests/faults/test_room_among_repairs.py`, failed before in both cases. `test_repairs_make_way_for_each_other` has the first scene, which jammed only in some runs.

@@ -6,6 +6,9 @@
 
 **Cause.** The kernel brings in every page of every readable mapping, and no flag exempts one. With `MCL_ONFAULT` it does not.
 
-**Open.** The file would have to grow only as the store does, since pages beyond its end are passed over. Workers, their locks and the janitor all take its length for fixed, and it is sealed. That was not tried.
+**Fixed in part.** A worker maps the store with no access, which `mlockall` passes over, and makes a part readable when it is first lent something there. That is one system call for each of at most 1,024 parts.
 
-**Test.** The case `after` of `test_a_workers_mlockall_does_not_fill_its_nodes_store`, in `tests/operations/test_locked_memory.py`, is expected to fail.
+**Open.** The attempt did not make the first test pass. The worker's rings and its table of pins are sparse too, and take 256 MiB while it is connected. Free pages in the parts that it had used are brought in as well.
+The second mapping, which a processor with protection keys gets, is unchanged, and was not tested.
+
+**Test.** `test_a_worker_that_locked_its_memory_leaves_none_taken`, in `tests/operations/test_locked_memory.py`. The case `after` of `test_a_workers_mlockall_does_not_fill_its_nodes_store` is expected to fail.

@@ -1,0 +1,11 @@
+# Bug 3881: groups don't change places for a repair
+
+**Found by** the model that fixed [bug 3506](3506-repairs-take-each-others-room.md).
+
+**How it shows.** A value of over half a store loses a keeper. It would fit if one group moved to a second host, and another from there to a third. It stays short of a backup, so a second death loses it.
+
+**Cause.** A host [makes way](../making-way.md) only by moves that fit as things stand.
+
+**Given up.** Single moves were the attempt. Beyond them this is bin packing, and needs one planner that knows every group's size, which was not built.
+
+**Test.** `test_two_groups_change_places_to_make_way`, in `tests/faults/test_room_among_repairs.py`, is expected to fail.

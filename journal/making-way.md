@@ -18,6 +18,8 @@ A move is an ordinary repair, which ends by replacing a keeper that is sound. So
 In a cluster that is really full, half-made copies could take the last room of puts. So nothing moves unless the answers show room for all the moves that are needed.
 A move ends at its first refusal, and is not tried again for 90 s.
 
+At first a newcomer that could not tell what it lacked moved its smallest group, again and again. The simulator caught that, in seeds 100269 and 101150 of `--aimed --tight --actions 1500`.
+
 A drain that is undone [uses the same message](bugs/3885-an-undone-drain-leaves-the-others-full.md) to get its places back.
 
 ## What it costs

@@ -56,9 +56,9 @@ def test_repairs_make_way_for_each_other(start, connect):
     side_by_side(attempt, ORDERS)
 
 
-def lay_out(start, connect, places):
+def lay_out(start, connect, places, stores=(32, 32, 32, 32)):
     """Gives a worker of the second host, the nodes, and what each name means."""
-    nodes, values = start(4, memory="32MiB").nodes, {}
+    nodes, values = start_in_turn(start, [{"memory": it * MB} for it in stores]), {}
     for number, (owner, backup, megabytes) in enumerate(places):
         values[str(number)] = bytes([number + 1]) * (megabytes * MB)
         publish_on(nodes[owner], nodes[backup], str(number), values[str(number)])
@@ -77,8 +77,7 @@ def test_a_death_after_groups_have_made_way_loses_nothing(start, connect, second
 
 @pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3881")
 def test_two_groups_change_places_to_make_way(start, connect):
-    # There is room if the 12 MB go to the second host, and its 8 MB to the third.
-    places = [(0, 2, 12), (0, 1, 8), (1, 3, 17)]
-    worker, nodes, _ = lay_out(start, connect, places)
-    _draft = connect(nodes[2]).create(6 * MB, "uint8")
+    # The first host has room if the 6 MB left the second for the third, and its 16 followed.
+    places = [(0, 1, 6), (1, 3, 10), (0, 2, 16)]
+    worker, nodes, _ = lay_out(start, connect, places, stores=(24, 27, 24, 32))
     demand_a_repair(worker, nodes[3])

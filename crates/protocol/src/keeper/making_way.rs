@@ -120,15 +120,34 @@ impl Keeper {
             return false;
         }
         refusal.planned_at = Some(now);
-        let lacking = replica.values.amiss().map(|(it, _)| it.size).fold(0, u64::saturating_add);
-        let Some(moves) = self.plan(cx, lacking.saturating_sub(unused_bytes).max(1)) else {
-            return false;
-        };
+        let shortfall = self.shortfall(cx, id, unused_bytes);
+        let Some(moves) = shortfall.and_then(|bytes| self.plan(cx, bytes)) else { return false };
         for (group, to) in moves {
             self.jams.moves.insert((group, to), now);
             ask_to_move(cx, group, cx.me(), to);
         }
         may_stay
+    }
+
+    /// How much more room the group needs here. Absent if no room would help, or another host has enough by now.
+    fn shortfall(&self, cx: &Context, id: GroupId, unused_bytes: u64) -> Option<u64> {
+        let (group, values) = (&cx.view().groups[&id], &self.replicas[&id].values);
+        let lacking = || values.amiss().map(|(it, _)| it.size);
+        let has_room = |(host, room): (&NodeId, &[u64; 2])| {
+            !group.names(*host) && room.iter().all(|it| *it >= values.bytes())
+        };
+        if lacking().max()? > cx.settings().store_bytes.min(cx.settings().capacity)
+            || self.jams.answers.iter().any(has_room)
+        {
+            return None;
+        }
+        let kept = self.replicas.iter().map(|(other, it)| {
+            let absent = it.values.amiss().filter(|_| *other != id).map(|(it, _)| it.size);
+            absent.fold(it.values.bytes(), u64::saturating_sub)
+        });
+        let to_keep = kept.fold(0, u64::saturating_add).saturating_sub(cx.settings().capacity);
+        let to_store = lacking().fold(0, u64::saturating_add).saturating_sub(unused_bytes);
+        Some(to_keep.max(to_store)).filter(|bytes| *bytes > 0)
     }
 
     /// Moves that free so much: of the smallest group that is enough, or else the largest, and so on.

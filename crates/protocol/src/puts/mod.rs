@@ -557,7 +557,9 @@ impl Puts {
         let groups = self.open_groups.iter().filter(is_untried).map(|id| (*id, &view.groups[id]));
         groups
             .filter(|(_, group)| cx.stays() && can_save(cx, group))
-            .min_by_key(|(id, group)| (rank(group), self.sizes.excess(cx, *id, put.size)))
+            .min_by_key(|(id, group)| {
+                (rank(group), self.sizes.excess(cx, *id, put.size), self.sizes.last_turn(cx, *id))
+            })
             .map(|(id, _)| id)
     }
 

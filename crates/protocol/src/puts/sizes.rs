@@ -4,6 +4,9 @@
 //! spare. So a group that is filling gets a *twin*: another with the same keepers. That changes neither
 //! where a put goes nor which deaths lose something, but each twin finds a newcomer of its own.
 //!
+//! Values that are put together often outlive the rest together. So twins that may grow large come several at a
+//! time, and take turns.
+//!
 //! No put waits for a twin. They stay open, so a steady load needs no more views.
 
 use std::collections::BTreeMap;
@@ -25,11 +28,15 @@ const FITS_ANYWHERE_BYTES: u64 = 16 << 20;
 pub(super) struct Sizes {
     groups: BTreeMap<GroupId, u64>,
     total: u64,
+    /// The count of `puts` when each group last had one.
+    turns: BTreeMap<GroupId, u64>,
+    puts: u64,
 }
 
 impl Sizes {
     pub fn install(&mut self, open_groups: &[GroupId]) {
         self.groups = open_groups.iter().map(|id| (*id, self.of(*id))).collect();
+        self.turns.retain(|id, _| self.groups.contains_key(id));
         self.total = self.groups.values().copied().fold(0, u64::saturating_add);
     }
 
@@ -38,6 +45,10 @@ impl Sizes {
         let after = before.saturating_add(size);
         self.groups.insert(group, after);
         self.total = self.total.saturating_add(size);
+        if self.may_grow_large(cx) {
+            self.puts += 1;
+            self.turns.insert(group, self.puts);
+        }
         if self.limit(cx).is_some_and(|limit| (before..after).contains(&(limit / 2))) {
             cx.want_view();
         }
@@ -54,7 +65,16 @@ impl Sizes {
         self.limit(cx).map_or(0, |limit| self.of(group).saturating_add(size).saturating_sub(limit))
     }
 
-    /// One more for any keepers whose groups are all over half full.
+    /// Of twins that have room, a put goes in the one for which this is least.
+    pub fn last_turn(&self, cx: &Context, group: GroupId) -> u64 {
+        self.turns.get(&group).copied().filter(|_| self.may_grow_large(cx)).unwrap_or(0)
+    }
+
+    fn may_grow_large(&self, cx: &Context) -> bool {
+        self.limit(cx).is_some_and(|limit| limit > FITS_ANYWHERE_BYTES)
+    }
+
+    /// More for any keepers whose groups are all over half full.
     pub fn wanted_twins(&self, cx: &Context, health: &Health) -> Vec<Change> {
         let Some(limit) = self.limit(cx).filter(|_| !health.is_isolated) else { return Vec::new() };
         let view = cx.view();
@@ -70,13 +90,16 @@ impl Sizes {
         let is_whole = |group: &Group| {
             (view.copies.min(view.members.len())..=view.copies).contains(&group.keepers.len())
         };
+        let wanted = if self.may_grow_large(cx) { SHARES_OF_WHAT_IS_KEPT as usize } else { 1 };
         next.filter(|(group, bytes)| {
             *bytes > limit / 2
                 && is_whole(group)
                 && can_save(cx, group)
                 && group.named().all(is_fit)
         })
-        .map(|(group, _)| Change::Open(group.keepers.to_vec()))
+        .flat_map(|(group, _)| {
+            vec![Change::Open(group.keepers.to_vec()); wanted.div_ceil(twins.len())]
+        })
         .take(allowed)
         .collect()
     }

@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from support import MB, WrongAnswer, await_stats, eventually
-from support.open_bugs import demand_soon, publish_on, side_by_side
+from support.open_bugs import demand_soon, publish_on, side_by_side, start_in_turn
 
 pytestmark = pytest.mark.slow
 

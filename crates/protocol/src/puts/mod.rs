@@ -51,7 +51,11 @@ pub(crate) struct Puts {
     company: Company,
     /// Until then a group with room may be on its way, and a put waits for that rather than load a laden backup.
     roomy_group_by: Time,
+    /// The view in which that wait began.
+    awaited_room_in: u64,
 }
+
+const ROOMY_GROUP_WITHIN: Duration = Duration::from_millis(300);
 
 /// The most that a put may have to go wherever the last one went.
 const MOST_BYTES_IN_COMPANY: u64 = 32 << 10;
@@ -313,9 +317,12 @@ impl Puts {
         awaited: impl Fn(ValueId) -> &'a [NodeId],
     ) {
         self.go_round(cx, peer, 1, awaited);
-        if self.roomy_group_by <= cx.now() && self.wanted_for_room(cx, &Health::default()).is_some()
+        // Once in a view, since the log may have no leader.
+        if self.awaited_room_in != cx.view().number
+            && self.wanted_for_room(cx, &Health::default()).is_some()
         {
-            self.roomy_group_by = cx.now() + cx.settings().hedge_after;
+            (self.awaited_room_in, self.roomy_group_by) =
+                (cx.view().number, cx.now() + ROOMY_GROUP_WITHIN);
         }
     }
 

@@ -10,6 +10,7 @@ With no fault, SIGTERM to the two hosts of 2 GiB loses the published name, after
 **Cause.** The fix of bug 3663 is incomplete. `Sizes::limit`, in `puts/sizes.rs`, is a quarter of what the store has at the time of the put, and `best_group` fills one twin to that limit before the next.
 So values that are put together share a group, which is never split when the rest are freed. A group moves whole, onto one host.
 
-**Fix.** Open.
+**Fix.** Where a group may pass 16 MiB, an owner opens twins so that it has four to fill, and puts take turns among them. So a run of puts is spread over at least four groups, for a few more groups in the view.
+A group is still never split, so hosts that each have room for under a quarter may take nothing.
 
-**Test.** `test_a_stop_spreads_what_was_put_beside_values_that_have_since_gone` in `tests/operations/test_stops_of_hosts_that_were_busy.py` is expected to fail.
+**Test.** `test_a_stop_spreads_what_was_put_beside_values_that_have_since_gone` in `tests/operations/test_stops_of_hosts_that_were_busy.py`.

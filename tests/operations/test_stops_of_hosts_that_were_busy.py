@@ -5,12 +5,11 @@ import signal
 
 import pytest
 
-from support import MB, WrongAnswer
+from support import MB
 from support.open_bugs import demand_soon, let_loose_values_go
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="bug 3801", raises=WrongAnswer, strict=False)
 def test_a_stop_spreads_what_was_put_beside_values_that_have_since_gone(start, connect):
     cluster = start(2, memory="2GiB")
     old = list(cluster.nodes)

@@ -1,0 +1,13 @@
+# Bug 3824: a failed Dask task keeps its arguments once `result()` has raised
+
+**Found by.** A model that tested the clients and connectors.
+
+**How it showed.** With no fault, a task that was given a handle raises. The program catches the error of `future.result()` or `client.gather`, and lets go of the future, the exception and the handle. Five such tasks left five values 30 s later, though the client collected garbage throughout. Cancelling the keys in `client.futures` frees them. It passes with `future.exception()`, and with a collection's own `compute()`.
+
+**Promise.** Memory is back within 15 s of the last drop. The fine print says that an exception's handles hold until Python collects it, as in bug 1102, but no collection helps here.
+
+**Cause.** Dask keeps the exception in `client.futures`, and raises that very object. Its traceback then has the frames that have the future, so the future is never released, and the scheduler never forgets the task. Dask shares the blame, and nothing in `python/moorings/dask` breaks that chain.
+
+**Fix.** Open. Cancel a future that has failed.
+
+**Test.** `test_the_arguments_of_a_task_whose_result_raised_are_freed` in `tests/integrations/test_failed_futures.py`.

@@ -107,18 +107,51 @@
     end if
   end function
 
-  subroutine run(plan, tile, out, fill, timeout, stat)
+  !> Two packed arrays may be the compiler's copies of one, as of `cells%t`. A repeat needs the tile
+  !> as it was, so a try that fails puts `out` back. The library sees to any overlap that shows.
+  subroutine run(plan, tile, out, item_bytes, fill, timeout, stat)
     type(moorings_plan_t), intent(in) :: plan
     type(section_t), intent(in) :: tile, out
+    integer, intent(in) :: item_bytes
     type(c_ptr), intent(in) :: fill
     real(c_double), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
     type(section_t) :: into
+    integer(c_int8_t), pointer, contiguous :: bytes(:)
+    integer(c_int8_t), allocatable :: before(:)
+    integer(c_int64_t) :: given, wanted, apart
+    integer(c_int) :: status
 
+    given = packed_bytes(tile, item_bytes)
+    wanted = packed_bytes(out, item_bytes)
+    apart = transfer(out%data, 0_c_intptr_t) - transfer(tile%data, 0_c_intptr_t)
     into = turned(out, plan%c_order)
-    call report(c_run(plan%routes, turned(tile, plan%c_order), into, fill, c_null_ptr, &
-      seconds(timeout)), stat)
+    if (present(stat) .and. min(given, wanted) > 0 .and. &
+        (apart >= given .or. -apart >= wanted)) then
+      call c_f_pointer(out%data, bytes, [wanted])
+      allocate (before, source=bytes)
+      status = c_run(plan%routes, turned(tile, plan%c_order), into, fill, c_null_ptr, &
+        seconds(timeout))
+      if (status /= moorings_ok) bytes = before
+    else
+      status = c_run(plan%routes, turned(tile, plan%c_order), into, fill, c_null_ptr, &
+        seconds(timeout))
+    end if
+    call report(status, stat)
   end subroutine
+
+  !> It is 0 if the section has gaps, or its size is unknown.
+  integer(c_int64_t) function packed_bytes(section, item_bytes) result(nbytes)
+    type(section_t), intent(in) :: section
+    integer, intent(in) :: item_bytes
+    integer :: axis
+
+    nbytes = item_bytes
+    do axis = 1, section%layout%rank
+      if (section%layout%shape(axis) > 1 .and. section%strides(axis) /= nbytes) nbytes = 0
+      nbytes = nbytes * max(section%layout%shape(axis), 0_c_int64_t)
+    end do
+  end function
 
   !> It points into `message`.
   type(body_t) function body_of(message) result(body)

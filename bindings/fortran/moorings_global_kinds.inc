@@ -19,7 +19,7 @@
     logical(c_bool), intent(inout), target :: out(..)
     logical(c_bool), intent(in), optional, target :: fill_value
     include "moorings_run.inc"
-    call run(plan, section_bool(tile), section_bool(out), fill, timeout, stat)
+    call run(plan, section_bool(tile), section_bool(out), item_bytes, fill, timeout, stat)
   end subroutine
 
   type(section_t) function section_bool(array) result(section)
@@ -47,7 +47,7 @@
     integer(c_int8_t), intent(inout), target :: out(..)
     integer(c_int8_t), intent(in), optional, target :: fill_value
     include "moorings_run.inc"
-    call run(plan, section_int8(tile), section_int8(out), fill, timeout, stat)
+    call run(plan, section_int8(tile), section_int8(out), item_bytes, fill, timeout, stat)
   end subroutine
 
   type(section_t) function section_int8(array) result(section)
@@ -75,7 +75,7 @@
     integer(c_int16_t), intent(inout), target :: out(..)
     integer(c_int16_t), intent(in), optional, target :: fill_value
     include "moorings_run.inc"
-    call run(plan, section_int16(tile), section_int16(out), fill, timeout, stat)
+    call run(plan, section_int16(tile), section_int16(out), item_bytes, fill, timeout, stat)
   end subroutine
 
   type(section_t) function section_int16(array) result(section)
@@ -103,7 +103,7 @@
     integer(c_int32_t), intent(inout), target :: out(..)
     integer(c_int32_t), intent(in), optional, target :: fill_value
     include "moorings_run.inc"
-    call run(plan, section_int32(tile), section_int32(out), fill, timeout, stat)
+    call run(plan, section_int32(tile), section_int32(out), item_bytes, fill, timeout, stat)
   end subroutine
 
   type(section_t) function section_int32(array) result(section)
@@ -131,7 +131,7 @@
     integer(c_int64_t), intent(inout), target :: out(..)
     integer(c_int64_t), intent(in), optional, target :: fill_value
     include "moorings_run.inc"
-    call run(plan, section_int64(tile), section_int64(out), fill, timeout, stat)
+    call run(plan, section_int64(tile), section_int64(out), item_bytes, fill, timeout, stat)
   end subroutine
 
   type(section_t) function section_int64(array) result(section)
@@ -159,7 +159,7 @@
     real(c_float), intent(inout), target :: out(..)
     real(c_float), intent(in), optional, target :: fill_value
     include "moorings_run.inc"
-    call run(plan, section_float32(tile), section_float32(out), fill, timeout, stat)
+    call run(plan, section_float32(tile), section_float32(out), item_bytes, fill, timeout, stat)
   end subroutine
 
   type(section_t) function section_float32(array) result(section)
@@ -187,7 +187,7 @@
     real(c_double), intent(inout), target :: out(..)
     real(c_double), intent(in), optional, target :: fill_value
     include "moorings_run.inc"
-    call run(plan, section_float64(tile), section_float64(out), fill, timeout, stat)
+    call run(plan, section_float64(tile), section_float64(out), item_bytes, fill, timeout, stat)
   end subroutine
 
   type(section_t) function section_float64(array) result(section)
@@ -215,7 +215,7 @@
     complex(c_float_complex), intent(inout), target :: out(..)
     complex(c_float_complex), intent(in), optional, target :: fill_value
     include "moorings_run.inc"
-    call run(plan, section_complex64(tile), section_complex64(out), fill, timeout, stat)
+    call run(plan, section_complex64(tile), section_complex64(out), item_bytes, fill, timeout, stat)
   end subroutine
 
   type(section_t) function section_complex64(array) result(section)
@@ -243,7 +243,7 @@
     complex(c_double_complex), intent(inout), target :: out(..)
     complex(c_double_complex), intent(in), optional, target :: fill_value
     include "moorings_run.inc"
-    call run(plan, section_complex128(tile), section_complex128(out), fill, timeout, stat)
+    call run(plan, section_complex128(tile), section_complex128(out), item_bytes, fill, timeout, stat)
   end subroutine
 
   type(section_t) function section_complex128(array) result(section)

@@ -8,6 +8,8 @@
 
 **Cause.** gfortran passes each component section as a temporary of its own, and copies `out` back. `share_memory` in `plan.rs` sees no overlap, so the run writes early and keeps the old tile's digest.
 
-**Fix.** Open.
+**Fix.** If the tile and `out` are both packed and apart, as such copies are, the Fortran module puts `out` back after a try that fails. To write later would not do: a fetch can time out with half of `out` filled. To accept any tile in a repeat would give an old step in silence.
 
-**Test.** `test_a_run_in_place_on_a_component_can_be_repeated` in `tests/integrations/test_fortran_components_in_place.py`, which is expected to fail.
+**Cost.** Such a run keeps a copy of `out` while it lasts, if it is given `stat`. Without that it can't be repeated.
+
+**Test.** `test_a_run_in_place_on_a_component_can_be_repeated` in `tests/integrations/test_fortran_components_in_place.py`.

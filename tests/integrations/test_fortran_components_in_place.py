@@ -6,10 +6,9 @@ import tempfile
 from pathlib import Path
 
 import numpy as np
-import pytest
 
 import moorings
-from support import ROOT, WrongAnswer, demand
+from support import ROOT, demand
 from support.toolchain import need
 
 SOURCE = """
@@ -44,7 +43,6 @@ end program
 """
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3547")
 def test_a_run_in_place_on_a_component_can_be_repeated(start, connect):
     need("gfortran")
     worker = connect(start(2, memory="64MiB").nodes[0])

@@ -25,6 +25,6 @@ We first held that no fix was possible. A tester showed that to be wrong for lis
 A narrower contract did not end this, so it is in the known issues again. NumPy catches the error of anything that it can't make an array of, and says False.
 
 **Fix.** A lazy variable's own `__array__` now gives that comparison the elements that raise. The fear that xarray would cache them was wrong: it caches only in `load`, which does not come this way.
-An array that Dask computes, as from `to_xarray`, is still called unequal if a task fails, as any of Dask's is.
+An array that is decoded, or that Dask computes, was [bug 3724](3724-a-decoded-lazy-variable-is-called-unequal.md).
 
 `test_a_lazy_variable_that_cannot_be_read_is_not_called_unequal`, in `tests/integrations/test_silent_misreadings.py`, shows it.

@@ -8,6 +8,8 @@ No fix caused it: cf8c3f30 has it too. It is a gap in the fix of bug 1552.
 
 **Cause.** The error is turned into raising elements only in `Assignable.__array__`. xarray's decoders and Dask wrap that array, and read it in another way.
 
-**Open.**
+**Fix.** `_xarray_errors.py` wraps the `__array__` that xarray's variables and data arrays share, which every such error passes last. If the error is one of ours and NumPy would hide it, the comparison gets elements that raise it. That also mends `to_xarray`. No hook of ours further in can serve: Dask reads in other threads and processes.
 
-**Test.** `test_a_decoded_variable_that_cannot_be_read_is_not_called_unequal` in `tests/integrations/test_unreadable_decoded_variables.py`, an expected failure.
+**Cost.** One method of xarray is wrapped, in a process that uses `moorings.xarray` or has a global array's chunks. Other errors and all results pass unchanged.
+
+**Test.** `test_a_decoded_variable_that_cannot_be_read_is_not_called_unequal` in `tests/integrations/test_unreadable_decoded_variables.py`.

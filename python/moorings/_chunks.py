@@ -12,6 +12,7 @@ import dask.array
 import numpy
 from dask.task_spec import Task
 
+from . import _xarray_errors
 from ._global_array import GlobalArray
 
 # Those in this process. While there are none, no scheduler need look for them in its tasks.
@@ -22,6 +23,7 @@ class Chunk:
     def __init__(self, array: GlobalArray, index: tuple[slice, ...], hosts: list[str]) -> None:
         self.array, self.index, self.hosts = array, index, hosts
         live.add(self)
+        _xarray_errors.guard()
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Chunk, (self.array, self.index, self.hosts)

@@ -13,7 +13,7 @@ import xarray
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
-from . import Handle, Refused, Worker, _comparisons
+from . import Handle, Refused, Worker, _comparisons, _xarray_errors
 
 __all__ = ["store"]
 
@@ -188,5 +188,6 @@ def _describe_to_dask() -> None:
     normalize_token.register(xarray.Variable, token)
 
 
+_xarray_errors.guard()
 with contextlib.suppress(ImportError):
     _describe_to_dask()

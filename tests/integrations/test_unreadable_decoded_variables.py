@@ -4,12 +4,12 @@ import contextlib
 import time
 
 import numpy as np
-import pytest
 import xarray as xr
 
 import moorings
 import moorings.xarray
-from support import WrongAnswer, demand
+from support import demand
+from support.open_bugs import run_apart
 
 
 def scene(cluster, a, b, control=False):
@@ -28,7 +28,20 @@ def scene(cluster, a, b, control=False):
     return unequal and f"unequal to their own elements: {unequal}"
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3724")
 def test_a_decoded_variable_that_cannot_be_read_is_not_called_unequal(cluster, a, b):
     wrong = scene(cluster, a, b)
     demand(not wrong, wrong)
+
+
+def test_nor_is_a_global_array_in_xarray(a):
+    source = """
+        import sys, moorings, numpy as np, pytest
+        worker = moorings.connect(sys.argv[1])
+        lazy = moorings.GlobalArray((9,), [((0,), worker.put(np.ones(9)))]).to_xarray("x")
+        assert np.array_equal(lazy, np.ones(9))
+        worker.close()
+        pytest.raises(moorings.Error, np.array_equal, lazy, np.ones(9))
+        pytest.raises(moorings.Error, np.array_equiv, 1, lazy.variable)
+        pytest.raises(moorings.Error, np.asarray, lazy)
+    """
+    assert run_apart(source, a.address)[0] == 0

@@ -15,7 +15,7 @@ Puts, tiles, fill values, parts and `np.asarray(handle)` each had their own way 
 
 | option | verdict |
 | --- | --- |
-| Unpickle every body and value once before it is confirmed | Not built. It would run `__setstate__` and `__del__` in the sender, and refuse objects that only their reader can load. So a class whose own pickle can't be loaded is still confirmed. |
+| Unpickle every body and value once before it is confirmed | Tried. It runs `__setstate__` and `__del__` in the sender, and refuses objects that only their reader can load. So a class whose own pickle can't be loaded [is still confirmed](bugs/3903-a-pickle-that-cannot-be-loaded-is-confirmed.md). |
 | Mend the libraries' pickles that can't be loaded | Chosen: [PyTorch's newer dtypes](bugs/3071-a-published-uint16-tensor.md), [other packages' dtypes](bugs/3075-big-endian-bfloat16.md) and [NumPy's default fill values](bugs/3296-a-masked-array-that-was-shown.md). |
 | Take apart tensors that have attributes | Not built. Every `nn.Buffer` has one, and would then be [unable to grow](bugs/3090-a-fetched-tensor-cannot-grow.md). |
 

@@ -6,8 +6,8 @@
 
 **Cause.** `in_fortran_order` in _pickling.py judges one row or column by its strides, and a step on the axis of length 1 makes that stride the larger.
 
-**Fix.** A row or column that slices alone can have cut from its `base` has that array's order.
+**Fix.** `handle[:2, ::2]` has its array's order.
 
-**What no fix can see.** If the column is itself a reshaped array of one dimension, its part has the same base, shape and strides as `x[:2].reshape(2, 1, order="F")`. The strides still decide there.
+**Tried, and undone.** Any row or column that slices could have cut from its `base` took that array's order. That caused [bug 3901](3901-a-reshaped-grid-takes-its-tables-order.md), in plainer use. So NumPy's own `x[:2, ::2]` and `x[:0, ::2]` are wrong again, and are now part of [bug 3729](3729-a-part-of-a-reshaped-column-changes-its-order.md).
 
 **Test.** `test_a_strided_part_of_a_column_keeps_c_order` in `tests/integrations/test_strided_columns_for_fortran.py`, and the test after it.

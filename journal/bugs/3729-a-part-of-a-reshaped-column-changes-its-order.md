@@ -4,10 +4,11 @@
 
 **How it showed.** `x[:2, ::2]` of a column that was reshaped from one dimension is put in Fortran's order, and `x[:2]` in C's. So Fortran is given their shapes in opposite orders.
 
-It is what the fix of bug 3371 left. No fix caused it: cf8c3f30 has it too.
+cf8c3f30 has it too. Since the fix of bug 3371 was undone, it covers any row or column that NumPy cuts with a step longer than its axis, reshaped or not.
 
-**Cause.** `_is_cut_from` in _pickling.py needs a base of as many dimensions, so the strides decide. Bug 3371's page says why no fix may be possible.
+**Cause.** That step makes the faster axis's stride the larger.
 
-**Open.**
+**Given up.** No fix is possible. `x[:2, ::2]` has the base, address, shape and strides of `x.reshape(2, 25, order="F")[:, :1]`, which must have the other order. Going by the base was tried, and caused bug 3901. See [the order of a row](../order-of-a-row.md).
 
 **Test.** `test_a_strided_part_of_a_reshaped_column_keeps_c_order` in `tests/api/test_reshaped_columns.py`, an expected failure.
+So are two cases in `tests/integrations/test_strided_columns_for_fortran.py`.

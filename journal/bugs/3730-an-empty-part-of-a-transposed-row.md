@@ -8,6 +8,8 @@ The fix of bug 3371 (849de6d4) caused it: cf8c3f30 gives (1, 0).
 
 **Cause.** An empty part passes every check of `_is_cut_from` in _pickling.py, so it takes its base's order though it is transposed.
 
-**Given up.** No fix is possible. For such a `row`, `row.T[:0]` has the same base, address, shape, strides and flags as `row[:0, :1]`, which must have the other order.
+**Fix.** An empty axis counts as cut only from one with at least two elements. See [the order of a row](../order-of-a-row.md).
 
-**Test.** `test_an_empty_part_of_a_transposed_row_keeps_its_order` in `tests/api/test_transposed_rows.py`, an expected failure.
+**Cost.** `row[:0, :1]` can't be told from `row.T[:0]`, so it is in C order again, as in cf8c3f30 ([bug 3902](3902-an-empty-part-of-a-row-is-in-c-order.md)).
+
+**Test.** `test_an_empty_part_of_a_transposed_row_keeps_its_order` in `tests/api/test_transposed_rows.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** An array that could be pivots is fetched as a read-only copy: one of `int32`, with one dimension and up to 65,536 elements. To map every fetch privately was rejected on paper: it takes a mapping for each, and a stray write would change that array in silence.
 
-**Cost.** A copy of up to 256 KiB for such an array. Pivots that are fetched as a part of a larger array still need `writable=True`.
+**Cost.** A copy of up to 256 KiB for such an array. Stacks and parts were [bug 3723](3723-a-batch-of-pivots-crashes-scipy.md).
 
 **Test.** `test_scipy_solves_with_a_fetched_factorisation`, in `tests/api/test_read_only_pages.py`.

@@ -10,6 +10,7 @@ import math
 import operator
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from ._pickling import private_if_pivots
 from .errors import BadIndex
 
 if TYPE_CHECKING:
@@ -105,6 +106,7 @@ def fetch(
         return numpy.ndarray(counts, dtype, nothing, strides=strides[fastest_first])
     axes = list(zip(counts[fastest_first], strides, strict=True))
     buffer: Any = handle._fetch_slab(start, dtype.itemsize, axes, timeout)
+    buffer = private_if_pivots(buffer, counts, dtype, order)
     if memoryview(buffer).nbytes == math.prod(counts) * dtype.itemsize:
         return numpy.ndarray(counts, dtype, buffer, order="F" if order == "F" else "C")
     return numpy.ndarray(counts, dtype, buffer, strides=strides[fastest_first])

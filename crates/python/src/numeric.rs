@@ -88,8 +88,8 @@ pub fn unpacker<'py>(
 ) -> Option<impl FnOnce(Buffer) -> PyResult<Bound<'py, PyAny>> + use<'py>> {
     let description = Description::from_meta(meta).ok().filter(|it| it.to_meta() == meta)?;
     let Description::Array { dtype, shape, order } = description else { return None };
-    // These may be pivots, which Python copies.
-    let numpy = NumPy::get(py).filter(|_| !(shape.len() == 1 && dtype.ends_with("i4")))?;
+    // These may be pivots, which Python sees to.
+    let numpy = NumPy::get(py).filter(|_| !dtype.ends_with("i4"))?;
     let (dtype, _) = numpy.dtypes.iter().find(|(_, code)| code == dtype)?;
     let order = if order == Order::C { intern!(py, "C") } else { intern!(py, "F") };
     Some(move |buffer| {

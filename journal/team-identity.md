@@ -16,6 +16,8 @@ The n-th team that each rank makes of some workers is one team. If a rank, in a 
 
 If this rank lets go of the team first, the two can never meet in it, and its later teams are refused while the doubt lasts. The first build had them wait, which could be for good.
 
+There is no doubt if the other rank keeps the team, and its call gives another `step=` than this one's. A rank with a spare would be making the same call.
+
 A timeout no longer means anything to a team's identity.
 
 ## What no rule can do
@@ -27,6 +29,9 @@ Moorings sees which teams are made, used and let go of. It can't see which step 
 | [3416](bugs/3416-a-kept-spare-team-leaves-every-rank-waiting.md): rank 1 keeps team 0 unused, and calls in team 1. Rank 0 calls in team 0. | [3361](bugs/3361-two-teams-are-taken-for-one.md): rank 1's thread for team 0 is late. | To refuse the first after any time refuses the second, if its thread is later still. Both wait. |
 | [3417](bugs/3417-a-kept-spare-team-mixes-steps-that-overlap.md): rank 0 then calls in team 1 too, with its next step. | [3419](bugs/3419-a-timeout-in-one-team-has-a-sound-second-team-refused.md): it does so with the right field. | To answer the second at once mixes the first's steps. Both wait, and the second goes on when its late rank comes. |
 | [3418](bugs/3418-a-late-rank-with-a-spare-team-mixes-steps.md): rank 0 gives team 0 up before rank 1 begins. Both call in team 1. | All ranks make a new team, since rank 1 was too late for the last. | To hold up the first holds up that recovery for good. Both are answered. |
+| Rank 1 keeps team 0 unused, and calls in team 1. Rank 0 hears of that, gives team 0 up, and calls in team 1 with its next step. | [3726](bugs/3726-a-skipped-step-has-every-later-team-refused.md): rank 1 has skipped a step, and kept its team. | To answer the second mixes the first's steps. Both are refused. |
+
+So no rule ends all four, or even one without harming its twin. A rule gives both programs of a line the same outcome, and they need different ones. Only the program can tell them apart, and to demand that of it would break every program of cf8c3f30 that has a team.
 
 ## Options
 
@@ -37,10 +42,11 @@ Only the chosen one was built.
 | Count, and check nothing | It never harms a correct program. But any spare would mix steps in silence again. |
 | Match teams by first use, and refuse if their counts differ | It mends 3416 to 3418, and refuses all three correct programs above. |
 | `Team()` waits for all ranks | It would hang programs that make every rank's team in one thread, and block an event loop. |
-| A name for each team | It is exact, but no existing program gives one. `step=` already does as much. |
+| A name for each team | It is exact, but no existing program gives one. |
+| An equal `step=` lets a later team go ahead | With a team for heat and one for salt in each step, a spare joins one rank's heat to another's salt, at an equal step. That turns a refusal into a wrong answer. `test_an_equal_step_does_not_join_one_field_to_another` guards against it. |
 
 ## Cost
 
 One correct program that used to end now waits: a rank calls in the second team and only then in the first, while another begins the first in a thread before it has made the second. It has to make both teams first. A call that waits for a doubt looks every 20 ms.
 
-A rank that skips a step and keeps that step's team looks like one with a spare, so later teams are refused ([bug 3726](bugs/3726-a-skipped-step-has-every-later-team-refused.md)).
+A rank that skips a step and keeps that step's team looks like one with a spare, so without `step=` later teams are refused ([bug 3726](bugs/3726-a-skipped-step-has-every-later-team-refused.md)).

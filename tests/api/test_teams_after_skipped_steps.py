@@ -9,10 +9,10 @@ import moorings
 from support import WrongAnswer, demand
 
 
-def put(team, value, timeout=8):
+def put(team, value, timeout=8, step=None):
     """The root's array as a list, None on another rank, or the error as text."""
     try:
-        array = team.put_global([value], team.rank, team.size, timeout=timeout)
+        array = team.put_global([value], team.rank, team.size, step=step, timeout=timeout)
     except moorings.Error as error:
         return repr(error)
     return None if array is None else array[...].tolist()
@@ -37,3 +37,29 @@ def scene(cluster, a, b, control=False):
 def test_the_teams_after_a_skipped_step_work(cluster, a, b):
     wrong = scene(cluster, a, b)
     demand(not wrong, wrong)
+
+
+@pytest.mark.parametrize("skipper", [0, 1])
+def test_they_do_if_the_calls_give_their_steps(a, b, skipper):
+    ids = [a.id, b.id] if skipper else [b.id, a.id]
+    skipped, second = moorings.Team(b, ids), moorings.Team(b, ids)
+    assert "Timeout" in put(second, 2, 0.2, step=2)
+    b.send(a, "behind its news")
+    a.recv(timeout=60)
+    assert "Timeout" in put(moorings.Team(a, ids), 1, 0.2, step=1)
+    with ThreadPoolExecutor(1) as pool:
+        for day in 2, 3:
+            other = pool.submit(put, second if day == 2 else moorings.Team(b, ids), day, 60, day)
+            got = [put(moorings.Team(a, ids), day, 60, day), other.result()]
+            assert got[:: 1 if skipper else -1] == [[day, day], None]
+            skipped = None  # noqa: F841
+
+
+def test_an_equal_step_does_not_join_one_field_to_another(a, b):
+    ids, heat, salt = [a.id, b.id], 15, 35
+    _spare, first = moorings.Team(b, ids), moorings.Team(b, ids)
+    assert "Timeout" in put(first, heat, 0.2, step=1)
+    b.send(a, "behind its news")
+    a.recv(timeout=60)
+    assert "Timeout" in put(moorings.Team(a, ids), heat, 0.2, step=1)
+    assert "more teams" in put(moorings.Team(a, ids), salt, step=1)

@@ -8,6 +8,6 @@
 
 **Cause.** `to_torch` in `python/moorings/_foreign.py` always ends with `requires_grad_`, even to set False. PyTorch forbids that call inside its transforms. It has been so since a9198935.
 
-**Fix.** Open. Fetch outside the function.
+**Fix.** It sets the attribute, which they allow, and only where that was true.
 
 **Test.** `test_a_tensor_can_be_fetched_inside_vmap` in `tests/integrations/test_fetches_in_torch_transforms.py`.

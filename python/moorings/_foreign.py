@@ -314,7 +314,9 @@ def to_torch(torch: Any, array: NDArray[Any], origin: Origin) -> Any:
         tensor.rename_(*(name or None for name in origin.axes))
     if "parameter" in origin.traits:
         tensor = torch.nn.Parameter(tensor, requires_grad=False)
-    return tensor.requires_grad_("requires_grad" in origin.traits)
+    if "requires_grad" in origin.traits:
+        tensor.requires_grad = True  # Its transforms, such as `vmap`, forbid `requires_grad_`.
+    return tensor
 
 
 def to_jax(jax: Any, array: NDArray[Any], origin: Origin) -> Any:

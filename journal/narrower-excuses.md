@@ -32,8 +32,9 @@ One of the first 1,500 seeds with `--voters --ambush --laggards` does so (1151),
 
 ## What else failed
 
-All seeds had 1,000 actions.
+We ran 5,000 seeds from 100,000 in each of five modes, with 1,000 actions. No narrower excuse failed one. These five fail for other reasons:
 
-- **100838** (`--voters --recoveries --ambush`) is [bug 3876](bugs/3876-two-recoveries-give-out-one-id.md). No excuse had a part in it.
+- **100838, 101562 and 104827** (`--voters --recoveries --ambush`) give out an id twice. We traced the first, which is [bug 3876](bugs/3876-two-recoveries-give-out-one-id.md). No excuse had a part in it.
 - **100786** (`--voters --ambush --laggards`) says that a minority expelled a node. That was cut from the log a millisecond after its join, never read it, and so answered nobody for 29 s. It had no workers.
   The oracle means to allow that for a node that never ran, but counts one that ends itself as having run. No join followed, so the wider excuse would not have applied either. We left the oracle as it is, and the seed still fails.
+- **101778** (`--voters --recoveries --ambush`) says that `recover` gave up a cluster with a survivor. The only voter died 7 ms after a second node had joined. The operator asked a third, which had not joined, and named only the voter, so by the trace it had not heard of that join. The seed still fails.

@@ -21,3 +21,7 @@ Doing so from the start would cost a short put a second round trip after every r
 One whose bytes are already arriving is given 250 ms.
 
 **Test.** `a_pull_that_is_hurried_leaves_a_silent_bundle_and_the_rest_keep_their_own_bytes`, on the transport alone. It was not shown with whole nodes, and the 250 ms have no test.
+
+## A later lead
+
+A tester once saw a wrong MTU hold a message for 15 s. We could not repeat that. In 12 runs, with and without a put ahead of it, a message waited 2.3 s at most between two hosts, and 1.5 s with a third.

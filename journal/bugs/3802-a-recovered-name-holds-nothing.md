@@ -10,6 +10,11 @@ Then, with no further fault, the other name is removed. The value is freed, and 
 **Cause.** The fix of [bug 3748](3748-going-back-frees-a-value-that-was-published-again.md) is incomplete. The lost entries ended the edition's ticket, and `end_unpublished`, in `keeper/going_back.rs`, lets it inherit only from *lost* published tickets.
 It inherits nothing that a known name holds. By the code, the same goes for what an open ticket or a worker holds, and for a name that was replaced.
 
-**Fix.** Open.
+**Fix.** A keeper remembers which of its values have outlived a published ticket. Such an edition inherits every value of its groups that a name has ever held, whoever holds it now.
+A host that got the group only in the lost views can't know that, so there it inherits them all. By reading, one that was dropped from the group and filled again in those views is wrongly taken to know.
 
-**Test.** `test_a_recovered_name_holds_its_value_once_a_second_name_has_gone` in `tests/faults/test_names_that_lost_entries_ended.py` is expected to fail.
+To inherit every value on every host would be simpler. But a checkpoint that lost entries had replaced would then keep all the scratch values of the workers that going back expels.
+
+**Cost.** One entry for each value that outlives a name. Other names' values can be freed late, which is [bug 3877](3877-a-recovered-name-holds-too-much.md), and count towards the limit of [bug 3894](3894-many-lost-names-keep-their-values.md).
+
+**Test.** `test_a_recovered_name_holds_its_value_once_a_second_name_has_gone` in `tests/faults/test_names_that_lost_entries_ended.py`, and the one after it.

@@ -117,7 +117,11 @@ impl Host {
             if self.node.is_some() {
                 self.end_membership(HostEvent::Expelled);
             }
-            self.store.end_unpublished(&new.published);
+            let me = self.membership.id_in(&new.view);
+            let was_keeper = |id| {
+                new.view.groups.get(&id).zip(me).is_some_and(|(it, me)| it.keepers.contains(&me))
+            };
+            self.store.end_unpublished(&new.published, was_keeper, self.now);
         }
         match (input, &mut self.table) {
             (FromLog::Snapshot(new), Some(table)) if new.index < table.index => {}

@@ -6,33 +6,53 @@ use std::{
 };
 
 use super::Store;
-use crate::{GroupId, TicketId, table::published::Published};
+use crate::{GroupId, TicketId, Time, table::published::Published};
 
-/// Their number is that of names times that of values. Past it, a lost ticket goes on holding its value.
+/// Their number is that of names times that of values. Past it, one ticket that is not in the table holds each value.
 const MOST_INHERITED: usize = 250_000;
 
 impl Store {
     /// Ends the published tickets that are not in the table, since nobody else would.
     ///
     /// Lost entries may also have ended the ticket of an edition that is current again. The table names
-    /// only its groups, so it inherits every value that a lost ticket holds in those.
-    pub(crate) fn end_unpublished(&mut self, published: &Published) {
+    /// only its groups, so it inherits every value in those that a name has held. Only a host that `was_keeper`
+    /// before those entries knows which that is, and on any other it inherits them all.
+    pub(crate) fn end_unpublished(
+        &mut self,
+        published: &Published,
+        was_keeper: impl Fn(GroupId) -> bool,
+        now: Time,
+    ) {
         let editions = published.editions("").map(|(_, edition)| edition.ticket.id);
         let known =
             BTreeSet::from_iter(editions.chain(published.intents()).chain(published.discards()));
         let heirs = self.editions_without_tickets(published);
-        let mut room = MOST_INHERITED;
-        for (value, id) in self.tickets() {
-            let is_lost = self.keeper.label(value, id).is_some() && !known.contains(&id);
-            let heirs = heirs.get(&value.group()).map_or(&[][..], Vec::as_slice);
-            if is_lost && heirs.len() <= room {
-                room -= heirs.len();
-                for (heir, name) in heirs {
-                    self.keeper.tickets.share(value, id, *heir, name.clone());
+        let mut lost = self.tickets();
+        let tickets = &mut self.keeper.tickets;
+        lost.retain(|(value, id)| tickets.label(*value, *id).is_some() && !known.contains(id));
+        let (mut room, mut left_over) = (MOST_INHERITED, BTreeSet::new());
+        for (group, heirs) in heirs {
+            let (values, knows) = (&self.keeper.replicas[&group].values, was_keeper(group));
+            for value in values.after(None).map(|(handle, _)| handle.value) {
+                if knows && !tickets.was_published(value) {
+                    continue;
                 }
-                self.keeper.tickets.end(value, id);
+                if heirs.len() <= room {
+                    room -= heirs.len();
+                    heirs
+                        .iter()
+                        .for_each(|(heir, name)| tickets.share(value, *heir, name.clone(), now));
+                    continue;
+                }
+                left_over.insert(value);
+                if lost.binary_search_by_key(&value, |it| it.0).is_err() {
+                    let (heir, name) = heirs[0].clone();
+                    tickets.share(value, TicketId { serial: u64::MAX, ..heir }, name, now);
+                }
             }
         }
+        lost.retain(|(value, _)| !left_over.contains(value));
+        lost.into_iter().for_each(|(value, id)| tickets.end(value, id));
     }
 
     fn editions_without_tickets(

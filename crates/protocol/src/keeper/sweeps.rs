@@ -32,7 +32,7 @@ impl Keeper {
     }
 
     pub(super) fn disown(&mut self, group: GroupId, values: Values) {
-        self.tickets.end_unnamed(group, None, &Default::default());
+        self.tickets.end_group(group);
         self.sweeps.disowned.push_back(values);
     }
 

@@ -6,9 +6,12 @@
 
 **Cause.** The fix of bugs 3127 and 3128 is incomplete; cf8c3f30 fails too. It showed in 7 of 30 clusters with stores of 65 MiB, and in none with 3 ms between puts. So it seems that puts go on into laden backups until a view opens a roomy group. Larger stores were not tried, and may suffer less.
 
-**Fixed in part.** When an owner hears that its last backup with room is laden, and can ask for a better group, its puts wait for that group. They wait 0.3 s at most in any one view, and then go to a laden backup as before.
+**Fixed in part.** When an owner hears that its last backup with room is laden, and can ask for a better group, its puts wait for that group. They wait 1 s at most in any one view, and then go to a laden backup as before.
 A first try waited 0.1 s, which a second laden backup in that time did not renew. Its test failed once in four runs, on a busy machine.
 
-**Open.** The test still failed 2 times in 10.
+With 0.3 s, 7 clusters of 35 failed. In four the view took longer, for no known reason. In three a put was slow, which has the owner avoid its only backup with room.
+So a backup that is avoided now counts as none. With that and 1 s, none of 35 failed.
+
+**Open.** The test still failed once in 20 runs on a busy machine, and the cause was not found.
 
 **Test.** `test_quick_puts_fit_in_a_cluster_that_is_sized_by_the_guide` in `tests/operations/test_quick_even_puts.py` is expected to fail.

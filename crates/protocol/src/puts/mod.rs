@@ -55,7 +55,7 @@ pub(crate) struct Puts {
     awaited_room_in: u64,
 }
 
-const ROOMY_GROUP_WITHIN: Duration = Duration::from_millis(300);
+const ROOMY_GROUP_WITHIN: Duration = Duration::from_secs(1);
 
 /// The most that a put may have to go wherever the last one went.
 const MOST_BYTES_IN_COMPANY: u64 = 32 << 10;
@@ -317,12 +317,17 @@ impl Puts {
         awaited: impl Fn(ValueId) -> &'a [NodeId],
     ) {
         self.go_round(cx, peer, 1, awaited);
-        // Once in a view, since the log may have no leader.
+        self.await_roomy_group(cx);
+    }
+
+    /// Once in a view, since the log may have no leader.
+    fn await_roomy_group(&mut self, cx: &mut Context) {
         if self.awaited_room_in != cx.view().number
             && self.wanted_for_room(cx, &Health::default()).is_some()
         {
             (self.awaited_room_in, self.roomy_group_by) =
                 (cx.view().number, cx.now() + ROOMY_GROUP_WITHIN);
+            cx.want_view();
         }
     }
 
@@ -359,6 +364,7 @@ impl Puts {
                 put.latest_backups(cx).into_iter().for_each(|b| self.backups.avoid(b, cx.now()));
                 self.attempt(cx, key);
                 self.hail_backups(cx, key);
+                self.await_roomy_group(cx);
             }
         }
     }
@@ -412,13 +418,17 @@ impl Puts {
         let rank = |keepers: &[NodeId]| {
             (!view.spans_racks(keepers), keepers.iter().any(|keeper| cx.is_laden(*keeper)))
         };
+        let is_avoided = |node: &NodeId| self.backups.is_avoided(*node, cx.now());
         let open = self.open_groups.iter().map(|id| &view.groups[id]);
+        let open = open.filter(|it| !it.keepers.iter().any(is_avoided));
         let best @ (_, is_laden) =
             open.filter(|it| can_save(cx, it)).map(|it| rank(&it.keepers)).min()?;
         if !is_laden || !cx.stays() || health.is_isolated || self.has_most_groups(cx, health) {
             return None;
         }
-        let mut placement = Placement::of_member(cx, &health.unheard).with_slow(cx.slow());
+        let avoided =
+            view.members.keys().copied().filter(is_avoided).chain(health.unheard.iter().copied());
+        let mut placement = Placement::of_member(cx, &avoided.collect()).with_slow(cx.slow());
         placement.roomy_group(cx.me()).filter(|keepers| rank(keepers) < best).map(Change::Open)
     }
 

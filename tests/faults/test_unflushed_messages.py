@@ -6,12 +6,11 @@ import pytest
 
 import moorings
 from api.test_direct import open_way
-from support import WrongAnswer, await_empty
+from support import WrongAnswer, await_empty, demand
 from support.faults import paused
 from support.open_bugs import must_not_raise, publish_on
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3104")
 def test_a_long_message_to_a_paused_host_outlives_its_senders_host(start, connect):
     here, there, *keepers = start(4, memory="64MiB").nodes
     sender, receiver = connect(here), connect(there)
@@ -26,6 +25,68 @@ def test_a_long_message_to_a_paused_host_outlives_its_senders_host(start, connec
     here.restart(repaired=False)
     with must_not_raise(moorings.PeerGone):
         assert receiver.recv(sender=sender.id, timeout=60).body[1].fetch() == b"tide" * 25_000
+    await_empty(receiver)
+
+
+def send_and_die(start, connect, lengths, seconds=3):
+    """Gives how many arrive, when the sender's host is expelled while the receiver's is paused."""
+    here, there, *keepers = start(4, memory="64MiB").nodes
+    sender, receiver = connect(here), connect(there)
+    publish_on(*keepers, "field", b"tide" * 25_000)
+    with sender.lookup("field") as handle:
+        sender.unpublish("field")
+        open_way(sender, receiver)
+        with paused(there.pid):
+            for number, length in enumerate(lengths):
+                sender.send(receiver.id, (number, bytes(length), handle))
+            sender.close()
+            time.sleep(seconds)
+            here.kill()
+            here.restart(repaired=False)
+    arrived = 0
+    with pytest.raises(moorings.PeerGone):
+        while True:
+            number, body, handle = receiver.recv(sender=sender.id, timeout=60).body
+            with handle:
+                assert (number, len(body)) == (arrived, lengths[arrived])
+                assert handle.fetch() == b"tide" * 25_000
+            arrived += 1
+    await_empty(receiver)
+    return arrived
+
+
+def test_more_than_the_sockets_hold_arrives_once_and_in_order(start, connect):
+    assert send_and_die(start, connect, [0, 30_000, 40_000, 30_000] * 20) == 80
+
+
+@pytest.mark.parametrize(
+    "deaths", [[], ["third"], ["sender", "third"], ["third", "sender"]], ids=str
+)
+def test_a_third_host_leaves_no_gap_repeat_or_value(start, connect, deaths):
+    here, there, third = start(3, memory="64MiB").nodes
+    sender, receiver = connect(here), connect(there)
+    with receiver.put(b"tide" * 25_000) as handle:
+        receiver.send(sender.id, handle)
+    with sender.recv(timeout=60).body as handle, paused(there.pid):
+        for number in range(10):
+            sender.send(receiver.id, (number, bytes(number * 10_000), handle))
+        sender.close()
+        for death in deaths or [None]:
+            time.sleep(3)
+            if node := {"sender": here, "third": third}.get(death):
+                node.kill()
+                node.restart(repaired=False)
+    numbers = []
+    with pytest.raises(moorings.PeerGone):
+        while True:
+            numbers.append(receiver.recv(sender=sender.id, timeout=60).body[0])
+    assert numbers == list(range(len(numbers) if deaths == ["sender", "third"] else 10))
+    await_empty(receiver)
+
+
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3895")
+def test_a_message_outlives_a_host_that_dies_just_after_send(start, connect):
+    demand(send_and_die(start, connect, [40_000], seconds=0) == 1, "the message is lost")
 
 
 def test_a_direct_message_with_a_handle_waits_for_no_window(start, connect):

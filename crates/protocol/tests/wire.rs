@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use moorings_protocol::{
     CallId, Content, DoorKey, DoorNews, GroupId, Handle, Holder, ListUpdate, Message, NodeId,
-    Opening, Parcel, Profile, Sequel, Term, TicketId, TicketOp, TicketPage, ValueId, ValuePage,
-    WorkerId,
+    Opening, Parcel, Profile, Relay, Sequel, Term, TicketId, TicketOp, TicketPage, ValueId,
+    ValuePage, WorkerId,
     wire::{self, Frame, MAX_BODY_LEN, Malformed, Short},
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
@@ -59,6 +59,10 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
     let handles: Vec<_> = list.iter().map(|n| handle(*n)).collect();
     let parcel = |content| {
         Message::Parcel(Parcel { sender: small, receiver: 1, handles: handles[..].into(), content })
+    };
+    let letter = || {
+        let content = Content::Body(b"tide"[..].into());
+        Parcel { sender: small, receiver: 1, handles: [handle(n)][..].into(), content }
     };
     let update = ListUpdate {
         adds: list.iter().map(|n| (value(*n), Holder::Worker(*n as u32))).collect(),
@@ -161,6 +165,14 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Yield(group),
         Message::Move { group, from: NodeId(2), to: NodeId(small) },
         Message::Inherits { group, is_heir: true },
+        Message::Relay(Relay::Deposit { to: NodeId(small), number: n, parcel: letter() }.into()),
+        Message::Relay(Relay::Forward { from: NodeId(small), number: n, parcel: letter() }.into()),
+        Message::Relay(
+            Relay::Outstanding { to: NodeId(1), handled: n, bodies: vec![handle(n)] }.into(),
+        ),
+        Message::Relay(Relay::Body(handle(n)).into()),
+        Message::Relay(Relay::AskForwarded(n).into()),
+        Message::Relay(Relay::Forwarded(n).into()),
         Message::AskHeir,
         Message::Heir { groups: [value(n).group()].into(), progress: n },
         Message::Reported { barrier: n },

@@ -201,8 +201,14 @@ impl Host {
     }
 
     fn transmit(&mut self, to: NodeId, view: u64, message: Option<Message>) {
-        let is_cargo =
-            matches!(message, Some(Message::Parcel(_) | Message::Ahead(..) | Message::Short(_)));
+        let is_cargo = match &message {
+            Some(Message::Parcel(_) | Message::Ahead(..) | Message::Short(_)) => true,
+            Some(Message::Relay(relay)) => relay.parcel().is_some(),
+            _ => false,
+        };
+        if matches!(&message, Some(Message::Parcel(parcel)) if parcel.long_body().is_some()) {
+            self.deposited.entry(to).or_default();
+        }
         let link = self.links.entry(to).or_default();
         let mut must_hail = false;
         if let (Some(Message::Parcel(parcel)), Some(node)) = (&message, &self.node)

@@ -269,6 +269,7 @@ impl Host {
         }
         let node = self.node.get_or_insert_with(|| {
             Node::new(me, view, self.settings.clone(), std::mem::take(&mut self.store))
+                .with_deputies()
         });
         if self.is_stopping {
             node.begin_to_stop();
@@ -287,6 +288,7 @@ impl Host {
     fn end_membership(&mut self, why: HostEvent) {
         self.collect_node_events();
         self.links.clear();
+        self.deposited.clear();
         self.written_to.clear();
         self.canvassed.clear();
         if let Some(node) = self.node.take() {

@@ -4,6 +4,7 @@
 //! workers' calls. After each input the driver takes every event before it gives the next.
 
 mod canvass;
+mod deposits;
 mod links;
 mod log;
 mod peers;
@@ -92,6 +93,7 @@ pub struct Host {
     /// When to look at who answers. Absent while nothing waits.
     next_look: Option<Time>,
     links: BTreeMap<NodeId, Link>,
+    deposited: BTreeMap<NodeId, deposits::Deposited>,
     /// Links with bytes that the driver has not been told of.
     written_to: BTreeSet<NodeId>,
     events: VecDeque<HostEvent>,
@@ -136,6 +138,7 @@ impl Host {
             is_stopping: false,
             next_look: None,
             links: BTreeMap::new(),
+            deposited: BTreeMap::new(),
             written_to: BTreeSet::new(),
             events: VecDeque::new(),
             bookkeeping: Traffic::default(),

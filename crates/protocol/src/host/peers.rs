@@ -117,7 +117,10 @@ impl Host {
             health.unheard.difference(&old_health.unheard).for_each(|peer| node.suspect(*peer));
         }
         self.reach.tried().collect::<Vec<_>>().into_iter().for_each(|peer| self.probe(peer));
-        if !self.reach.reaches().is_empty() || self.links.values().any(Link::awaits_acknowledgement)
+        self.review_deposits();
+        if !self.reach.reaches().is_empty()
+            || !self.deposited.is_empty()
+            || self.links.values().any(Link::awaits_acknowledgement)
         {
             self.next_look = Some(self.now + LOOK_EVERY);
         }

@@ -73,7 +73,8 @@ impl Direct {
         self.key = Some(key);
     }
 
-    pub fn install(&mut self, cx: &Context) {
+    /// Only once no deputy can forward a copy of theirs.
+    pub fn forget_the_expelled(&mut self, cx: &Context) {
         let gone = self.peers.keys_where(|peer, _| !cx.is_member(peer));
         if !gone.is_empty() {
             gone.iter().for_each(|peer| _ = self.peers.remove(peer));

@@ -6,6 +6,7 @@
 //! receiver and the link have room, or the receiver is gone. A receiver that follows a sender is told
 //! that it is exhausted only after the last of its parcels, and as soon as that is so.
 
+pub(crate) mod deputy;
 pub(crate) mod direct;
 pub(crate) mod pledges;
 
@@ -13,10 +14,11 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem::take,
     ops::RangeBounds,
+    sync::Arc,
 };
 
 use crate::{
-    Content, Event, Flaw, Message, NodeId, Outcome, Parcel, Reason, ValueId, WorkerId,
+    Content, Event, Flaw, Message, NodeId, Outcome, Parcel, Reason, ValueId, View, WorkerId,
     context::{CallKey, Context, Signal, calls_of},
     holder::HoldKind,
     tickets::withdrawals::Share,
@@ -39,6 +41,8 @@ pub(crate) struct Mail {
     followed: BTreeMap<(WorkerId, u32), bool>,
     /// The sender has gone, but its node still has parcels that wait for their puts.
     owed: BTreeSet<Pair>,
+    /// This node's deputy may yet forward messages of the nodes that were expelled after this view.
+    forwards_since: Option<Arc<View>>,
 }
 
 /// A receiver here, and a sender anywhere.
@@ -147,7 +151,8 @@ impl Mail {
         {
             let pairs = self.held_back.keys().copied().filter(|(_, sender)| sender.node == node);
             for pair in pairs.collect::<Vec<_>>() {
-                self.give_up_on(cx, pair);
+                // Its tickets were never confirmed.
+                self.thin_out(cx, pair, Parcel::is_message);
             }
             self.update_flow(cx, node, |flow| {
                 (flow.is_link_full, flow.congested, flow.deferred, flow.backed_up) =
@@ -177,6 +182,24 @@ impl Mail {
             }
         }
         cx.view().members.keys().for_each(|member| _ = self.flows.entry(*member).or_default());
+        self.tell_followers(cx, ..);
+    }
+
+    pub fn await_forwards(&mut self, since: &View) {
+        self.forwards_since.get_or_insert_with(|| Arc::new(since.clone()));
+    }
+
+    /// A body that can't come now never arrives, nor does any message after it.
+    pub fn on_forwarded(&mut self, cx: &mut Context, can_come: impl Fn(ValueId) -> bool) {
+        self.forwards_since = None;
+        let pairs = self.held_back.keys().copied().filter(|(_, sender)| !cx.is_member(sender.node));
+        for pair in pairs.collect::<Vec<_>>() {
+            let mut is_unbroken = true;
+            self.thin_out(cx, pair, |parcel| {
+                is_unbroken &= parcel.long_body().is_none_or(|body| can_come(body.value));
+                is_unbroken
+            });
+        }
         self.tell_followers(cx, ..);
     }
 
@@ -395,7 +418,11 @@ impl Mail {
 
     fn tell_followers(&mut self, cx: &mut Context, among: impl RangeBounds<(WorkerId, u32)>) {
         let exhausted = self.followed.range(among).filter(|&(&(sender, receiver), is_gone)| {
-            (*is_gone || cx.view().has_expelled(sender.node))
+            let has_ended = match cx.view().has_expelled(sender.node) {
+                true => self.forwards_since.as_ref().is_none_or(|it| it.has_expelled(sender.node)),
+                false => *is_gone,
+            };
+            has_ended
                 && !self.held_back.contains_key(&(receiver, sender))
                 && !self.owed.contains(&(receiver, sender))
         });
@@ -449,11 +476,14 @@ impl Mail {
         self.tell_followers(cx, (sender, receiver)..=(sender, receiver));
     }
 
-    /// The sender has been expelled, so the body that its queue waits for never arrives, nor does any
-    /// message after that. Its tickets were never confirmed.
-    fn give_up_on(&mut self, cx: &mut Context, pair: Pair) {
-        self.take_held_back(pair).iter().for_each(|parcel| self.discard(cx, parcel));
-        self.update_deferral(cx, pair, |mailbox| mailbox.held_up.remove(&pair.1));
+    /// If the pair's first parcel is not kept, none may be.
+    fn thin_out(&mut self, cx: &mut Context, pair: Pair, keep: impl FnMut(&Parcel) -> bool) {
+        let (kept, rest): (VecDeque<_>, _) = self.take_held_back(pair).into_iter().partition(keep);
+        rest.iter().for_each(|parcel| self.discard(cx, parcel));
+        match kept.front().and_then(Parcel::long_body) {
+            Some(body) => self.hold_back(pair, body.value, kept),
+            None => self.update_deferral(cx, pair, |mailbox| mailbox.held_up.remove(&pair.1)),
+        }
     }
 
     fn hold_back(&mut self, pair: Pair, body: ValueId, queue: VecDeque<Parcel>) {
@@ -599,6 +629,7 @@ mod tests {
         }
         cx.change([Change::Expel(B)]);
         mail.install(&mut cx);
+        mail.on_forwarded(&mut cx, |value| value != handle(2).value);
         assert!(matches!(cx.events()[..], [Event::Deliver { .. }, Event::Exhausted { .. }]));
         assert_eq!(mail.len(), 0);
     }

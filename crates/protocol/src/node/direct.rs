@@ -85,6 +85,13 @@ impl Node {
         self.direct.tell(&mut self.cx, peer, &DoorNews::Hurry);
     }
 
+    /// For a parcel that a deputy has forwarded. Its datagram can no longer be taken.
+    pub(super) fn was_taken_directly(&mut self, from: NodeId, parcel: &Parcel) -> bool {
+        let sender = WorkerId { node: from, index: parcel.sender };
+        let Content::Copy { number, .. } = parcel.content else { return false };
+        self.direct.strike_off((sender, parcel.receiver, number))
+    }
+
     /// Returns whether the parcel's receiver has it already. It is then only covered (listing rule 3).
     pub(super) fn settle_copy(&mut self, from: NodeId, parcel: &mut Parcel) -> bool {
         let Content::Copy { ref mut body, number, may_wait } = parcel.content else {

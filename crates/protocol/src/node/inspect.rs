@@ -170,6 +170,7 @@ impl Node {
         let tickets = self.held_tickets.len() + self.ticket_calls.len() + self.withdrawals.len();
         self.mail.len()
             + self.direct.len()
+            + self.deputy.len()
             + self.pledges.len()
             + self.holdings.len()
             + self.copies.len()

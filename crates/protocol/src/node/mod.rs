@@ -10,6 +10,7 @@ mod fused;
 mod inspect;
 mod openings;
 mod published;
+mod relay;
 mod tickets;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -24,7 +25,7 @@ use crate::{
     context::{Context, Signal},
     holder::{HoldKind, Holdings},
     keeper::Keeper,
-    mail::{Mail, direct::Direct, pledges::Pledges},
+    mail::{Mail, deputy::Deputy, direct::Direct, pledges::Pledges},
     puts::Puts,
     replication::barrier::Gathering,
     replication::companions::Companions,
@@ -39,6 +40,7 @@ pub struct Node {
     cx: Context,
     mail: Mail,
     direct: Direct,
+    deputy: Deputy,
     pledges: Pledges,
     holdings: Holdings,
     gathering: Gathering,
@@ -72,6 +74,7 @@ impl Node {
             cx,
             mail: Mail::default(),
             direct: Direct::default(),
+            deputy: Deputy::default(),
             pledges: Pledges::default(),
             holdings: Holdings::default(),
             gathering: Gathering::default(),
@@ -137,8 +140,9 @@ impl Node {
                 cx.tell(*joiner, Message::ShutOff(true));
             }
         }
+        self.install_relays(old);
+        let cx = &mut self.cx;
         self.mail.install(cx);
-        self.direct.install(cx);
         let view = cx.view().clone();
         self.give_up_routes(|to| view.has_expelled(to.node));
         let cx = &mut self.cx;
@@ -407,6 +411,7 @@ impl Node {
         let (cx, there) = (&mut self.cx, |index| WorkerId { node: from, index });
         match message {
             Message::Parcel(parcel) => self.route_parcel(from, parcel),
+            Message::Relay(relay) => self.on_relay(from, *relay),
             Message::Receipt { sender, call } => self.mail.on_receipt(cx, (sender, call), from),
             Message::Withdrawn { receiver, ticket } => {
                 self.withdrawals.on_withdrawn((there(receiver), ticket))
@@ -496,6 +501,7 @@ impl Node {
     }
 
     fn route_parcel(&mut self, from: NodeId, mut parcel: Parcel) {
+        self.count_message(from, &parcel);
         if self.settle_copy(from, &mut parcel) {
             return;
         }

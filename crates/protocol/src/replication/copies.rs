@@ -7,7 +7,7 @@
 //! those reasons is a *spare*, which stays while anyone here holds the value or is expected to,
 //! unless it is evicted.
 //!
-//! A long body has no keepers. It is pulled from its sender, which holds it until it is here.
+//! A long body has no keepers. It is pulled from its sender or a deputy, which holds it until it is here.
 //!
 //! A repair keeps a fetched copy only within the host's capacity. The room beyond that is for fetches,
 //! and a kept copy would never leave it.
@@ -495,6 +495,16 @@ impl Copies {
 impl Copies {
     pub fn has(&self, value: ValueId) -> bool {
         self.size_of(value).is_some()
+    }
+
+    pub fn is_in_memory(&self, value: ValueId) -> bool {
+        self.copies.get(&value).is_some_and(|copy| copy.bytes == Bytes::Here && !copy.is_spilled)
+    }
+
+    /// Whether this long body is here, or a member holds it until it is.
+    pub fn can_have_body(&self, view: &crate::View, body: ValueId) -> bool {
+        let mut senders = self.copies.get(&body).into_iter().flat_map(|copy| &copy.arriving);
+        self.has(body) || senders.any(|(sender, _)| view.members.contains_key(sender))
     }
 
     /// Absent unless the bytes are here.

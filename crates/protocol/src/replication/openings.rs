@@ -118,6 +118,7 @@ impl Unrecorded {
     pub fn take_news(&mut self, peer: NodeId, message: &Message) -> Vec<Arc<Opening>> {
         let handles = match message {
             Message::Parcel(parcel) => &parcel.handles[..],
+            Message::Relay(relay) => relay.parcel().map_or(&[][..], |parcel| &parcel.handles),
             Message::Expect(handle) => std::slice::from_ref(handle),
             _ => &[],
         };

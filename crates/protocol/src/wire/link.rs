@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 use crate::{
     Content, Flaw, Message, Parcel, Settings,
-    wire::{self, Frame, pinned::Pinned},
+    wire::{self, Frame, pinned::Pinned, unhandled::Unhandled},
 };
 
 /// Above this many unacknowledged bytes, workers that send on the link are throttled.
@@ -73,6 +73,7 @@ pub(crate) struct Link {
     peers_view: u64,
     waiting: Waiting,
     pub pinned: Pinned,
+    pub unhandled: Unhandled,
 }
 
 /// The last frames, if they are copies of direct messages that are not to be written yet.
@@ -97,7 +98,9 @@ impl Link {
     /// Queues a message, or a bare acknowledgement. Returns the frame's length.
     pub fn push(&mut self, view: u64, message: Option<Message>) -> usize {
         self.sent += u64::from(message.is_some());
-        if let Some(Message::Parcel(_)) = message {
+        if matches!(message, Some(Message::Parcel(_)))
+            || matches!(&message, Some(Message::Relay(relay)) if relay.is_last_copy())
+        {
             self.last_parcel = (self.sent, view);
         }
         let lazy_bytes = match &message {
@@ -115,6 +118,11 @@ impl Link {
         wire::encode(&frame, &mut self.outgoing);
         let length = self.outgoing.len() - start;
         self.frames.push_back((self.sent, length, body_bytes));
+        if let Some(Message::Parcel(parcel)) = frame.message
+            && parcel.is_message()
+        {
+            self.unhandled.push((self.sent, view), parcel);
+        }
         if let Some(value_bytes) = lazy_bytes {
             self.waiting.frames += 1;
             self.waiting.bytes += length;
@@ -145,6 +153,7 @@ impl Link {
         self.acknowledged = self.acknowledged.max(frame.received);
         self.pinned.on_acknowledged(self.acknowledged);
         self.peers_view = self.peers_view.max(frame.view);
+        self.unhandled.forget_up_to((self.acknowledged, self.peers_view));
         self.forget_acknowledged();
         let Some(message) = frame.message else { return Ok(()) };
         if frame.sent <= self.received && !settings.has(Flaw::AcceptDuplicates) {

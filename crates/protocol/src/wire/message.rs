@@ -224,6 +224,8 @@ pub enum Message {
         from: NodeId,
         to: NodeId,
     },
+
+    Relay(Box<crate::Relay>),
 }
 
 /// Whether a host has room for more of other hosts' values.

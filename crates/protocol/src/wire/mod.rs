@@ -6,6 +6,7 @@
 pub(crate) mod link;
 pub(crate) mod message;
 mod pinned;
+mod unhandled;
 
 use moorings_types::append;
 use serde::{Deserialize, Serialize};

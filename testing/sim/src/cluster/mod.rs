@@ -36,6 +36,8 @@ const REJOIN_BITS: u32 = 16;
 pub enum Notice {
     /// For a worker: a delivery, the end of a call, or back-pressure. A fetch comes with its bytes.
     ForWorker(Event, Option<Tag>),
+    /// These handles have been sent to a deputy, which may hold them from now on.
+    Deposited(NodeId, moorings_protocol::Handles),
     Adopted {
         machine: usize,
         worker: WorkerId,

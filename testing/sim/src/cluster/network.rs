@@ -109,6 +109,7 @@ impl Cluster {
         let peer = self.process(machine).peers.entry(to).or_default();
         let dial = || Connection::open(from, to, Some(now));
         let connection = peer.connection.get_or_insert_with(dial).clone();
+        self.note_deposits(machine, to);
         while let mut length @ 1.. = self.process(machine).host.unwritten(to).len() {
             if self.happens(self.network.mishaps.split) {
                 length = self.rng.usize(1..=length);
@@ -117,6 +118,19 @@ impl Cluster {
             let bytes = host.unwritten(to)[..length].to_vec();
             host.wrote(to, length);
             self.send_segment(machine, &connection, bytes);
+        }
+    }
+
+    fn note_deposits(&mut self, machine: usize, to: NodeId) {
+        let Some(process) = &self.machines[machine].process else { return };
+        let mut bytes = process.host.unwritten(to);
+        while let Ok(Some((frame, length))) = wire::decode(bytes) {
+            bytes = &bytes[length..];
+            if let Some(moorings_protocol::Message::Relay(relay)) = frame.message
+                && let moorings_protocol::Relay::Deposit { parcel, .. } = *relay
+            {
+                self.notices.push_back(super::Notice::Deposited(to, parcel.handles));
+            }
         }
     }
 

@@ -164,6 +164,10 @@ impl Oracle {
             Notice::Adopted { machine, worker, call, value } => {
                 self.on_adopted(cluster.now, machine, worker, call, value)?;
             }
+            Notice::Deposited(to, handles) => self.note_touched(
+                handles.iter().filter(|it| it.has_value()),
+                cluster.log.machine_of(to),
+            ),
             Notice::Stored { machine, value } => self.add_copy(cluster.now, machine, value),
             Notice::Discarded { machine, value } => {
                 self.remove_copy(machine, value);

@@ -1,0 +1,84 @@
+//! When a host gives its mail for a peer to that peer's [deputy](crate::mail::deputy) as well.
+
+use std::time::Duration;
+
+use super::{Host, TURNS};
+use crate::{Handle, NodeId, Relay, Time, ValueId, mail::deputy::deputy_of, wire::link::Link};
+
+/// A peer that answers has this long to pull a body, beyond the window in which it would say so.
+const PULL_WITHIN: Duration = Duration::from_secs(1);
+
+/// All the members share this much of a deputy's memory, for the messages to one of them.
+const DEPUTYS_BYTES: usize = 256 << 20;
+
+/// Deposits wait while the link to the deputy has this much, so that they throttle no worker.
+const MOST_BACKLOG: usize = 2 << 20;
+
+/// Present while a peer's deputy has anything, or the peer may lack a long body.
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Deposited {
+    deputy: Option<NodeId>,
+    /// The deputy has the messages after `handled`, up to `last`.
+    handled: u64,
+    last: u64,
+    bodies: Vec<Handle>,
+    /// The first body that the peer may lack, and since when it has been that.
+    oldest_body: Option<(ValueId, Time)>,
+}
+
+impl Host {
+    pub(super) fn review_deposits(&mut self) {
+        for peer in self.reach.doubts() {
+            self.deposited.entry(*peer).or_default();
+        }
+        for (peer, mut deposited) in std::mem::take(&mut self.deposited) {
+            if self.review_deposit(peer, &mut deposited) {
+                self.deposited.insert(peer, deposited);
+            }
+        }
+    }
+
+    /// Returns whether there will be more to do.
+    fn review_deposit(&mut self, to: NodeId, done: &mut Deposited) -> bool {
+        let (Some(node), Some(link)) = (&mut self.node, self.links.get(&to)) else { return false };
+        let Some(deputy) = deputy_of(node.view(), to, Some(node.id())) else { return false };
+        if done.deputy != Some(deputy) {
+            *done = Deposited { deputy: Some(deputy), ..Deposited::default() };
+        }
+        let (mut bodies, handled) = (node.bodies_for(to), link.unhandled.forgotten());
+        done.oldest_body = bodies.first().map(|body| {
+            done.oldest_body.filter(|old| old.0 == body.value).unwrap_or((body.value, self.now))
+        });
+        let is_doubted = |peer| self.reach.doubts().contains(&peer);
+        if !is_doubted(deputy) {
+            let is_silent = is_doubted(to) && !self.reach.is_misled();
+            let patience = PULL_WITHIN + self.settings.window;
+            if !is_silent && done.oldest_body.is_none_or(|(_, since)| self.now < since + patience) {
+                let newest = done.bodies.last();
+                let told = bodies.iter().position(|body| Some(body) == newest);
+                bodies.truncate(told.map_or(0, |index| index + 1));
+            }
+            if bodies != done.bodies || done.handled < handled.min(done.last) {
+                done.bodies.clone_from(&bodies);
+                node.relay(deputy, Relay::Outstanding { to, handled, bodies });
+                self.turns_left = TURNS;
+            }
+            done.handled = handled;
+
+            let mut backlog = self.links.get(&deputy).map_or(0, Link::backlog);
+            let (share, mut bytes) = (DEPUTYS_BYTES / node.view().members.len(), 0);
+            for kept in link.unhandled.iter() {
+                bytes += kept.bytes();
+                if !is_silent || bytes > share || backlog > MOST_BACKLOG {
+                    break;
+                }
+                if kept.number > done.last {
+                    (done.last, backlog) = (kept.number, backlog + kept.bytes());
+                    node.deposit(deputy, to, kept.number, kept.parcel.clone());
+                    self.turns_left = TURNS;
+                }
+            }
+        }
+        done.handled < done.last || !done.bodies.is_empty() || done.oldest_body.is_some()
+    }
+}

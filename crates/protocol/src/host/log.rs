@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use super::{Host, HostEvent, TURNS};
 use crate::{
-    Change, Event, Flaw, Node, NodeId, Time, View,
+    Change, Event, Flaw, Node, NodeId, Step, Time, View,
     membership::{
         Finding,
         reach::{LOOK_EVERY, Reach},
@@ -211,6 +211,20 @@ impl Host {
             return;
         }
         let mut changes = node.wanted_changes(self.reach.health());
+        // A silent keeper may be about to have the only other copy.
+        changes.retain(|change| match *change {
+            Change::Step { group, step: Step::Drop(surplus), .. }
+                if self.reach.health().unheard.contains(&surplus) =>
+            {
+                let mut keepers = node.view().groups[&group].keepers.iter();
+                !keepers.any(|keeper| {
+                    *keeper != surplus
+                        && self.reach.is_late(*keeper)
+                        && !self.reach.health().unheard.contains(keeper)
+                })
+            }
+            _ => true,
+        });
         let rest = self.reopening.rests_until(self.now);
         if rest.is_some() {
             changes.retain(|change| !matches!(change, Change::Open(_) | Change::OpenAimed(_)));

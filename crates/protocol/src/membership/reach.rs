@@ -86,6 +86,11 @@ impl Reach {
         &self.doubts
     }
 
+    /// Whether it has owed an acknowledgement, and given none, from one look to the next.
+    pub fn is_late(&self, peer: NodeId) -> bool {
+        self.waits.get(&peer).is_some_and(|(_, waited)| *waited >= LOOK_EVERY)
+    }
+
     /// The nodes that are being tried, and have just answered.
     pub fn reaches(&self) -> &BTreeSet<NodeId> {
         &self.reaches

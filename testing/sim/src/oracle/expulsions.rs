@@ -174,7 +174,8 @@ impl Oracle {
         let survived = if since(Some(machine)).all(is_pause) { SURVIVED } else { CUT_SURVIVED };
         let caused = span > if since(None).count() > 0 { GRACE } else { survived };
         ensure!(caused, Cause, "{node} was expelled after {span:?} of trouble");
-        let ran = self.time_that_any_ran(cluster, stranded.unwrap_or(renewed));
+        let ran =
+            self.time_that_any_ran(cluster, stranded.map_or(renewed, |since| since.min(renewed)));
         ensure!(ran > SKEW, Cause, "{node} was expelled though all but {ran:?} was a suspension");
         Ok(())
     }

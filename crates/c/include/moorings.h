@@ -299,7 +299,8 @@ moorings_status moorings_run(moorings_plan_t plan,
 void moorings_free_plan(moorings_plan_t plan);
 
 // Hands a body to the worker with this name or id. The sender keeps its own handles, and may drop
-// them or exit at once. Messages from one sender arrive once and in order.
+// them or exit at once. Messages from one sender arrive once and in order. One that has not been
+// flushed can be lost with this host.
 moorings_status moorings_send(moorings_worker worker,
                               const char *to,
                               const moorings_body *body,

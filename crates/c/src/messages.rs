@@ -73,7 +73,8 @@ pub struct moorings_ticket {
 }
 
 /// Hands a body to the worker with this name or id. The sender keeps its own handles, and may drop
-/// them or exit at once. Messages from one sender arrive once and in order.
+/// them or exit at once. Messages from one sender arrive once and in order. One that has not been
+/// flushed can be lost with this host.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn moorings_send(
     worker: moorings_worker,

@@ -8,6 +8,6 @@
 
 **Cause.** Dask's `Scheduler.add_worker` runs for as long as its worker stays, and its frame keeps the last plugin that it told. The scheduler's copy of the plugin has real handles, and nothing in `python/moorings/dask/_plugins.py` lets go of them when it is removed.
 
-**Fix.** Open.
+**Fix.** Our own plugin moves to the end whenever another is added, so it is the one that such a frame keeps. That covers `add_client` too. To drop a removed plugin's handles would break whatever it had given them to.
 
 **Test.** `test_a_removed_plugin_lets_go_though_a_worker_has_joined` in `tests/integrations/test_removed_scheduler_plugins.py`.

@@ -4,9 +4,7 @@ import os
 import subprocess
 import sys
 
-import pytest
-
-from support import WrongAnswer, demand
+from support import demand
 
 SOURCE = """
 import gc, sys, time, numpy as np, moorings, moorings.dask
@@ -40,7 +38,6 @@ def scene(cluster, control=False, seconds=15):
     return left and f"its value is still there after {seconds} s"
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3823")
 def test_a_removed_plugin_lets_go_though_a_worker_has_joined(cluster):
     wrong = scene(cluster, seconds=8)
     demand(not wrong, wrong)

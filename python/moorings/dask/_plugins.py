@@ -234,6 +234,7 @@ class OnScheduler(SchedulerPlugin):
     async def start(self, scheduler: Any) -> None:
         install(address := _current_worker(self.address).address)
         self.scheduler = scheduler
+        scheduler.add_plugin = self.add_plugin
         self.handlers = _requests.Handlers(scheduler)
         self.handlers.replace("publish_put", self.hold_and_publish)
         self.unread = _requests.UnreadAnswers(self.handlers)
@@ -250,6 +251,12 @@ class OnScheduler(SchedulerPlugin):
         threading.Thread(target=self.listen, name="moorings-dask", daemon=True).start()
         for worker in scheduler.workers:
             self.add_worker(scheduler, worker)
+
+    def add_plugin(self, *arguments: Any, **options: Any) -> None:
+        """This one stays last, since Dask keeps the last for as long as any worker that joins."""
+        type(self.scheduler).add_plugin(self.scheduler, *arguments, **options)
+        if self.name in (plugins := self.scheduler.plugins):
+            plugins[self.name] = plugins.pop(self.name)
 
     async def hold_and_publish(self, *, data: Any, **others: Any) -> Any:
         """The scheduler keeps a dataset as a pickle, and its handles go when that does."""

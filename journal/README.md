@@ -58,6 +58,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Many values](many-values.md): every long pass in slices, and what still grows with the load.
 - [Direct delivery](direct-delivery.md): a message goes in one datagram, and its copy takes the old way. What that gains, and where it lost.
 - [Reading direct delivery](reading-direct-delivery.md): four faults that a second reading found, one of them a leak.
+- [Deputies](deputies.md): a third host keeps the mail that is slow to arrive, and forwards it if its sender's host is lost.
 - [Room ahead](room-ahead.md): why no room is leased, and reused pages are made huge instead.
 - [Cold hops](cold-hops.md): where one exchange's microseconds go, through each interface.
 - [Page tables](page-tables.md): a protection key in place of `mprotect`, huge pages, and eight stripes.

@@ -1,0 +1,29 @@
+# Deputies: mail that outlives its sender's host
+
+**The problem.** A message to a paused, cut-off or full host stayed on its sender's alone, for up to 30 s or more. If that died, the message was lost and its values were freed ([bug 3104](bugs/3104-an-unflushed-message-is-lost.md)).
+
+| option | verdict |
+| --- | --- |
+| Push long bodies, or have `send` wait. | Tried before. Bug 3104's page and [bug 3895's](bugs/3895-a-message-that-has-not-left-its-host.md) have the figures. |
+| Give every message to a second host. | Not built. It doubles the traffic when nothing is wrong. |
+| Give late mail to any host that answers. | Not built. The receiver would have to hear from every member before `PeerGone`, so any pause would hold that up. |
+| Record the third host in the log. | Not built. One pause would bring an entry from every sender. |
+| Give late mail to one host that both ends can work out. | Chosen. [The protocol](../docs/internals/protocol.md#deputies) has its rules. |
+
+**A wrong guess.** The first design also deposited the messages that a receiver holds back for their bodies. But it may have covered their handles, so the sender no longer holds what it would hand on.
+Now the receiver keeps those until its deputy has answered, and the deputy has only their bodies.
+
+**In the simulator.** The first 4,000 seeds had no early free, gap or repeat. Eight freed a value late. The judge lets a value wait while a host that may hold it is silent, and did not know that a deputy may.
+It now sees deposits as they are written, and those seeds pass. Sixty seeds had 1,368 deposits and 174 forwarded messages, but only 5 forwarded bodies.
+The judge does not demand that a deposited message arrives, and no simulated worker waits for `PeerGone`. Only the tests on real processes show those. The model checks have no hosts, and so no deputies.
+
+Shifted random numbers also showed [bug 3896](bugs/3896-a-silent-keeper-is-dropped-for-a-late-one.md), and a fault of the judge's. A host that had been paused for 40 s renewed into a partition, and the judge counted its silence from that renewal.
+
+**Cost.**
+
+- After a sender's host is expelled, `PeerGone` waits for a round trip to the deputy. If that is silent, it waits until that answers or is expelled.
+- A link keeps each unacknowledged message twice, up to 16 MiB. The cost of that at full load was not measured.
+- A body that takes over 1.25 s to pull leaves its host twice.
+- A deputy that falls silent keeps the values of its deposits until it answers or is expelled.
+
+**What is left.** There is one deputy, chosen by id and not by rack, so it can be silent together with the receiver. Bug 3895 has the rest.

@@ -47,6 +47,14 @@ struct Call {
     progress: Box<dyn Any + Send>,
 }
 
+/// What a kind of call keeps between tries.
+pub(super) trait Kept: Any + Default + Send {
+    /// A failure of this rank's own that the call has yet to come to.
+    fn find_failure(&mut self) -> Option<Error> {
+        None
+    }
+}
+
 /// What a repeat must give again.
 pub(super) struct Given<'a> {
     pub arguments: Vec<u8>,
@@ -97,7 +105,7 @@ impl Series {
     /// One try at a call. An error here leaves the call as it is.
     ///
     /// `advance` gives, inside, a result on which all ranks agree. Its own error ends the team unless it may pass.
-    pub fn attempt<'a, P: Any + Default + Send, T>(
+    pub fn attempt<'a, P: Kept, T>(
         self: &Arc<Self>,
         name: &'static str,
         given: Result<Given<'a>, &Error>,
@@ -108,7 +116,7 @@ impl Series {
         self.ranks.worker.check()?;
         let mut turn = self.enter::<P>(name, given)?;
         let Call { round, progress, digest, .. } = turn.call.as_mut().expect("it is open");
-        let progress = progress.downcast_mut().expect("a repeat has the same name");
+        let progress = progress.downcast_mut::<P>().expect("a repeat has the same name");
         let outcome = Line::with(self, round, wait, |line| advance(line, progress));
         if mem::take(&mut round.has_changed_tile) {
             *digest = None;
@@ -117,13 +125,16 @@ impl Series {
             Ok(result) => Ok(Ready { result, turn }),
             Err(error) if may_pass(&error) => Err(error),
             Err(error) => {
+                // Another rank's refusal may only be the echo of that.
+                let own = (error.kind == ErrorKind::Refused).then(|| progress.find_failure());
+                let error = own.flatten().unwrap_or(error);
                 self.ranks.fail(&error);
                 Ok(Ready { result: Err(error), turn })
             }
         }
     }
 
-    fn enter<'a, P: Any + Default + Send>(
+    fn enter<'a, P: Kept>(
         self: &Arc<Self>,
         name: &'static str,
         given: Result<Given<'a>, &Error>,

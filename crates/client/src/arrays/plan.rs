@@ -10,7 +10,7 @@ use moorings_types::WorkerId;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    calls::{Given, Ready, Series},
+    calls::{Given, Kept, Ready, Series},
     elements::{Source, Target},
     parts::{Part, check_shape},
     ranks::{Ranks, reported},
@@ -26,6 +26,9 @@ use crate::{
 
 /// Up to this size a part goes in its message, which is quicker than any put.
 const MOST_MAILED_BYTES: usize = 16 << 10;
+
+/// A put's takers may hear that it has failed a moment before its maker does.
+const MOST_WAIT_FOR_A_FAILURE: Duration = Duration::from_millis(50);
 
 /// One rank's arrays for one run. They may share memory, as when a tile's halo is filled.
 pub struct Field<'a> {
@@ -269,14 +272,22 @@ impl Run {
         while let Some(put) = self.puts.last_mut() {
             let saved = put.await_end(wait)?;
             self.puts.pop();
-            // Its takers have been sent its pledge, so no repeat can mend it.
-            saved.map_err(|error| match may_pass(&error) {
-                true => Error { kind: ErrorKind::NotSaved, ..error },
-                false => error,
-            })?;
+            saved.map_err(for_good)?;
         }
         Ok(())
     }
+}
+
+impl Kept for Run {
+    fn find_failure(&mut self) -> Option<Error> {
+        let wait = Wait::at_most(MOST_WAIT_FOR_A_FAILURE);
+        self.puts.drain(..).find_map(|mut put| put.await_end(wait).ok()?.err()).map(for_good)
+    }
+}
+
+/// A failed put's takers have been sent its pledge, so no repeat can mend it.
+fn for_good(error: Error) -> Error {
+    if may_pass(&error) { Error { kind: ErrorKind::NotSaved, ..error } } else { error }
 }
 
 fn share_memory((tile, into): (&Source, &Target)) -> bool {

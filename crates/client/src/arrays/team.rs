@@ -10,7 +10,7 @@ use moorings_ipc::Address;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    calls::{Given, Ready, Series},
+    calls::{Given, Kept, Ready, Series},
     elements::Source,
     plan::Plan,
     ranks::{Ranks, reported},
@@ -168,6 +168,8 @@ impl Question {
         }
     }
 }
+
+impl Kept for Progress {}
 
 impl Progress {
     /// Asks rank 0, which asks itself too, and gives its answer.

@@ -130,6 +130,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Real sites](real-sites.md): what a job's settings did to the nodes' step, and how a rank finds its node.
 - [Other libraries' arrays](other-arrays.md): private mappings, four ways to make a JAX array, NumPy 1, and the wheel's C library.
 - [One conversion](one-conversion.md): how any object's elements are taken, exact fill values, and why nothing is unpickled on trial.
+- [The order of a row](order-of-a-row.md): arrays that are contiguous both ways, and the views that no rule can tell apart.
 - [Arrays that span hosts](arrays-that-span-hosts.md): why a plan sends one aimed value to each host, and the transpose beside `Alltoallv`.
 - [Reading arrays and saves](reading-arrays-and-saves.md): their promises under kills and pauses, and seven faults.
 - [Keeping teams in step](teams-in-step.md): when a collective call is over, what ends a team, and what only a program can know.

@@ -8,6 +8,6 @@
 
 **Cause.** That of bugs 3082 and 3723. SciPy's wrappers take no notice of the read-only flag, so they share the blame, and a fetched array's pages can't be written. Any array of floats may meet this, so the copy that `copied_if_pivots` makes can't be stretched to cover it.
 
-**Fix.** Open. Fetch with `writable=True`.
+**Given up.** Nothing was built. The fetch can't tell these arrays from any other, so only a private mapping for every fetch would end the crash. SciPy does not undo these writes, as it does those to pivots. So a read-only array would then differ from its value in silence. That trades a crash for a wrong answer. Fetch with `writable=True`.
 
 **Test.** `test_scipy_solves_with_a_fetched_array_that_it_may_overwrite` in `tests/api/test_overwriting_solvers.py`.

@@ -180,6 +180,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [The numbered bugs](bug-list.md): a page for each that reviews of the code have found, and [what the fixes cost](what-the-fixes-cost.md).
 - [Every promise](promise-list.md), with its last verdict under faults.
 - [What the manual admits](admitted-limits.md): which of its limits are bugs.
+- [Making way](making-way.md): groups that move, so that a repair fits.
 - [Narrowing what the judges excuse](narrower-excuses.md), and what is still wide.
 - [Earlier bugs](bugs.md): each one, with the run that showed it.
 - [Measuring](measuring.md): making a load that does not flatter.

@@ -1,0 +1,13 @@
+# 3941: a load of another job's `aside-N` blinds a stale job
+
+**Found by** a model that tested the fixes of saves, as the rest of [bug 3861](3861-a-load-by-path-blinds-a-job-with-no-prefix.md).
+
+**How it showed.** A save with no prefix, which had only the mesh, was set aside. An overtaken job loaded it by its path, and saved. That took the ocean from day 40 back to 20, with no error. Day 40 stays on disk, but no load of the directory gives it.
+
+**Promise.** "A job that was overtaken does not take the run back" (docs/guide/checkpoints.md).
+
+**Cause.** For a save that was set aside, `visit_for` in `crates/client/src/saves/memory.rs` notes every other as seen. It skips the test for names that the cluster has from elsewhere.
+
+**Open.**
+
+**Test.** `tests/api/test_another_jobs_aside.py`.

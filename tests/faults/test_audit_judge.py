@@ -94,6 +94,7 @@ def test_a_plan_may_wait_only_for_its_team_and_their_earlier_teams(turn, is_soun
 def test_one_silent_host_is_no_reason_to_wait_for_what_was_loaded():
     events = sound_record()
     events["inspect 1"].update(error="Timeout", version=None, digests=None)
+    events["third"] = Event(op="connect", worker="n2.1", host=2, slot=2, start=0, end=0)
     events["pause"] = Event(op="fault", kind="frozen", hosts=[2], start=20, end=40)
     assert objections(events) == {"errors have causes"}
 

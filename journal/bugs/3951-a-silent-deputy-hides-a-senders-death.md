@@ -1,0 +1,13 @@
+# Bug 3951: a silent deputy hides a sender's death
+
+**Found by.** A model that tested [deputies](../deputies.md).
+
+**How it shows.** A sender's host is expelled while an unrelated host is paused. A `recv` that names the sender raises `PeerGone` after 32 s, where it took 2 ms before there were deputies. That is so even if the sender had flushed and closed before either fault.
+
+**Promise broken.** `recv` raises `PeerGone` once the sender has gone and none of its messages matches. The fine print admits the wait.
+
+**Cause.** `Mail::tell_followers` waits for the deputy's answer, even about a worker that was already known to have gone.
+
+**Open.**
+
+**Test.** The first in `tests/faults/test_silent_deputies.py` is expected to fail.

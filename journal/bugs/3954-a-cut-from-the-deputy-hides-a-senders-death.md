@@ -1,0 +1,13 @@
+# Bug 3954: a cut from the deputy hides a sender's death for as long as it lasts
+
+**Found by.** A model that tested [deputies](../deputies.md).
+
+**How it shows.** Two of three hosts can't reach each other, and the third dies. A `recv` that names a worker of the dead host still waits after 45 s, with an `expel_after` of 8 s. Before there were deputies it raised at once.
+
+**Promise broken.** `recv` raises `PeerGone` once the sender has gone and none of its messages matches.
+
+**Cause.** The wait for `Relay::Forwarded` has no limit. No host is left for a detour, and the deputy still renews, so it is not expelled.
+
+**Open.**
+
+**Test.** The second in `tests/faults/test_silent_deputies.py` is expected to fail.

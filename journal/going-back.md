@@ -26,20 +26,20 @@ So it refuses the snapshot until the group has been repaired without it, or the 
 
 [Bug 3641](bugs/3641-going-back-discards-a-repaired-copy.md). A repair in a lost view may have left the last copy on a node that the new table does not count.
 
-**Its join names the groups that it kept. It is a keeper again of each that no keeper has served since the recovery.**
+**It gets no such place, and the bug is open.** We tried having its join name the groups that it kept, and making it a keeper again of each that no keeper had served since the recovery.
 
 | option | outcome |
 | --- | --- |
 | It gets every place back. | Not built. As the owner it could undo puts and tickets that were confirmed since. |
 | It waits to join until the other keepers are expelled. | Not built. That takes 30 s, in which their restart would lose the group. |
-| **The table lists the groups that are dormant.** | Chosen. A beat that hears a keeper, or a view with a new one, takes a group off the list. |
+| The table lists the groups that are dormant. | Built in e31f3248, and undone. A beat that heard a keeper, or a view with a new one, took a group off the list. |
+| The same, but it may own a group only once the other keepers are dead. | Not built, and the one to try next. It needs a third role in a group, which keeps copies without being filled or counted. |
+| The owner merges the inventory of a keeper that returns. | Not built. It would bring back tickets that had ended since. |
 
-The list has the first view that was lost. So after a second recovery, a node that missed the first gets no place in a group that was served between them.
-
-Such a node may take the group over, as any keeper that goes back may. A keeper that returns after it follows its inventory, and so also frees what the lost entries had freed.
+Our wrong guess was that such a node is as good as the other keepers if nothing was confirmed since the recovery. But the lost entries may have replaced it in turn, or had it free what a cut-off keeper still has. It took the group over, and a keeper that returned later followed its inventory: [bug 3931](bugs/3931-a-reinstated-keeper-overrules-the-first.md), in 7 runs of 7.
 
 ## What is left
 
-- A copy may come back [too late](bugs/3871-a-repaired-copy-comes-back-too-late.md), and an open ticket be [forgotten](bugs/3872-going-back-forgets-an-open-ticket.md).
+- A repaired copy may be [discarded](bugs/3641-going-back-discards-a-repaired-copy.md) or come back [too late](bugs/3871-a-repaired-copy-comes-back-too-late.md), and an open ticket be [forgotten](bugs/3872-going-back-forgets-an-open-ticket.md).
 - What was put in a group of a lost view is lost with those entries, as `recover --accept` says.
 - What the node freed on the word of lost entries stays freed. So a name that those had replaced raises an error, until it is published again.

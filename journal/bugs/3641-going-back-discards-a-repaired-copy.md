@@ -6,9 +6,7 @@
 
 **Cause.** A node that goes back keeps only the groups that the recovered table places on it, and the repair's view was lost. `Table::may_yield_to` looks only at groups that had left the node.
 
-**Fix.** Its join names the groups that it kept, and it [gets its place back](../going-back.md#places-that-a-lost-view-gave) in each that no keeper has served since the recovery.
-[Bug 3871](3871-a-repaired-copy-comes-back-too-late.md) is what is left.
+**Given up,** after an attempt that failed. In e31f3248 its join named the groups that it kept, and it [got its place back](../going-back.md#places-that-a-lost-view-gave) in each that no keeper had served since the recovery. Both tests passed.
+But a first keeper that was alive, and came back later, then discarded what only it had: [bug 3931](3931-a-reinstated-keeper-overrules-the-first.md). So the attempt is undone. It never reached [bug 3871](3871-a-repaired-copy-comes-back-too-late.md).
 
-**Cost.** A field in the join and one in the table, in wire version 39.
-
-**Test.** `test_a_host_that_goes_back_keeps_a_repaired_last_copy` and the one after it, in `tests/faults/test_repairs_in_lost_views.py`. `a_place_from_a_lost_view_is_given_back_only_if_no_keeper_has_served_since`, in `crates/protocol/tests/hosts`, has the cases that must be refused.
+**Test.** `test_a_host_that_goes_back_keeps_a_repaired_last_copy` and the one after it, in `tests/faults/test_repairs_in_lost_views.py`, are expected to fail.

@@ -1,6 +1,6 @@
 # 3871: a repaired copy comes back too late
 
-**Found by** the model that fixed [bug 3641](3641-going-back-discards-a-repaired-copy.md), of which it is the rest.
+**Found by** the model that tried to fix [bug 3641](3641-going-back-discards-a-repaired-copy.md). It is the part of that bug which no fix can reach.
 
 **How it shows.** A value is repaired onto a host in entries that a recovery loses. Before that host is back, the first keepers are restarted or said to be dead. The host then discards the last copy.
 By reading, it does so too if it never heard that its repair was complete, or if a lone keeper that the lost entries had drained is back first.

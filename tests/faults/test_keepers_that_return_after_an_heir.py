@@ -7,7 +7,7 @@ import pytest
 
 import moorings
 from faults.test_names_in_doubt import recover
-from support import WrongAnswer, command, eventually
+from support import command, eventually
 from support.faults import paused
 from support.network import cut_off, heal, isolated
 from support.open_bugs import must_not_raise, publish_on
@@ -57,7 +57,6 @@ class Scene:
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3931")
 @isolated
 def test_the_first_owner_keeps_a_checkpoint_that_lost_entries_replaced(start, connect, tmp_path):
     with contextlib.ExitStack() as stack:
@@ -79,7 +78,6 @@ def test_the_first_owner_keeps_a_checkpoint_that_lost_entries_replaced(start, co
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3931")
 @isolated
 def test_the_first_owner_keeps_an_open_ticket_that_the_heir_missed(start, connect, tmp_path):
     with contextlib.ExitStack() as stack:

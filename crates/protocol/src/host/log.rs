@@ -110,9 +110,8 @@ impl Host {
 
     pub fn on_log(&mut self, input: FromLog) {
         if let FromLog::Snapshot(new) = &input
-            && let Some(old) = self.table.take_if(|old| new.departs_from(old))
+            && self.table.take_if(|old| new.departs_from(old)).is_some()
         {
-            self.membership.note_places(&old.view);
             self.membership.end(new);
             if self.node.is_some() {
                 self.end_membership(HostEvent::Expelled);

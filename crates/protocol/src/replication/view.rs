@@ -3,8 +3,7 @@
 //! A view records decisions and makes almost none. It keeps these true, whatever is asked of it:
 //!
 //! - A group's owner is a member and one of its keepers. It has one whenever a keeper is a member.
-//! - A node becomes a keeper only when the group is made, or by [`Step::Promote`], which
-//!   [`Change::Reinstate`] repeats if a recovery has lost it.
+//! - A node becomes a keeper only when the group is made, or by [`Step::Promote`].
 //! - A keeper that is expelled keeps its place, and has it again when the same store returns.
 //! - A group's epoch moves whenever anyone that it names comes, goes or changes role, and whenever it
 //!   can take puts again.
@@ -156,8 +155,6 @@ pub enum Change {
     Step { group: GroupId, epoch: u64, step: Step },
     /// A group that its owner has opened already. A keeper that the view has forgotten is absent again.
     Record(Arc<Opening>),
-    /// A joiner has the place that a lost view gave its store.
-    Reinstate { group: GroupId, keeper: NodeId },
 }
 
 /// What a group's keepers can ask for it.
@@ -387,7 +384,6 @@ impl View {
             Change::Open(keepers) => self.open(keepers, None),
             Change::OpenAimed(keepers) => self.open(keepers.clone(), keepers.get(1).copied()),
             Change::Record(opening) => self.record(&opening),
-            Change::Reinstate { group, keeper } => self.reinstate(group, keeper),
             Change::Step { group, epoch, step } => {
                 // A request can come from a later view, whose epoch this one may be using too.
                 let is_known = epoch < self.number;
@@ -413,12 +409,6 @@ impl View {
             self.edit_groups_naming(old, |group| {
                 group.keepers.iter_mut().filter(|k| **k == old).for_each(|k| *k = joiner);
             });
-        }
-    }
-
-    fn reinstate(&mut self, id: GroupId, keeper: NodeId) {
-        if self.groups.get(&id).is_some_and(|group| !group.names(keeper)) {
-            self.edit_group(id, |group| group.keepers.push(keeper));
         }
     }
 

@@ -7,7 +7,6 @@
 //! - A batch is applied once, however often it is sent.
 
 mod difference;
-mod dormant;
 mod exchange;
 mod liveness;
 pub mod names;
@@ -40,7 +39,6 @@ pub struct Table {
     pub is_in_doubt: bool,
     /// The numbers that operators' recoveries have skipped.
     lost_views: Vec<Range<u64>>,
-    dormant: dormant::Dormant,
     /// The number of each member's last batch, and what came of it.
     receipts: BTreeMap<NodeId, (u64, Vec<OpResult>)>,
     /// How many requests for changes each member has had carried out.
@@ -109,7 +107,6 @@ impl Table {
             published: published::Published::default(),
             is_in_doubt: false,
             lost_views: Vec::new(),
-            dormant: dormant::Dormant::default(),
             receipts: BTreeMap::new(),
             settled: BTreeMap::new(),
         }
@@ -123,10 +120,7 @@ impl Table {
             Entry::Batches(batches) => {
                 batches.iter().for_each(|batch| self.apply_batch(batch, &mut effects));
             }
-            Entry::Beat(beat) => {
-                self.dormant.on_beat(beat, &self.view);
-                self.liveness.apply(beat, &self.view);
-            }
+            Entry::Beat(beat) => self.liveness.apply(beat, &self.view),
             Entry::View { difference, settled } => {
                 if let Some(view) = difference.applied_to(&self.view) {
                     settled.iter().for_each(|node| *self.settled.entry(*node).or_default() += 1);
@@ -139,7 +133,6 @@ impl Table {
                 self.liveness.restart_silences();
                 if !is_whole {
                     self.is_in_doubt = true;
-                    self.dormant.on_recovery(&self.view);
                     let view = self.view.skipping_ids();
                     self.lost_views.push(self.view.number.saturating_add(1)..view.number);
                     self.install(Arc::new(view), &mut effects);
@@ -232,7 +225,6 @@ impl Table {
     fn install(&mut self, view: Arc<View>, effects: &mut Vec<Effect>) {
         let old = std::mem::replace(&mut self.view, view);
         self.liveness.install(&self.view);
-        self.dormant.on_view(&old, &self.view);
         let joiners = self.view.members.iter().filter(|(node, _)| !old.knows_node(**node));
         joiners.for_each(|(_, member)| self.roster.note_join(&member.profile));
         self.settled.retain(|node, _| self.view.members.contains_key(node));

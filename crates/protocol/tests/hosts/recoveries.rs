@@ -1,9 +1,6 @@
 //! The table's part of a recovery, and joins that most members miss.
 
-use moorings_protocol::{
-    GroupId,
-    table::{Entry, Join},
-};
+use moorings_protocol::{GroupId, table::Entry};
 
 use super::*;
 
@@ -38,47 +35,6 @@ fn only_a_recovery_that_may_have_lost_entries_skips_ids_and_leaves_the_table_in_
         hosts.run(seconds(2));
         assert_eq!(hosts.all[new].id(), Some(NodeId(if is_whole { 4 } else { 4 + 65_536 })));
         assert_eq!(hosts.load_within(seconds(1), 2, ticket), Some(Ok(Outcome::Nothing)));
-    }
-}
-
-/// Bug 3641.
-#[test]
-fn a_place_from_a_lost_view_is_given_back_only_if_no_keeper_has_served_since() {
-    let recover = |hosts: &mut Hosts| {
-        hosts.log.append(Entry::Recovered { is_whole: false });
-        hosts.elect(Duration::ZERO);
-        hosts.run(seconds(1));
-    };
-    for case in 0..16 {
-        let [has_served, recovers_again, is_expelled, was_lost] =
-            [1, 2, 4, 8].map(|it| case & it != 0);
-        let mut hosts = Hosts::new(5);
-        let value = hosts.put(0);
-        hosts.leave_in_ticket(0, &[value]);
-        let keepers = Vec::from_iter(hosts.group(value).keepers.iter().map(|it| index(*it)));
-        let kept = [(value.value.group(), hosts.view().number + u64::from(was_lost))].into();
-        hosts.paused.extend(&keepers[usize::from(has_served)..]);
-        recover(&mut hosts);
-        hosts.paused.extend(&keepers);
-        if recovers_again {
-            recover(&mut hosts);
-        }
-        if is_expelled {
-            hosts.log.change(keepers.iter().map(|it| Change::Expel(node(*it))));
-        }
-        let join = Join {
-            profile: profile(9),
-            predecessors: Vec::new(),
-            departures: hosts.view().departures(),
-            is_draining: false,
-            has_reached_members: true,
-            kept,
-        };
-        hosts.log.ask(hosts.now, Request::Join(join));
-        hosts.run(STEP * 2);
-        assert_eq!(hosts.members().len(), if is_expelled { 4 } else { 6 });
-        let is_given_back = was_lost && !has_served;
-        assert_eq!(hosts.group(value).keepers.len(), 2 + usize::from(is_given_back), "{case}");
     }
 }
 

@@ -7,6 +7,6 @@ We know of no loss or wrong answer from it: each membership counts its values an
 
 **Cause.** Both recoveries start from one table, and skip the same number of ids.
 
-**Open.** No fix has been tried. The skip could grow with the number of the recovery's seal, which the second one knows to be higher. But each interrupted attempt raises that, and there are group ids for only about 190 skips.
+**Given up,** with no attempt, since no harm is known and the one small fix could use up the ids. The skip could grow with the number of the recovery's seal, which the second one knows to be higher. But each interrupted attempt raises that, and there are group ids for only about 190 skips.
 
 **Test.** `a_second_recovery_gives_out_no_id_that_an_unheard_one_gave`, in `crates/protocol/tests/table/going_back.rs`, is expected to fail.

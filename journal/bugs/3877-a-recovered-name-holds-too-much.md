@@ -6,6 +6,6 @@
 
 **Cause.** The table has an edition's groups, and not its values, so it inherits all that may have been its own.
 
-**Open.** No fix has been tried, and the loss that it replaces was worse. A keeper could remember each ended ticket of each value, but a value that is in every checkpoint would add an entry at every step.
+**Given up,** with no attempt. The leak ends with the name's next edition, and the loss that it replaces was worse. A keeper could remember each ended ticket of each value, but a value that is in every checkpoint would add an entry at every step.
 
 **Test.** `test_it_does_not_keep_the_values_of_another_name`, in `tests/faults/test_names_that_lost_entries_ended.py`, is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** Each such name inherits each such value of its groups, since the table does not say which were its own. Past the limit the lost ticket stays, and nothing ends it.
 
-**Still open.** No fix was tried. A lost ticket could stay whole, and end with the last of its heirs. That record would have to go with inventories to every later keeper.
+**Given up,** with no attempt, since a fix for this rare leak would change what every repair sends. A lost ticket could stay whole, and end with the last of its heirs. That record would have to go with inventories to every later keeper.
 
 **Test.** `test_the_values_of_a_lost_name_are_freed_though_many_names_come_back` in `tests/faults/test_names_in_lost_entries.py` is expected to fail. It passes with 10 names.

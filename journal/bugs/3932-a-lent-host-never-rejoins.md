@@ -9,6 +9,7 @@ Its log says only that it has found no cluster, and to run `init`, which founds 
 
 **Cause.** The note beside the socket has the trial's founding, so `Control::dispatch` drops the earlier cluster's invitations, and logs nothing. The note does not depend on the secret, though a cluster with another secret can't be the one that this node belongs to.
 
-**Fix.** Open.
+**Fix.** The note has 32 bits that are derived from the secret, and counts only under that secret. A node that does refuse an invitation says so in its log and in `status`, with the way to join, and no longer advises `init`.
+[Bug 3971](3971-a-host-lent-under-the-same-secret.md) is what is left.
 
-**Test.** `tests/operations/test_hosts_lent_to_another_cluster.py` is expected to fail.
+**Test.** The first and third in `tests/operations/test_hosts_lent_to_another_cluster.py`.

@@ -31,6 +31,8 @@ pub struct Status {
     pub weak_spot: Option<String>,
     /// An address that this node has tried, and where another cluster or generation answers.
     pub stranger: Option<String>,
+    /// It has no cluster, though one that is earlier than its last has invited it.
+    pub has_refused_invitation: bool,
     /// It knows of a later generation, and is not in that.
     pub is_left_out: bool,
     /// How many recoveries this node has seen, or made.

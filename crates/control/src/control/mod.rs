@@ -51,6 +51,7 @@ pub struct Control {
     /// The store that it has last found at each address, if any, since it began to stop.
     occupants: BTreeMap<String, Option<u64>>,
     stranger: Option<String>,
+    has_refused_invitation: bool,
     /// What the status was last made from.
     shown: Vec<u64>,
 }
@@ -75,6 +76,7 @@ impl Control {
             has_resigned: false,
             occupants: BTreeMap::new(),
             stranger: None,
+            has_refused_invitation: false,
             shown: Vec::new(),
         }
     }
@@ -339,6 +341,7 @@ impl Control {
                 }
                 let is_outdated = matches!(route, Route::Caller(_))
                     && here.founded_at < cx.config.last_founded_at;
+                self.has_refused_invitation |= kin == Kin::Inviter && here.invites && is_outdated;
                 if may_follow_it && (here.invites && !is_outdated || kin != Kin::Inviter) {
                     if here.belongs {
                         cx.note_cluster_lives();

@@ -8,6 +8,7 @@ impl Control {
         let (cx, stranger) = (&self.cx, self.stranger.clone());
         let mut status = Status { halt: cx.halt.clone(), stranger, ..Status::default() };
         status.may_stop = self.may_stop();
+        status.has_refused_invitation = self.has_refused_invitation && cx.table().is_none();
         let Some(table) = cx.table() else { return status };
         let roster = &table.roster;
         let voters: Vec<Party> = roster.voting().map(|(_, it)| Party::new(table, it)).collect();
@@ -34,6 +35,7 @@ impl Control {
         let flags = [
             cx.halt.is_some(),
             self.stranger.is_some(),
+            self.has_refused_invitation,
             self.is_settled,
             self.may_stop(),
             self.is_counted_on(),

@@ -78,7 +78,8 @@ impl Unstarted {
         tell: impl Fn(Vec<News>) + Send + 'static,
     ) -> io::Result<Log> {
         let outlived = outlived::Outlived::beside(&config.socket);
-        let last_cluster = last_cluster::LastCluster::beside(&config.socket, &profile.address);
+        let last_cluster =
+            last_cluster::LastCluster::beside(&config.socket, &profile.address, &config.secret);
         let own = moorings_control::Config {
             profile,
             is_arbiter: config.is_arbiter,

@@ -47,6 +47,12 @@ impl Standing {
         let trouble = match (halt, leader) {
             (Some(halt), _) => return Some(halt.to_string()),
             (None, Some(_)) => return None,
+            _ if self.status.has_refused_invitation => {
+                "this node has found no cluster at its --join addresses, and has refused the \
+                 invitation of one that is older than its last; to join that one, restart this \
+                 node with the address of one of its members in --join"
+                    .into()
+            }
             _ if !has_cluster => {
                 "this node has found no cluster at its --join addresses; for a new one, run \
                  `moorings init`"

@@ -224,9 +224,10 @@ fn route(from: transport::Route) -> Route {
 fn log_change(old: &Standing, new: &Standing) {
     let (before, now) = (&old.status, &new.status);
     // A joiner has no leader for a moment, which is no news.
+    let is_news = before.has_cluster || now.stranger.is_some() || now.has_refused_invitation;
     match new.trouble().filter(|trouble| old.trouble().as_ref() != Some(trouble)) {
         Some(trouble) if new.has_halted() => error!("{trouble}"),
-        Some(trouble) if before.has_cluster || now.stranger.is_some() => warn!("{trouble}"),
+        Some(trouble) if is_news => warn!("{trouble}"),
         _ => {}
     }
     if let Some(leader) = now.leader.as_ref().filter(|_| before.leader != now.leader) {

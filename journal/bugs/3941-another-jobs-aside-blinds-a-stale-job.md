@@ -8,6 +8,10 @@
 
 **Cause.** For a save that was set aside, `visit_for` in `crates/client/src/saves/memory.rs` notes every other as seen. It skips the test for names that the cluster has from elsewhere.
 
-**Open.**
+**Fix.** That test now holds for an `aside-N` too, and for rivals that can't be read. The one exception is what the refusal tells a job to do: a cluster that loads its own `aside-N`, and has loaded or saved no other names, sees every other state of those names.
+
+Two simpler rules were rejected on reading. With no exception, a job that had published one more of its rival's names would be refused again, and one whose history of names was cut short would be refused for ever. With an exception for every `aside-N` of the cluster's own, an old one would still blind it.
+
+The cost is one more refusal for a job that has names which the `aside-N` lacks and an unseen rival has. It can load the new `aside-N` and save again.
 
 **Test.** `tests/api/test_another_jobs_aside.py`.

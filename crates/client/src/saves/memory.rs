@@ -5,7 +5,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     UNTIL_CLOSED,
@@ -166,7 +166,8 @@ pub(super) fn visit(family: &Family, directory: &Path) -> Vec<(Mark, u64)> {
 /// What the cluster has seen by loading one save by its path. Comes before [`remember_load`].
 ///
 /// Whoever picks a save passes over the other states of its names on purpose. That says nothing of
-/// other prefixes, or of names that the cluster has from elsewhere.
+/// other prefixes, or of names that the cluster has from elsewhere. But a cluster goes on from its own
+/// `aside-N` whatever it has published since, unless it has also loaded or saved other names.
 pub(super) fn visit_for(
     employer: &Worker,
     picked: &Found,
@@ -175,8 +176,12 @@ pub(super) fn visit_for(
     directory: &Path,
 ) -> Result<Vec<(Mark, u64)>> {
     let Lineage { prefix, history, .. } = &picked.lineage;
-    let Lineage { directory, history: mut kept, .. } =
+    let Lineage { cluster, directory, history: mut kept, .. } =
         Memory::recall(employer, others, directory, "")?.lineage;
+    let common = FxHashSet::from_iter(history.names_in_common(&kept));
+    let goes_on = is_aside
+        && picked.lineage.cluster == cluster
+        && kept.names_under(prefix).all(|it| common.contains(&it));
     kept.names.retain(|it| !history.names.contains(it));
     let published = employer.editions("", Duration::ZERO, UNTIL_CLOSED)?.into_iter();
     kept.names.extend(published.map(|it| it.0).filter(|it| !picked.has(it)));
@@ -186,14 +191,15 @@ pub(super) fn visit_for(
         let Lineage { prefix, history: theirs, .. } = &other.lineage;
         let is_of_its_names = history.names_in_common(theirs).next().is_some()
             || history.is_related_to(theirs) && history.names_under(prefix).next().is_some();
-        is_aside || is_of_its_names && kept.names_in_common(theirs).next().is_none()
+        goes_on && is_of_its_names
+            || (is_aside || is_of_its_names) && kept.names_in_common(theirs).next().is_none()
     };
     let part = part_of(&directory, prefix);
     let read = others.saves.iter().filter(is_another_state).flat_map(|it| {
         let is_within = it.lineage.history.names.iter().all(|name| name.starts_with(prefix));
         sighting(it, if is_within { &directory } else { &part })
     });
-    let unread = seen_unread(others, &part).filter(|_| is_aside || kept.names.is_empty());
+    let unread = seen_unread(others, &part).filter(|_| goes_on || kept.names.is_empty());
     Ok(read.chain(unread).map(|it| (it, 0)).collect())
 }
 

@@ -9,6 +9,6 @@ That is with `proctrack/pgid`. With `proctrack/linuxproc`, which the other tests
 
 **Cause.** The daemons are a step, and `prted` dies of SIGUSR1 and SIGUSR2. `python/moorings/run/shield.py` blocks only SIGHUP, SIGINT and SIGTERM.
 
-**Open.**
+**Fix.** The shield blocks those two as well.
 
 **Test.** `tests/operations/test_warnings_under_open_mpi_5.py`.

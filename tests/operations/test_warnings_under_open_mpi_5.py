@@ -7,7 +7,7 @@ import tempfile
 
 import pytest
 
-from support import MOORINGS, ROOT, WrongAnswer, demand, leave_out
+from support import MOORINGS, ROOT, demand, leave_out
 from support.toolchain import need
 
 from .test_heterogeneous_steps import UNSHARE
@@ -57,7 +57,6 @@ def scene(control=False):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="bug 3943", raises=WrongAnswer, strict=False)
 def test_a_job_is_saved_after_a_sigusr1_to_its_steps():
     need("sbatch")
     if not OPEN_MPI_5.exists():

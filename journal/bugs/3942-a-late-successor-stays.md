@@ -8,6 +8,6 @@
 
 **Cause.** `_prove_dead` in `python/moorings/_local_node.py` leaves the process running when its wait of 120 s runs out.
 
-**Open.**
+**Fix.** `up` still prints the command when that wait runs out, but then waits on, and stops the successor whenever it joins. Killing it at the deadline was rejected, since the cluster would then never hear of the death.
 
 **Test.** `tests/operations/test_late_successors.py`, which shortens that wait.

@@ -229,12 +229,15 @@ def announcing_deaths(
         return [node.address for node in ([arbiter] if arbiter else alive)]
 
     def announce(node: LocalNode) -> None:
+        def ask_operator() -> None:
+            if not stopping.is_set():
+                say(f"tell the cluster so, by `moorings expel {node.id} --dead`")
+
         if not keep_announcing_death(node.listen, listeners, stopping):
             try:
-                node._prove_dead()
+                node._prove_dead(if_late=ask_operator)
             except (Error, OSError):
-                if not stopping.is_set():
-                    say(f"tell the cluster so, by `moorings expel {node.id} --dead`")
+                ask_operator()
 
     def watch() -> None:
         while not stopping.wait(WATCH_SECONDS):

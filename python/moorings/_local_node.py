@@ -15,6 +15,7 @@ import tempfile
 import time
 import warnings
 import weakref
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -191,11 +192,15 @@ class LocalNode:
         if repaired:
             self._await_ready()
 
-    def _prove_dead(self) -> None:
-        """By a successor at its address, which leaves as soon as it has joined."""
+    def _prove_dead(self, if_late: Callable[[], object]) -> None:
+        """By a successor at its address, which leaves as soon as it has joined, however late."""
         # One that stopped in order has told the cluster itself, and removed its socket.
         if os.path.exists(self.address):
-            self.restart(repaired=False)
+            try:
+                self.restart(repaired=False)
+            except Unavailable:
+                if_late()
+                self._await_joined(None)
             os.kill(self.pid, signal.SIGTERM)
 
     def _found(self, voters: int) -> None:
@@ -230,8 +235,9 @@ class LocalNode:
         if warning := self._read_line(None)["warning"]:
             warnings.warn(f"don't restart another node yet: {warning}", RuntimeWarning, 3)
 
-    def _await_joined(self, deadline: float) -> None:
-        joined = self._read_line(max(deadline - time.monotonic(), 0.001))
+    def _await_joined(self, deadline: float | None) -> None:
+        timeout = None if deadline is None else max(deadline - time.monotonic(), 0.001)
+        joined = self._read_line(timeout)
         if (release := joined.get("release", "0.1")) != _native.VERSION:
             raise Refused(
                 f"{executable()} is Moorings {release}, and this package is {_native.VERSION}; "

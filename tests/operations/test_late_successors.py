@@ -4,14 +4,11 @@ import os
 import signal
 import time
 
-import pytest
-
 import moorings
 from moorings import _cluster, _local_node
-from support import WrongAnswer, demand, eventually
+from support import demand, eventually
 
 
-@pytest.mark.xfail(reason="bug 3942", raises=WrongAnswer, strict=False)
 def test_a_successor_that_could_not_join_in_time_does_not_stay(start, monkeypatch):
     cluster, said = start(1, memory="32MiB"), []
     joining = {"join": cluster.join, "secret_file": cluster.secret_file}

@@ -36,6 +36,8 @@ WAYS_TO_PASS_ON = {
         (["c[1-2] slots=4  # c3, c4", "", "c2:4", "a", "a"], "c1 c2 a"),
         (["a b:2\tc[1-2]", "d slots = 4 max_slots=8", "e 4 all.q@e UNDEFINED"], "a b c1 c2 d e"),
         (["a slots=2,10.0.0.2:4,3com", "b:2 binding=user:0+1,2-3,c"], "a 10.0.0.2 3com b c"),
+        (["u@a c[1,2,3]"], "u@a c1 c2 c3"),
+        (["a slots=1,10-0-0-2", "b binding=user:0,1-2,10-0-0-3"], "a 10-0-0-2 b 10-0-0-3"),
         (["10.0.0.1 10.0.0.2"], "10.0.0.1 10.0.0.2"),
     ],
 )

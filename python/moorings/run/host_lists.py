@@ -10,8 +10,11 @@ MOST_HOSTS = 100_000
 COMMA_BETWEEN_HOSTS = re.compile(r",(?![^\[]*\])")
 # What may follow a host: `:4`, `slots=4`, or a count, after which Grid Engine has its queue.
 ABOUT_A_HOST = re.compile(r"\s*:\s*\d\S*|\s+[\w-]+\s*=\s*\S*|\s+\d+(?!\S)(\s+\S+@.*)?")
-# The numbers that go on a setting, or the word after a queue, as in `binding=user:0,2`.
-MORE_CORES = re.compile(r"((?:=\s*|@[^\s,]+\s+)[^\s,]+)(?:,\d[\d:+-]*(?![^\s,]))+")
+CORES = r"\d+(?:-\d+)?(?:[:+]\d+(?:-\d+)?)*"
+# The numbers that go on a binding, or the word after a queue, as in `binding=user:0,2`.
+MORE_CORES = re.compile(
+    rf"(\s(?:binding\s*=\s*|\d+\s+[^\s,]+@[^\s,]+\s+)[^\s,]+)(?:,{CORES}(?![^\s,]))+"
+)
 BRACKETS = re.compile(r"\[(\d{1,18}(?:-\d{1,18})?(?:,\d{1,18}(?:-\d{1,18})?)*)\]")
 
 

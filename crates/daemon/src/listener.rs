@@ -143,8 +143,10 @@ fn check_owner(folder: &Path) -> io::Result<()> {
 fn check_modes(folder: &Path) -> io::Result<()> {
     const STICKY: u32 = 0o1000;
     const ANYONE_WRITES: u32 = 0o002;
-    let temporary =
-        Vec::from_iter([env::temp_dir(), "/tmp".into()].iter().flat_map(fs::canonicalize));
+    // Where Python's tempfile looks, which makes the folder of a local node.
+    let named = ["TMPDIR", "TEMP", "TMP"].into_iter().filter_map(env::var_os);
+    let usual = ["/tmp", "/var/tmp", "/usr/tmp"].map(Into::into);
+    let temporary = Vec::from_iter(named.chain(usual).flat_map(fs::canonicalize));
     let is_open = |above: &&Path| {
         !temporary.iter().any(|it| it.starts_with(above))
             && fs::metadata(above).is_ok_and(|found| {

@@ -12,6 +12,6 @@ A first try waited 0.1 s, which a second laden backup in that time did not renew
 With 0.3 s, 7 clusters of 35 failed. In four the view took longer, for no known reason. In three a put was slow, which has the owner avoid its only backup with room.
 So a backup that is avoided now counts as none. With that and 1 s, none of 35 failed.
 
-**Open.** The test still failed once in 20 runs on a busy machine, and the cause was not found.
+**Given up.** After those attempts the test still failed once in 20 runs on a busy machine, and the cause was not found. So no small change is sure, and a longer wait would hold up ordinary puts. The error is explicit, and nothing is lost.
 
 **Test.** `test_quick_puts_fit_in_a_cluster_that_is_sized_by_the_guide` in `tests/operations/test_quick_even_puts.py` is expected to fail.

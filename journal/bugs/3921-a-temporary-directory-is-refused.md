@@ -8,6 +8,6 @@
 
 **Cause.** The fix of [bug 3279](3279-the-directories-above-a-socket.md). `check_modes`, in `listener.rs`, exempts only `TMPDIR` and `/tmp`. But `_local_node.py` asks Python's `tempfile`, which also takes `TEMP` and `TMP`.
 
-**Open.**
+**Fix.** Every place that `tempfile` tries is exempt, except its last resort, the current directory.
 
 **Test.** `test_a_cluster_starts_in_a_temporary_directory_that_is_not_sticky`, in `tests/operations/test_temporary_directories.py`.

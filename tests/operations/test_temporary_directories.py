@@ -6,14 +6,10 @@ import tempfile
 import pytest
 
 import moorings
-from support import WrongAnswer, demand
-
-REFUSED = pytest.mark.xfail(reason="bug 3921", raises=WrongAnswer, strict=True)
+from support import demand
 
 
-@pytest.mark.parametrize(
-    "variable", ["TMPDIR", pytest.param("TEMP", marks=REFUSED), pytest.param("TMP", marks=REFUSED)]
-)
+@pytest.mark.parametrize("variable", ["TMPDIR", "TEMP", "TMP"])
 def test_a_cluster_starts_in_a_temporary_directory_that_is_not_sticky(monkeypatch, variable):
     with tempfile.TemporaryDirectory(dir="/tmp") as folder:
         os.chmod(folder, 0o777)

@@ -1,7 +1,7 @@
 !> Handles in MPI messages. Each call matches its namesake in Python's `moorings.mpi`, so one
 !> communicator can have ranks in both languages. See docs/guide/mpi.md.
 module moorings_mpi
-  use, intrinsic :: iso_c_binding, only: c_double, c_int8_t
+  use, intrinsic :: iso_c_binding, only: c_double, c_int, c_int8_t, c_int64_t
   use mpi_f08
   use moorings
   implicit none
@@ -18,6 +18,33 @@ module moorings_mpi
     integer :: rank = -1, size = 0
     character(moorings_id_bytes), allocatable :: ids(:) !< Each rank's worker, from 0.
   end type
+
+  !> A message that MPI has handed over, and no `recv` has returned.
+  type :: arrival_t
+    character(moorings_id_bytes) :: receiver
+    type(MPI_Status) :: found
+    integer(c_int8_t), allocatable :: ticket(:)
+    integer(c_int64_t) :: number = 0 !< Its place in the order, once it has been kept.
+    type(arrival_t), pointer :: next => null()
+  end type
+
+  !> Those whose loads may succeed later, oldest first.
+  type(arrival_t), pointer :: unread => null()
+  integer(c_int64_t) :: last_number = 0
+  !> A `pthread_mutex_t` for `unread`, as Fortran has no lock for threads. Linux's start as zeros.
+  integer(c_int64_t) :: mutex(8) = 0
+
+  interface
+    integer(c_int) function pthread_mutex_lock(mutex) bind(c)
+      import :: c_int, c_int64_t
+      integer(c_int64_t), intent(inout) :: mutex(*)
+    end function
+
+    integer(c_int) function pthread_mutex_unlock(mutex) bind(c)
+      import :: c_int, c_int64_t
+      integer(c_int64_t), intent(inout) :: mutex(*)
+    end function
+  end interface
 
 contains
 
@@ -66,30 +93,92 @@ contains
     if (.not. failed(stat)) call MPI_Send(ticket, size(ticket), MPI_BYTE, dest, tag, team%comm)
   end subroutine
 
-  !> From MPI_PROC_NULL, the message is empty.
+  !> From MPI_PROC_NULL, the message is empty. One that can't be loaded for now stays for the next
+  !> call that matches it.
   subroutine moorings_mpi_recv(team, source, tag, message, status, stat)
     type(moorings_team), intent(in) :: team
     integer, intent(in) :: source, tag
     type(moorings_message), intent(out) :: message
     type(MPI_Status), intent(out), optional :: status
     integer, intent(out), optional :: stat
-    integer(c_int8_t), allocatable :: ticket(:)
+    type(arrival_t), pointer :: arrival
     type(MPI_Message) :: matched
-    type(MPI_Status) :: found
     integer :: nbytes
 
-    call MPI_Mprobe(source, tag, team%comm, matched, found)
-    call MPI_Get_count(found, MPI_BYTE, nbytes)
-    allocate(ticket(nbytes))
-    call MPI_Mrecv(ticket, nbytes, MPI_BYTE, matched, found)
-    if (present(status)) status = found
+    call take_unread(team, source, tag, arrival)
+    if (.not. associated(arrival)) then
+      allocate(arrival)
+      arrival%receiver = team%ids(team%rank)
+      call MPI_Mprobe(source, tag, team%comm, matched, arrival%found)
+      call MPI_Get_count(arrival%found, MPI_BYTE, nbytes)
+      allocate(arrival%ticket(nbytes))
+      call MPI_Mrecv(arrival%ticket, nbytes, MPI_BYTE, matched, arrival%found)
+    end if
+    if (present(status)) status = arrival%found
     if (source == MPI_PROC_NULL) then
       call set_empty(message)
       if (present(stat)) stat = moorings_ok
     else
-      call load(team, ticket, message, stat)
-      message%sender = trim(team%ids(found%MPI_SOURCE))
+      call load(team, arrival%ticket, message, stat)
+      message%sender = trim(team%ids(arrival%found%MPI_SOURCE))
     end if
+    if (failed(stat)) then
+      if (any(stat == [moorings_timeout, moorings_unavailable, moorings_store_full])) then
+        call keep_unread(arrival)
+        return
+      end if
+    end if
+    deallocate(arrival)
+  end subroutine
+
+  !> Takes the oldest that matches out of `unread`, or gives null.
+  subroutine take_unread(team, source, tag, arrival)
+    type(moorings_team), intent(in) :: team
+    integer, intent(in) :: source, tag
+    type(arrival_t), pointer, intent(out) :: arrival
+    type(arrival_t), pointer :: before
+
+    if (pthread_mutex_lock(mutex) /= 0) error stop "moorings: can't lock the unread messages"
+    before => null()
+    arrival => unread
+    do while (associated(arrival))
+      if (arrival%receiver == team%ids(team%rank) &
+          .and. any(source == [MPI_ANY_SOURCE, arrival%found%MPI_SOURCE]) &
+          .and. any(tag == [MPI_ANY_TAG, arrival%found%MPI_TAG])) then
+        if (associated(before)) then
+          before%next => arrival%next
+        else
+          unread => arrival%next
+        end if
+        exit
+      end if
+      before => arrival
+      arrival => arrival%next
+    end do
+    if (pthread_mutex_unlock(mutex) /= 0) error stop "moorings: can't unlock the unread messages"
+  end subroutine
+
+  !> One that has failed before goes back to its place.
+  subroutine keep_unread(arrival)
+    type(arrival_t), pointer, intent(in) :: arrival
+    type(arrival_t), pointer :: before
+
+    if (pthread_mutex_lock(mutex) /= 0) error stop "moorings: can't lock the unread messages"
+    last_number = last_number + 1
+    if (arrival%number == 0) arrival%number = last_number
+    before => null()
+    arrival%next => unread
+    do while (associated(arrival%next))
+      if (arrival%next%number > arrival%number) exit
+      before => arrival%next
+      arrival%next => before%next
+    end do
+    if (associated(before)) then
+      before%next => arrival
+    else
+      unread => arrival
+    end if
+    if (pthread_mutex_unlock(mutex) /= 0) error stop "moorings: can't unlock the unread messages"
   end subroutine
 
   !> Collective. Every rank, `root` too, gets handles of its own. `handles` and `text` count only at

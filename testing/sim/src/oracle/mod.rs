@@ -165,7 +165,7 @@ impl Oracle {
                 self.on_adopted(cluster.now, machine, worker, call, value)?;
             }
             Notice::Deposited(to, handles) => self.note_touched(
-                handles.iter().filter(|it| it.has_value()),
+                handles.iter().filter(|it| it.has_value() && !it.is_body),
                 cluster.log.machine_of(to),
             ),
             Notice::Stored { machine, value } => self.add_copy(cluster.now, machine, value),

@@ -7,7 +7,7 @@ import pytest
 import moorings
 from api.test_direct import open_way
 from support import WrongAnswer, await_empty, demand
-from support.faults import paused
+from support.faults import declare_dead, paused
 from support.open_bugs import must_not_raise, publish_on
 
 
@@ -82,6 +82,22 @@ def test_a_third_host_leaves_no_gap_repeat_or_value(start, connect, deaths):
             numbers.append(receiver.recv(sender=sender.id, timeout=60).body[0])
     assert numbers == list(range(len(numbers) if deaths == ["sender", "third"] else 10))
     await_empty(receiver)
+
+
+def test_a_sender_that_had_closed_is_gone_without_a_third_hosts_word(start, connect):
+    here, there, third = start(3, memory="64MiB").nodes
+    sender, receiver = connect(here), connect(there)
+    sender.send(receiver.id, "tide")
+    sender.close()
+    assert receiver.watch(sender.id).result(10)
+    witness = connect(here)
+    with paused(third.pid):
+        here.kill()
+        declare_dead(here.id, there)
+        assert receiver.watch(witness.id).result(10)
+        assert receiver.recv(sender=sender.id, timeout=6).body == "tide"
+        with pytest.raises(moorings.PeerGone):
+            receiver.recv(sender=sender.id, timeout=6)
 
 
 @pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3895")

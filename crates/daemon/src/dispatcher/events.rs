@@ -128,6 +128,7 @@ impl Dispatcher {
             Event::Gone(worker) => {
                 self.workers.doors.on_gone(worker);
                 self.on_gone(worker);
+                self.names.watches.note_left(worker);
             }
             Event::Doors(peer, news) => self.on_door_news(peer, news),
         }

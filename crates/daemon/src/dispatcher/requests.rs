@@ -119,7 +119,7 @@ impl Dispatcher {
                 node.defer(worker, sender, is_deferred)
             }
             (Request::Follow(sender), Some(node)) => {
-                node.follow(worker, sender, self.names.watches.is_gone(sender, node))
+                node.follow(worker, sender, self.names.watches.has_left(sender, node))
             }
             (Request::Call(id, call), _) => self.call_handler().on_call((worker, id), call)?,
             (Request::FetchParts(parts), _) => self.call_handler().on_parts(worker, parts)?,

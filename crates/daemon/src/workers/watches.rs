@@ -14,7 +14,8 @@ pub struct Watches {
     /// For each worker here, those of whose going it must be told. Sorted, which is half the size of
     /// a hash table: each of them may watch every worker in the cluster.
     watched: FxHashMap<WorkerId, Vec<WorkerId>>,
-    gone: FxHashSet<WorkerId>,
+    /// With each, whether its own node has said so.
+    gone: FxHashMap<WorkerId, bool>,
     gone_in_order: VecDeque<WorkerId>,
 }
 
@@ -22,8 +23,21 @@ impl Watches {
     pub fn is_gone(&self, worker: WorkerId, node: &Node) -> bool {
         match worker.node == node.id() {
             true => !node.has_worker(worker),
-            false => node.view().has_expelled(worker.node) || self.gone.contains(&worker),
+            false => node.view().has_expelled(worker.node) || self.gone.contains_key(&worker),
         }
+    }
+
+    /// As [`Self::is_gone`], but not for a worker that went only with its host.
+    pub fn has_left(&self, worker: WorkerId, node: &Node) -> bool {
+        match node.view().has_expelled(worker.node) {
+            true => self.gone.get(&worker) == Some(&true),
+            false => self.is_gone(worker, node),
+        }
+    }
+
+    /// Call it after [`Self::on_gone`], if the news came from the worker's own node.
+    pub fn note_left(&mut self, worker: WorkerId) {
+        self.gone.entry(worker).and_modify(|has_left| *has_left = true);
     }
 
     /// Returns whether that is new.
@@ -45,9 +59,10 @@ impl Watches {
 
     /// Gives the workers that must be told.
     pub fn on_gone(&mut self, worker: WorkerId) -> Vec<WorkerId> {
-        if !self.gone.insert(worker) {
+        if self.gone.contains_key(&worker) {
             return Vec::new();
         }
+        self.gone.insert(worker, false);
         self.gone_in_order.push_back(worker);
         if self.gone_in_order.len() > GONE_REMEMBERED
             && let Some(oldest) = self.gone_in_order.pop_front()

@@ -8,6 +8,9 @@ use crate::{Handle, NodeId, Relay, Time, ValueId, mail::deputy::deputy_of, wire:
 /// A peer that answers has this long to pull a body, beyond the window in which it would say so.
 const PULL_WITHIN: Duration = Duration::from_secs(1);
 
+/// A deputy is told of the same bodies this often, since it may have lacked room for them.
+const REMIND_EVERY: Duration = Duration::from_secs(2);
+
 /// All the members share this much of a deputy's memory, for the messages to one of them.
 const DEPUTYS_BYTES: usize = 256 << 20;
 
@@ -22,6 +25,8 @@ pub(super) struct Deposited {
     handled: u64,
     last: u64,
     bodies: Vec<Handle>,
+    /// Absent if there are no bodies.
+    remind_at: Option<Time>,
     /// The first body that the peer may lack, and since when it has been that.
     oldest_body: Option<(ValueId, Time)>,
 }
@@ -58,8 +63,10 @@ impl Host {
                 let told = bodies.iter().position(|body| Some(body) == newest);
                 bodies.truncate(told.map_or(0, |index| index + 1));
             }
-            if bodies != done.bodies || done.handled < handled.min(done.last) {
+            let is_due = done.remind_at.is_some_and(|at| at <= self.now);
+            if is_due || bodies != done.bodies || done.handled < handled.min(done.last) {
                 done.bodies.clone_from(&bodies);
+                done.remind_at = (!bodies.is_empty()).then(|| self.now + REMIND_EVERY);
                 node.relay(deputy, Relay::Outstanding { to, handled, bodies });
                 self.turns_left = TURNS;
             }

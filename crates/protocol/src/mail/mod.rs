@@ -37,7 +37,8 @@ pub(crate) struct Mail {
     /// Each of those pairs, under the body of its first parcel.
     awaited: BTreeSet<(ValueId, Pair)>,
     awaiting_receipts: BTreeMap<CallKey, Receipts>,
-    /// By sender and receiver, whether that sender has gone.
+    /// By sender and receiver, whether that sender's node has said that it has gone. That comes behind
+    /// all its parcels but those that are owed, so a deputy has nothing to add.
     followed: BTreeMap<(WorkerId, u32), bool>,
     /// The sender has gone, but its node still has parcels that wait for their puts.
     owed: BTreeSet<Pair>,
@@ -159,7 +160,6 @@ impl Mail {
                     Default::default()
             });
             self.flows.remove(&node);
-            self.owed.retain(|(_, sender)| sender.node != node);
             self.mailboxes.values_mut().for_each(|mailbox| _ = mailbox.warned.remove(&node));
             self.awaiting_receipts.retain(|key, receipts| {
                 let has_failed = receipts.is_flush() && receipts.awaited.contains(&node);
@@ -192,6 +192,7 @@ impl Mail {
     /// A body that can't come now never arrives, nor does any message after it.
     pub fn on_forwarded(&mut self, cx: &mut Context, can_come: impl Fn(ValueId) -> bool) {
         self.forwards_since = None;
+        self.owed.retain(|(_, sender)| cx.is_member(sender.node));
         let pairs = self.held_back.keys().copied().filter(|(_, sender)| !cx.is_member(sender.node));
         for pair in pairs.collect::<Vec<_>>() {
             let mut is_unbroken = true;
@@ -396,7 +397,7 @@ impl Mail {
         }
     }
 
-    /// `is_gone` if this node has been told so. Otherwise it asks, since it may have missed that.
+    /// `is_gone` if the sender's node has said so. Otherwise this asks, since it may have missed that.
     pub fn follow(&mut self, cx: &mut Context, receiver: u32, sender: WorkerId, is_gone: bool) {
         *self.followed.entry((sender, receiver)).or_default() |= is_gone;
         match is_gone || cx.view().has_expelled(sender.node) {
@@ -418,11 +419,9 @@ impl Mail {
 
     fn tell_followers(&mut self, cx: &mut Context, among: impl RangeBounds<(WorkerId, u32)>) {
         let exhausted = self.followed.range(among).filter(|&(&(sender, receiver), is_gone)| {
-            let has_ended = match cx.view().has_expelled(sender.node) {
-                true => self.forwards_since.as_ref().is_none_or(|it| it.has_expelled(sender.node)),
-                false => *is_gone,
-            };
-            has_ended
+            let is_all_forwarded = cx.view().has_expelled(sender.node)
+                && self.forwards_since.as_ref().is_none_or(|it| it.has_expelled(sender.node));
+            (*is_gone || is_all_forwarded)
                 && !self.held_back.contains_key(&(receiver, sender))
                 && !self.owed.contains(&(receiver, sender))
         });
@@ -664,6 +663,23 @@ mod tests {
         cx.change([Change::Expel(B)]);
         mail.install(&mut cx);
         assert_eq!(cx.events(), [Event::Exhausted { receiver: cx.worker(7), sender }]);
+    }
+
+    #[test]
+    fn only_a_sender_that_had_gone_and_owed_nothing_is_exhausted_before_the_deputy_answers() {
+        let (mut mail, mut cx) = mail_with_worker_7();
+        let [gone, owing, alive] = [1, 2, 3].map(|index| WorkerId { node: B, index });
+        mail.on_owes(&mut cx, (7, owing), true);
+        mail.await_forwards(cx.view());
+        cx.change([Change::Expel(B)]);
+        mail.install(&mut cx);
+        [gone, owing, alive].into_iter().for_each(|it| mail.follow(&mut cx, 7, it, it != alive));
+        let receiver = cx.worker(7);
+        let exhausted = |sender| Event::Exhausted { receiver, sender };
+        assert_eq!(cx.events(), [exhausted(gone)]);
+        mail.on_forwarded(&mut cx, |_| false);
+        assert_eq!(cx.events(), [owing, alive].map(exhausted));
+        assert_eq!(mail.len(), 0);
     }
 
     #[test]

@@ -83,8 +83,8 @@ impl Node {
         }
     }
 
-    /// Asks for one [`Event::Exhausted`]. `is_gone` if the driver has been
-    /// told so. If the sender's node is of a later view, only a going after that is heard of.
+    /// Asks for one [`Event::Exhausted`]. `is_gone` if the sender's own node has
+    /// said so. If the sender's node is of a later view, only a going after that is heard of.
     pub fn follow(&mut self, receiver: WorkerId, sender: WorkerId, is_gone: bool) {
         if self.has_worker(receiver) {
             self.mail.follow(&mut self.cx, receiver.index, sender, is_gone);

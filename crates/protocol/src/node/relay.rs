@@ -116,9 +116,8 @@ impl Node {
     fn on_outstanding(&mut self, pair: (NodeId, NodeId), handled: u64, bodies: Vec<Handle>) {
         let mut over = self.deputy.deposits.remove(&pair).unwrap_or_default();
         let parcels = over.parcels.split_off(&handled.saturating_add(1));
-        let [old, new] =
-            [&over.bodies, &bodies].map(|it| BTreeSet::from_iter(it.iter().map(|body| body.value)));
-        for &body in bodies.iter().filter(|body| !old.contains(&body.value)) {
+        let new = BTreeSet::from_iter(bodies.iter().map(|body| body.value));
+        for &body in &bodies {
             self.copies.expect(&mut self.cx, body, pair.0);
         }
         over.bodies.retain(|body| !new.contains(&body.value));

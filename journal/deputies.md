@@ -21,7 +21,7 @@ Shifted random numbers also showed [bug 3896](bugs/3896-a-silent-keeper-is-dropp
 
 **Cost.**
 
-- After a sender's host is expelled, `PeerGone` waits for a round trip to the deputy. If that is silent, it waits until that answers or is expelled.
+- After a sender's host is expelled, `PeerGone` waits for a round trip to the deputy. If that is silent, it waits for up to `expel_after` (bugs 3954 and 3991), unless the sender had left before (bug 3951).
 - A link keeps each unacknowledged message twice, up to 16 MiB. The cost of that at full load was not measured.
 - A body that takes over 1.25 s to pull leaves its host twice.
 - A deputy that falls silent keeps the values of its deposits until it answers or is expelled.

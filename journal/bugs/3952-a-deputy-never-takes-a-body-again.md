@@ -8,6 +8,6 @@
 
 **Cause.** `on_outstanding` expects each body once. An eviction ends that, but the body stays in both nodes' lists, so nobody asks again.
 
-**Open.**
+**Fix.** The sender repeats its list of bodies every 2 s, and the deputy expects all of them each time. A deputy that keeps evicting a body may pull it that often.
 
-**Test.** The first in `tests/faults/test_deputies_that_were_full.py` is expected to fail.
+**Test.** The first in `tests/faults/test_deputies_that_were_full.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** The wait for `Relay::Forwarded` has no limit. No host is left for a detour, and the deputy still renews, so it is not expelled.
 
-**Open.**
+**Fix.** A host waits for its deputy for `expel_after`, not counting its own pauses, and drops what is forwarded later. Those messages are lost as if the deputy had been expelled ([bug 3895](3895-a-message-that-has-not-left-its-host.md)).
 
-**Test.** The second in `tests/faults/test_silent_deputies.py` is expected to fail.
+**Test.** The second in `tests/faults/test_silent_deputies.py`.

@@ -10,7 +10,6 @@ from support.faults import paused
 from support.open_bugs import must_not_raise
 
 
-@pytest.mark.xfail(reason="bug 3952", strict=False, raises=WrongAnswer)
 def test_a_deputy_takes_a_long_body_again_once_it_has_room(start, connect):
     cluster = start(2, memory="256MiB")
     here = cluster.nodes[0]

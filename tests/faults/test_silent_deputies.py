@@ -9,7 +9,7 @@ from support.network import cut_off, isolated
 from support.open_bugs import must_not_raise
 
 
-@pytest.mark.xfail(reason="bug 3951", strict=True, raises=WrongAnswer)
+@pytest.mark.xfail(reason="bug 3991", strict=True, raises=WrongAnswer)
 def test_a_paused_bystander_does_not_hide_a_senders_death(start, connect):
     here, there, third = start(3, memory="64MiB").nodes
     sender, receiver = connect(here), connect(there)
@@ -24,7 +24,6 @@ def test_a_paused_bystander_does_not_hide_a_senders_death(start, connect):
             receiver.recv(sender=sender.id, timeout=6)
 
 
-@pytest.mark.xfail(reason="bug 3954", strict=True, raises=WrongAnswer)
 @isolated
 def test_a_cut_from_a_bystander_does_not_hide_a_senders_death(tmp_path, start, connect):
     here, there, third = start(3, memory="64MiB", expel_after=8).nodes

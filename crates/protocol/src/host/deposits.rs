@@ -1,4 +1,5 @@
-//! When a host gives its mail for a peer to that peer's [deputy](crate::mail::deputy) as well.
+//! When a host gives its mail for a peer to that peer's [deputy](crate::mail::deputy) as well,
+//! and how long it waits for its own.
 
 use std::time::Duration;
 
@@ -31,7 +32,34 @@ pub(super) struct Deposited {
     oldest_body: Option<(ValueId, Time)>,
 }
 
+/// A longer gap between two looks is this host's own pause, and no silence of its deputy's.
+const LONGEST_GAP: Duration = Duration::from_secs(1);
+
+/// A question that this host's deputy has yet to answer.
+#[derive(Clone, Copy, Debug, Hash)]
+pub(super) struct Unanswered {
+    view: u64,
+    looked_at: Time,
+    waited: Duration,
+}
+
 impl Host {
+    /// A deputy that only this host can't hear is never expelled, so it gets as long as one that is.
+    pub(super) fn review_own_deputy(&mut self) {
+        let old = self.unanswered.take();
+        let Some(node) = &mut self.node else { return };
+        let Some(view) = node.asked_deputy_in() else { return };
+        let waited = old
+            .filter(|old| old.view == view)
+            .map_or(Duration::ZERO, |old| old.waited + (self.now - old.looked_at).min(LONGEST_GAP));
+        if waited < self.settings.expel_after {
+            self.unanswered = Some(Unanswered { view, looked_at: self.now, waited });
+        } else {
+            node.give_up_on_deputy();
+            self.turns_left = TURNS;
+        }
+    }
+
     pub(super) fn review_deposits(&mut self) {
         for peer in self.reach.doubts() {
             self.deposited.entry(*peer).or_default();

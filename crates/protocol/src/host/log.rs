@@ -302,6 +302,7 @@ impl Host {
         self.collect_node_events();
         self.links.clear();
         self.deposited.clear();
+        self.unanswered = None;
         self.written_to.clear();
         self.canvassed.clear();
         if let Some(node) = self.node.take() {

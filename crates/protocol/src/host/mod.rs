@@ -94,6 +94,7 @@ pub struct Host {
     next_look: Option<Time>,
     links: BTreeMap<NodeId, Link>,
     deposited: BTreeMap<NodeId, deposits::Deposited>,
+    unanswered: Option<deposits::Unanswered>,
     /// Links with bytes that the driver has not been told of.
     written_to: BTreeSet<NodeId>,
     events: VecDeque<HostEvent>,
@@ -139,6 +140,7 @@ impl Host {
             next_look: None,
             links: BTreeMap::new(),
             deposited: BTreeMap::new(),
+            unanswered: None,
             written_to: BTreeSet::new(),
             events: VecDeque::new(),
             bookkeeping: Traffic::default(),

@@ -118,8 +118,10 @@ impl Host {
         }
         self.reach.tried().collect::<Vec<_>>().into_iter().for_each(|peer| self.probe(peer));
         self.review_deposits();
+        self.review_own_deputy();
         if !self.reach.reaches().is_empty()
             || !self.deposited.is_empty()
+            || self.unanswered.is_some()
             || self.links.values().any(Link::awaits_acknowledgement)
         {
             self.next_look = Some(self.now + LOOK_EVERY);

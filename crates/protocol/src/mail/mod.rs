@@ -189,6 +189,10 @@ impl Mail {
         self.forwards_since.get_or_insert_with(|| Arc::new(since.clone()));
     }
 
+    pub fn awaits_forwards_of(&self, expelled: NodeId) -> bool {
+        self.forwards_since.as_ref().is_some_and(|it| !it.has_expelled(expelled))
+    }
+
     /// A body that can't come now never arrives, nor does any message after it.
     pub fn on_forwarded(&mut self, cx: &mut Context, can_come: impl Fn(ValueId) -> bool) {
         self.forwards_since = None;
@@ -419,8 +423,8 @@ impl Mail {
 
     fn tell_followers(&mut self, cx: &mut Context, among: impl RangeBounds<(WorkerId, u32)>) {
         let exhausted = self.followed.range(among).filter(|&(&(sender, receiver), is_gone)| {
-            let is_all_forwarded = cx.view().has_expelled(sender.node)
-                && self.forwards_since.as_ref().is_none_or(|it| it.has_expelled(sender.node));
+            let is_all_forwarded =
+                cx.view().has_expelled(sender.node) && !self.awaits_forwards_of(sender.node);
             (*is_gone || is_all_forwarded)
                 && !self.held_back.contains_key(&(receiver, sender))
                 && !self.owed.contains(&(receiver, sender))

@@ -160,7 +160,7 @@ impl Node {
 
     fn on_forward(&mut self, deputy: NodeId, from: NodeId, number: u64, parcel: Parcel) {
         let next = self.deputy.received.get(&from).map_or(1, |count| count + 1);
-        let is_next = self.deputy.asked_in.is_some() && number == next;
+        let is_next = self.mail.awaits_forwards_of(from) && number == next;
         if is_next {
             self.deputy.received.insert(from, number);
         }
@@ -176,7 +176,17 @@ impl Node {
         }
     }
 
-    /// Nothing more can come of any node that has been expelled, but for the bodies that are on their way.
+    /// The view in which this node has asked its deputy, while it waits for the answer.
+    pub(crate) fn asked_deputy_in(&self) -> Option<u64> {
+        self.deputy.asked_in
+    }
+
+    pub(crate) fn give_up_on_deputy(&mut self) {
+        self.on_forwarded();
+        self.route_signals();
+    }
+
+    /// Nothing more is taken of any node that has been expelled, but for the bodies that are on their way.
     fn on_forwarded(&mut self) {
         let (cx, copies) = (&mut self.cx, &self.copies);
         let view = cx.view().clone();

@@ -1,11 +1,13 @@
 """A sender's death is an error at once, whatever becomes of a host that has no part in its mail."""
 
+import time
+
 import pytest
 
 import moorings
-from support import WrongAnswer
+from support import WrongAnswer, await_empty
 from support.faults import declare_dead, paused
-from support.network import cut_off, isolated
+from support.network import cut_off, heal, isolated
 from support.open_bugs import must_not_raise
 
 
@@ -36,3 +38,22 @@ def test_a_cut_from_a_bystander_does_not_hide_a_senders_death(tmp_path, start, c
     declare_dead(here.id, there)
     with must_not_raise(moorings.Timeout), pytest.raises(moorings.PeerGone):
         receiver.recv(sender=sender.id, timeout=14)
+
+
+@isolated
+def test_what_is_forwarded_after_peer_gone_is_dropped_and_freed(tmp_path, start, connect):
+    here, there, third = start(3, memory="64MiB", expel_after=8).nodes
+    sender, receiver = connect(here), connect(there)
+    with sender.put(b"tide" * 25_000) as handle:
+        cut_off([there], [here, third])
+        for length in 0, 40_000:
+            sender.send(receiver.id, (bytes(length), handle))
+    time.sleep(3)
+    here.kill()
+    declare_dead(here.id, there)
+    with pytest.raises(moorings.PeerGone):
+        receiver.recv(sender=sender.id, timeout=60)
+    heal()
+    await_empty(receiver)
+    with pytest.raises(moorings.Timeout):
+        receiver.recv(timeout=1)

@@ -6,9 +6,11 @@ import moorings
 from support import WrongAnswer
 
 
-class Diverged(Exception):
-    def __init__(self, step, speed):
-        super().__init__(f"{speed} m/s at step {step}")
+class Diverged(str):
+    """Not an exception, since Dask changes how those are pickled once it has been imported."""
+
+    def __new__(cls, step, speed):
+        return super().__new__(cls, f"{speed} m/s at step {step}")
 
 
 @pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3903")

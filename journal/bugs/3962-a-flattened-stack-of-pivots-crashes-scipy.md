@@ -1,0 +1,11 @@
+# Bug 3962: a flattened stack of pivots crashes SciPy
+
+**Found by.** A model that tested the fixes of values and Dask.
+
+**How it shows.** `lu_solve` is given a slice of a fetched vector of 70,000 pivots. The process ends with a segmentation fault.
+
+**Cause.** It is what is left of [bug 3723](3723-a-batch-of-pivots-crashes-scipy.md). `private_if_pivots` passes over an axis of more than 65,536 elements.
+
+**Open.** No fix has been tried.
+
+**Test.** `test_scipy_solves_with_a_slice_of_a_flattened_stack` in `tests/api/test_guessing_pivots.py` is expected to fail.

@@ -22,8 +22,17 @@ At first a newcomer that could not tell what it lacked moved its smallest group,
 
 A drain that is undone [uses the same message](bugs/3885-an-undone-drain-leaves-the-others-full.md) to get its places back.
 
+## A second host
+
+In [bug 3881](bugs/3881-groups-do-not-change-places.md) the newcomer's groups fitted nowhere either. It now takes a group that would be enough alone, and the host that is nearest to having room for it.
+It asks that host to free the rest, and tells it everyone's room. As its own it offers only what it could spare once that group had left. The second host moves enough or nothing, and passes nothing on.
+
+Nothing is answered or reserved: the newcomer's next plan finds the room. It asks one host in 10 s, since two would take each other's room.
+A move to a full host, which would then make way as any newcomer does, was not built: nothing would bound the chain.
+
 ## What it costs
 
-- One message, `Move`, and so wire 39.
+- Two messages, `Move` and `MakeWay`, and so wire 39.
+- A second host's moves are wasted if puts take the room first. Among many full hosts, it can take minutes to ask the right one.
 - A jammed newcomer asks every host for its room each 2 s, and may put off saying that it is full by up to 3 s.
 - If the first full host can't make way, the next has its turn only after 10 s.

@@ -75,9 +75,16 @@ def test_a_death_after_groups_have_made_way_loses_nothing(start, connect, second
     assert all(handles[name].fetch() == value for name, value in values.items())
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3881")
 def test_two_groups_change_places_to_make_way(start, connect):
     # The first host has room if the 6 MB left the second for the third, and its 16 followed.
     places = [(0, 1, 6), (1, 3, 10), (0, 2, 16)]
     worker, nodes, _ = lay_out(start, connect, places, stores=(24, 27, 24, 32))
+    demand_a_repair(worker, nodes[3])
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3981")
+def test_a_host_makes_way_for_two_groups_of_another(start, connect):
+    # The first host has room if the 6 MB left the second for the third, and both its 8 followed.
+    places = [(0, 1, 6), (1, 3, 19), (0, 2, 8), (2, 0, 8)]
+    worker, nodes, _ = lay_out(start, connect, places, stores=(25, 37, 26, 40))
     demand_a_repair(worker, nodes[3])

@@ -2,6 +2,7 @@
 //!
 //! An owner stays with a full newcomer, or comes back to it, only once every other host has been full too. That
 //! newcomer then asks who has room, and asks the owners of some of its groups to put such a host in its place.
+//! If none has room for a group that would be enough, it asks one to make way for that group in turn.
 //!
 //! Invariants: a move is a repair, so a keeper goes only once its successor has everything. Nothing is moved for
 //! a group that would still not fit, and a move that meets any trouble is called off. See journal/making-way.md.
@@ -18,6 +19,8 @@ const ANSWERS_WITHIN: Duration = Duration::from_millis(250);
 const ASK_EVERY: Duration = Duration::from_secs(2);
 /// How long a newcomer may put off saying that it is full, which would end its turn.
 const LONGEST_STAY: Duration = Duration::from_secs(3);
+/// Hosts that make way at once would take each other's room.
+const PASS_ON_EVERY: Duration = Duration::from_secs(10);
 /// Longer than an owner takes to come back to a full host.
 const REMEMBER_FOR: Duration = Duration::from_secs(90);
 
@@ -43,6 +46,8 @@ pub(super) struct Jams {
     answers: BTreeMap<NodeId, [u64; 2]>,
     /// When each move was asked for. One that has failed is not soon tried again.
     moves: BTreeMap<(GroupId, NodeId), Time>,
+    /// When each host was asked to make way for a group that is kept here.
+    passed_on: BTreeMap<(GroupId, NodeId), Time>,
 }
 
 /// Of a group that this host has had no room for, as its newcomer.
@@ -63,6 +68,21 @@ impl Jams {
     pub fn forget_old(&mut self, now: Time) {
         self.refusals.retain(|_, it| now < it.last + REMEMBER_FOR);
         self.moves.retain(|_, at| now < *at + REMEMBER_FOR);
+        self.passed_on.retain(|_, at| now < *at + REMEMBER_FOR);
+    }
+
+    fn has_moves_under_way(&self, view: &View, now: Time) -> bool {
+        self.moves.iter().any(|(&(moved, to), &at)| {
+            now < at + ASK_EVERY
+                || view.groups.get(&moved).is_some_and(|it| it.newcomer == Some(to))
+        })
+    }
+
+    fn start(&mut self, cx: &mut Context, moves: Vec<(GroupId, NodeId)>) {
+        for (group, to) in moves {
+            self.moves.insert((group, to), cx.now());
+            ask_to_move(cx, group, cx.me(), to);
+        }
     }
 }
 
@@ -88,6 +108,7 @@ impl Keeper {
             return false;
         }
         let (jams, turn) = (&mut self.jams, (group.newcomer_since, now));
+        let is_moving = jams.has_moves_under_way(&view, now);
         let new = Refusal { first: now, last: now, turn, planned_at: None };
         let refusal = jams.refusals.entry(id).or_insert(new);
         refusal.last = now;
@@ -98,11 +119,7 @@ impl Keeper {
             return false;
         }
         let may_stay = now < refusal.turn.1 + LONGEST_STAY;
-        let is_under_way = |(&(moved, to), &at): (&(GroupId, NodeId), &Time)| {
-            now < at + ASK_EVERY
-                || view.groups.get(&moved).is_some_and(|it| it.newcomer == Some(to))
-        };
-        if jams.moves.iter().any(is_under_way) {
+        if is_moving {
             return may_stay;
         }
         let Some(asked_at) = jams.asked_at.filter(|at| now < *at + ASK_EVERY) else {
@@ -120,13 +137,58 @@ impl Keeper {
             return false;
         }
         refusal.planned_at = Some(now);
-        let shortfall = self.shortfall(cx, id, unused_bytes);
-        let Some(moves) = shortfall.and_then(|bytes| self.plan(cx, bytes)) else { return false };
-        for (group, to) in moves {
-            self.jams.moves.insert((group, to), now);
-            ask_to_move(cx, group, cx.me(), to);
+        let Some(shortfall) = self.shortfall(cx, id, unused_bytes) else { return false };
+        match self.plan(cx, shortfall, self.jams.answers.clone()) {
+            Some(moves) => self.jams.start(cx, moves),
+            None => return self.passes_on(cx, shortfall, unused_bytes) && may_stay,
         }
         may_stay
+    }
+
+    /// Finds the host that is nearest to having room for one group that would free enough here, and asks it for
+    /// the rest. A later plan finds that room. Returns whether anything was asked.
+    fn passes_on(&mut self, cx: &mut Context, shortfall: u64, unused_bytes: u64) -> bool {
+        let (now, mut rooms) = (cx.now(), self.jams.answers.clone());
+        rooms.retain(|host, _| may_receive(cx, *host));
+        let is_due = self.jams.passed_on.values().all(|at| now >= *at + PASS_ON_EVERY);
+        let mut choices = Vec::new();
+        for (id, group, bytes) in self.movable(cx.view()).filter(|it| it.2 >= shortfall) {
+            for (&host, [_, keepable]) in &rooms {
+                let needed_bytes = bytes.saturating_sub(*keepable);
+                let may_ask = is_due && !self.jams.passed_on.contains_key(&(id, host));
+                if (needed_bytes == 0 || may_ask) && self.may_move(cx, id, group, host) {
+                    choices.push((needed_bytes, bytes, id, host));
+                }
+            }
+        }
+        let Some((needed_bytes, bytes, id, host)) = choices.into_iter().min() else { return false };
+        // The plan gave this room to smaller groups, perhaps to those that have just left it.
+        if needed_bytes == 0 {
+            self.jams.start(cx, vec![(id, host)]);
+            return true;
+        }
+        rooms.remove(&host);
+        rooms.insert(cx.me(), [unused_bytes.min(bytes - shortfall); 2]);
+        self.jams.passed_on.insert((id, host), now);
+        cx.tell(host, Message::MakeWay { needed_bytes, rooms: Vec::from_iter(rooms) });
+        true
+    }
+
+    /// It moves enough or nothing, and passes nothing on.
+    pub fn on_make_way(
+        &mut self,
+        cx: &mut Context,
+        needed_bytes: u64,
+        rooms: Vec<(NodeId, [u64; 2])>,
+    ) {
+        self.jams.forget_old(cx.now());
+        if cx.stays()
+            && !self.is_crowded()
+            && !self.jams.has_moves_under_way(cx.view(), cx.now())
+            && let Some(moves) = self.plan(cx, needed_bytes, BTreeMap::from_iter(rooms))
+        {
+            self.jams.start(cx, moves);
+        }
     }
 
     /// How much more room the group needs here. Absent if no room would help, or another host has enough by now.
@@ -151,17 +213,15 @@ impl Keeper {
     }
 
     /// Moves that free so much: of the smallest group that is enough, or else the largest, and so on.
-    fn plan(&self, cx: &Context, mut needed_bytes: u64) -> Option<Vec<(GroupId, NodeId)>> {
-        let (view, me) = (cx.view(), cx.me());
-        let mut groups = Vec::from_iter(self.replicas.iter().filter_map(|(id, replica)| {
-            let (group, bytes) = (view.groups.get(id)?, replica.values.bytes());
-            let is_settled = group.newcomer.is_none()
-                && group.keepers.len() == view.copies
-                && group.keepers.iter().all(|keeper| view.is_staying(*keeper));
-            (is_settled && bytes > 0).then_some((*id, group, bytes))
-        }));
-        let (mut rooms, mut moves) = (self.jams.answers.clone(), Vec::new());
-        rooms.retain(|host, _| view.is_staying(*host) && !cx.is_known_to_stop(*host));
+    fn plan(
+        &self,
+        cx: &Context,
+        mut needed_bytes: u64,
+        mut rooms: BTreeMap<NodeId, [u64; 2]>,
+    ) -> Option<Vec<(GroupId, NodeId)>> {
+        let (me, mut moves) = (cx.me(), Vec::new());
+        let mut groups = Vec::from_iter(self.movable(cx.view()));
+        rooms.retain(|host, _| may_receive(cx, *host));
         while needed_bytes > 0 {
             // A change of owner costs every host a report, so backups go first.
             let (index, _) = groups.iter().enumerate().min_by_key(|(_, (_, group, bytes))| {
@@ -169,10 +229,7 @@ impl Keeper {
             })?;
             let (id, group, bytes) = groups.swap_remove(index);
             let hosts = rooms.iter_mut().filter(|(host, [_, keepable])| {
-                *keepable >= bytes
-                    && !group.names(**host)
-                    && !self.jams.moves.contains_key(&(id, **host))
-                    && keeps_its_racks(cx, group, **host)
+                *keepable >= bytes && self.may_move(cx, id, group, **host)
             });
             if let Some((host, room)) = hosts.min_by_key(|(_, room)| Reverse(**room)) {
                 *room = room.map(|it| it.saturating_sub(bytes));
@@ -182,6 +239,27 @@ impl Keeper {
         }
         Some(moves)
     }
+
+    /// The groups here that need no repair, each with its bytes.
+    fn movable<'a>(&self, view: &'a View) -> impl Iterator<Item = (GroupId, &'a Group, u64)> {
+        self.replicas.iter().filter_map(|(id, replica)| {
+            let (group, bytes) = (view.groups.get(id)?, replica.values.bytes());
+            let is_settled = group.newcomer.is_none()
+                && group.keepers.len() == view.copies
+                && group.keepers.iter().all(|keeper| view.is_staying(*keeper));
+            (is_settled && bytes > 0).then_some((*id, group, bytes))
+        })
+    }
+
+    fn may_move(&self, cx: &Context, id: GroupId, group: &Group, to: NodeId) -> bool {
+        !group.names(to)
+            && !self.jams.moves.contains_key(&(id, to))
+            && keeps_its_racks(cx, group, to)
+    }
+}
+
+fn may_receive(cx: &Context, host: NodeId) -> bool {
+    cx.view().is_staying(host) && !cx.is_known_to_stop(host)
 }
 
 /// Asks for the places that this node had in that view, and has lost to others since.

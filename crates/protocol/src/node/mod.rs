@@ -475,6 +475,9 @@ impl Node {
             Message::Room { unused_bytes, keepable_bytes } => {
                 self.keeper.on_room(from, [unused_bytes, keepable_bytes])
             }
+            Message::MakeWay { needed_bytes, rooms } => {
+                self.keeper.on_make_way(cx, needed_bytes, rooms)
+            }
             Message::AskHeir => {
                 cx.set_load(from, Load::Stopping);
                 let groups = self.keeper.heir_to(cx);

@@ -226,6 +226,12 @@ pub enum Message {
     },
 
     Relay(Box<crate::Relay>),
+
+    /// From a full newcomer: free so much, by moves to these hosts. Each has its measures, as in `Room`.
+    MakeWay {
+        needed_bytes: u64,
+        rooms: Vec<(NodeId, [u64; 2])>,
+    },
 }
 
 /// Whether a host has room for more of other hosts' values.

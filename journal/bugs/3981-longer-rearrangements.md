@@ -1,0 +1,15 @@
+# Bug 3981: a repair needs a longer rearrangement
+
+**Found by** the model that fixed [bug 3881](3881-groups-do-not-change-places.md).
+
+**How it shows.** A large value loses a keeper. It would fit if a second host made way for several groups of the first, or if three hosts made way in turn. It stays short of a backup, so a second death loses it.
+
+**Cause.** A newcomer asks [a second host](../making-way.md#a-second-host) for room for one group only, and that host asks nobody.
+
+**Given up.** The fix of bug 3881 was the attempt, and this test still fails with it. There one host can tell that its moves will be enough. With several, each would move groups before it knew that the others could.
+That needs one planner that knows every group's size, which was not built.
+
+**Test.** `test_a_host_makes_way_for_two_groups_of_another`, in `tests/faults/test_room_among_repairs.py`, is expected to fail.
+
+**A lead.** Of 12 random tight layouts, 3 stayed short of a backup, both with the fix of bug 3881 and without it. In those a `lookup` timed out 45 s after the death, even of a value with both its keepers.
+That showed with and without the fix when 16 clusters ran at once, and never with 3. The cause is not known, and the harness was not ruled out.

@@ -37,24 +37,3 @@ def test_a_workers_mlockall_does_not_fill_its_nodes_store(start, when):
         pytest.skip("needs the right to lock any amount of memory")
     demand(shared_bytes(node) <= 2.25 * MEMORY, f"an empty node has {shared_bytes(node)} bytes")
     assert worker.returncode == 0
-
-
-def test_mlockall_passes_over_the_store_that_a_worker_has_not_used(start):
-    source = f"""
-        import ctypes, resource, sys, moorings
-        resource.setrlimit(resource.RLIMIT_MEMLOCK, (0, 0))
-        worker = moorings.connect(sys.argv[1])
-        before = worker.put(b"a" * {MB}).fetch()
-        if ctypes.CDLL(None).mlockall(3):
-            sys.exit({NO_RIGHT})
-        assert worker.put(b"b" * {9 * MB}).fetch() == b"b" * {9 * MB} and before == b"a" * {MB}
-    """
-    node = start(2, memory=MEMORY).nodes[0]
-    with script(source, node.address) as worker:
-        while worker.poll() is None:
-            # The worker's rings and its table of pins take half of this.
-            demand(shared_bytes(node) <= 512 * MB, "the store is being filled")
-            time.sleep(0.005)
-    if worker.returncode == NO_RIGHT:
-        pytest.skip("needs the right to lock any amount of memory")
-    assert worker.returncode == 0

@@ -75,7 +75,6 @@ use crate::{
     janitor::Leftovers,
     keyed::Keyed,
     mapping::{Mapping, READ_WRITE},
-    reach::Reach,
     stripes, sums, uncached,
 };
 
@@ -96,7 +95,6 @@ const PARTS_FOR_ONE_KEYED: usize = 8;
 pub struct Arena {
     file: Opened,
     mapping: Mapping,
-    reach: Reach,
     keyed: Option<Keyed>,
     /// Without one, `file` is the node's own opening, whose lock then outlives the node.
     lock: Option<Arc<ArenaLock>>,
@@ -117,11 +115,11 @@ impl Arena {
 
     fn map(file: Opened, lock: Option<Arc<ArenaLock>>) -> io::Result<Self> {
         let len = rustix::fs::fstat(file.fd()?)?.st_size as usize;
-        let mapping = Mapping::shared(file.fd()?, 0, len, ProtFlags::empty())?;
+        let mapping = Mapping::shared(file.fd()?, 0, len, ProtFlags::READ)?;
         mapping.leave_out_of_core_dumps();
         let keyed_len = (len / PARTS_FOR_ONE_KEYED).next_multiple_of(page_bytes());
         let keyed = Keyed::new(file.fd()?, keyed_len);
-        Ok(Self { file, reach: Reach::none_of(&mapping), mapping, keyed, lock })
+        Ok(Self { file, mapping, keyed, lock })
     }
 
     /// If the node is dead, frees all that neither these stretches nor another process's cover.
@@ -142,12 +140,6 @@ impl Arena {
         stretches: &[Range<u64>],
     ) -> io::Result<()> {
         leftovers.free(self.file.fd()?, stretches)
-    }
-
-    /// Gets a stretch ready to be lent, as far as it is inside the arena. This fails in a process that has too many mappings.
-    pub fn reach(&self, offset: u64, len: u64) -> io::Result<()> {
-        let inside = |at: u64| at.min(self.mapping.len() as u64) as usize;
-        self.reach.extend(&self.mapping, inside(offset)..inside(offset.saturating_add(len)))
     }
 
     /// Just before a fork: keeps these stretches from [`Self::keep_only`], in any process, for as
@@ -195,12 +187,7 @@ struct Stretch<P> {
 impl<P> Stretch<P> {
     fn new(arena: Arc<Arena>, offset: u64, len: u64, pin: P) -> Option<Self> {
         let is_inside = offset.checked_add(len)? <= arena.mapping.len() as u64;
-        (is_inside && arena.reach(offset, len).is_ok()).then_some(Self {
-            pin,
-            arena,
-            offset,
-            len: len as usize,
-        })
+        is_inside.then_some(Self { pin, arena, offset, len: len as usize })
     }
 
     /// Says whether it had that many bytes.

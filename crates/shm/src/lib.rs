@@ -22,7 +22,6 @@ mod marks;
 mod pin_table;
 mod pins;
 mod private;
-mod reach;
 mod ring;
 mod session;
 mod shelf;

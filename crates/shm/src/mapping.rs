@@ -209,15 +209,6 @@ impl Mapping {
         Ok(opening)
     }
 
-    /// # Safety
-    /// Nothing is writing to these pages through this mapping.
-    pub unsafe fn allow_reads(&self, pages: Range<usize>) -> io::Result<()> {
-        assert!(pages.start <= pages.end && pages.end <= self.len);
-        let start = self.start.wrapping_byte_add(pages.start);
-        // SAFETY: the range is ours.
-        Ok(unsafe { mm::mprotect(start, pages.len(), MprotectFlags::READ) }?)
-    }
-
     /// Swaps a copy-on-write mapping of the file in for these pages, in one step.
     ///
     /// # Safety

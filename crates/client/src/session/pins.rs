@@ -14,7 +14,7 @@ use moorings_shm::{Anchor, Arena, Mark, Readable, Writable, fork};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{End, Session};
-use crate::{Error, ErrorKind, Result, error::nonsense};
+use crate::{Result, error::nonsense};
 
 /// Letting go of this much memory is worth waking the node for.
 pub(super) const LARGE_BYTES: u64 = 64 << 20;
@@ -124,14 +124,7 @@ impl Session {
             return Err(self.check().expect_err("pins close only after the end"));
         };
         pins.live.insert(pin.id, pin);
-        drop(pins);
-        let loan = Loan { session: self.clone(), pin };
-        arena.reach(pin.offset, pin.len).map_err(|error| {
-            let message =
-                format!("could not map the node's memory ({error}); raise vm.max_map_count");
-            Error::new(ErrorKind::StoreFull, message)
-        })?;
-        Ok((arena, loan))
+        Ok((arena, Loan { session: self.clone(), pin }))
     }
 
     fn take_back(&self, pin: Pin) {

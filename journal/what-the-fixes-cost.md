@@ -28,6 +28,13 @@ A third series came after a message with handles stopped waiting for its node's 
 
 The machine's cores now run out, so the rate is missed. That fix alone gave 189,000, in shorter runs. We did not trace the rest.
 
+A fourth came after [deputies](deputies.md) and [making way](making-way.md). They add no cost that shows, but this load has no silent or full host.
+
+| build | p99 in ms | handoffs a second | cores for each node |
+| --- | --- | --- | --- |
+| cf8c3f30 | 52, 25, 54 | 200,158, 200,011, 199,675 | 0.099, 0.091, 0.096 |
+| 8cbae9dd | 327, 295, 379 | 185,833, 186,343, 186,433 | 0.221, 0.222, 0.222 |
+
 ## Testing
 
 Three models that wrote none of the code tested cf8c3f30, and found 29 bugs in under an hour (3201 to 3230). One recorded 4.3 million calls under 534 faults, on 2 to 66 hosts, with 724,000 datagrams delayed, repeated or altered. Those records showed only bug 3206. The rest came from reading the code and building a scene.
@@ -35,3 +42,5 @@ Three models that wrote none of the code tested cf8c3f30, and found 29 bugs in u
 Other models then tried to break the fixes (3321 and up). Every one of them found a bug that a fix had caused, and so did those that tried the fixes of those bugs. Most were in the rules for which save supersedes which, and in when a stopping node gives up. Test those two first after any change.
 
 Three more tested ab790135, and found 46 bugs (3501 to 3577). Their record of 2.4 million calls under 1,114 faults showed no loss or wrong answer. Six then tried the next fixes, and found 45 (3641 and up). Again each found some that a fix had caused.
+
+Three tested cf83a6a9, and found 11 (3801 to 3845). [Their record](promise-verdicts.md) of 3.8 million calls showed no loss or wrong answer. Five tried the next fixes, and found 13, of which a fix had caused 8. Two of those fixes were undone: bug 3641's and bug 3611's.

@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** `test_dask_works_after_the_plugin_is_removed_and_attached_again` in `tests/integrations/test_attaching_again.py` is expected to fail.
+**Test.** `test_dask_works_after_the_plugin_is_removed_and_attached_again` in `tests/integrations/test_attaching_after_removal.py` is expected to fail.

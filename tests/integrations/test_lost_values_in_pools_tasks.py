@@ -1,0 +1,44 @@
+"""Bug 4023: a pool's task with a lost value keeps its other arguments for good."""
+
+import contextlib
+import gc
+import multiprocessing
+import time
+from concurrent.futures import ProcessPoolExecutor
+
+import numpy as np
+import pytest
+
+import moorings
+from support import WrongAnswer, demand
+
+
+def scene(cluster, control=False, seconds=20):
+    """In the control the lost handle comes first."""
+    with moorings.connect(cluster.nodes[0].address) as maker:
+        made = maker.put(np.ones(50_000))
+        keepers = [node for node in cluster.nodes if node.id in made.hosts]
+        worker = moorings.connect(next(it for it in cluster.nodes if it not in keepers).address)
+        maker.send(worker, made)
+        lost = worker.recv(timeout=30).body
+    with worker:
+        for node in keepers:
+            node.kill()
+        keepers[0].restart(repaired=False)
+        keepers[1].restart()
+        with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+            for _ in range(3):
+                with worker.put(np.ones(50_000)) as sound, contextlib.suppress(moorings.ValueLost):
+                    executor.submit(np.add, *((lost, sound) if control else (sound, lost))).result()
+        lost.drop()
+        deadline = time.monotonic() + seconds
+        while (left := worker.stats()["values"]) and time.monotonic() < deadline:
+            gc.collect()
+            time.sleep(0.2)
+    return left and f"{left} values are still there after {seconds} s"
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 4023")
+def test_a_task_that_fails_for_a_lost_value_keeps_no_other(start):
+    wrong = scene(start(4, memory="64MiB"), seconds=10)
+    demand(not wrong, wrong)

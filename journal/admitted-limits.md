@@ -28,12 +28,12 @@ The verdicts come from reading, and from the bugs' own pages. Nothing was run fo
 | W27, W29 | The moment of an expulsion varies. | Bug 800. The rest is no bug: none can be agreed with no leader, and an operator's is meant to be prompt. |
 | W28 | A node's restart expels its workers. | No bug. Their memory and holds were that node's. |
 | W30 | A rebooted host does not replace its old self. | No bug. Nothing shows that it is the same machine, and a wrong guess would lose last copies. |
-| W31 to W34 | Memory that stays. | Bugs 94, 96, 97, 3537, 3538, 3543, 3892 and 3893. An open ticket is a holder. **Not settled:** shared huge pages, and parts for a dropped team. |
+| W31 to W34 | Memory that stays. | Bugs 94, 96, 97, 3537, 3538, 3543, 3892 and 3893. An open ticket is a holder. So is an unread message, such as a part for a dropped plan. A shared huge page stays only while the kernel has a packet of it for a paused node of the same machine, which we can't take back. |
 | W35 | A node passes its job's limit. | Bug 3122. |
-| W36 | Some tables have no bound. | **Not settled.** Nobody has shown one to fill a host. |
+| W36 | Some tables have no bound. | No bug in `uncovered`, `awaiting_listing` and passed-over messages: they empty when the link heals, or the program receives. The records of lost values do not empty, against the letter of R98. They keep `ValueLost` final, at 16 bytes for each in a node, and nobody has shown them to fill a host. |
 | W37 | Only small values are carried. | No bug. Larger ones are fetched. |
 | W38, K32 | Calls time out on too few cores. | Bugs 155 and 1572. |
-| W40, K25, K30 | Calls wait for a silent host. | Bugs 1260 and 3274. **Not settled:** waits of 25 s at full load. |
+| W40, K25, K30 | Calls wait for a silent host. | Bugs 1260 and 3274. The 25 s at full load are no bug: R49 allows 5 s and the copying, there of a gigabyte on busy cores. |
 | W41 | Targets of speed are missed. | They are still missed, and the README says so. |
 | W42, K35, K37 | What others can read or do. | Bugs 3121, 3278 and 3279. Clear arrays and spills break no promise, and there is `--encrypt-values`. |
 | W43 | Fortran refuses some forms. | Bugs 30, 429 and 1424. |

@@ -4,8 +4,13 @@
 
 **How it shows.** The scheduler's plugin `moorings` is unregistered, and `attach` is called again. `client.run` then raises `TypeError`.
 
-**Cause.** Not traced. Probably the scheduler's handler is wrapped twice, in `python/moorings/dask/_runs.py`.
+**Cause.** Dask does not stop a scheduler's plugin that it unregisters. So the first plugin's handlers stayed, and the second took them for Dask's own, whose arguments differ.
+The first also heard of no task's end, and kept the values of results for good.
 
-**Open.** No fix has been tried.
+**Fix.** A scheduler has one such plugin for all its life, and `attach` registers that one again. While it is not registered, it compares its tables with the scheduler's each second.
+To close it at its removal was rejected on paper: its tickets hold scattered values that Dask still has.
+Its start now connects before it replaces any handler, since a start that failed there would have left them too.
 
-**Test.** `test_dask_works_after_the_plugin_is_removed_and_attached_again` in `tests/integrations/test_attaching_after_removal.py` is expected to fail.
+**Cost.** One more request in `attach`.
+
+**Test.** Both tests in `tests/integrations/test_attaching_after_removal.py` fail without the fix.

@@ -66,6 +66,7 @@ async def attach(client: Any, worker: Worker) -> None:
             "in another; connect to that one, or start a new Dask cluster"
         )
     install(address)
+    await client.run_on_scheduler(reinstate)
     await client.register_plugin(OnScheduler(address))
     await client.register_plugin(OnWorker(address, await client.run_on_scheduler(mailbox_id)))
     await client.run(_locality.tell_host, on_error="ignore")
@@ -88,8 +89,19 @@ def cluster_of(worker: Worker) -> str:
     return worker.id.partition("-")[0]
 
 
+def started_plugin(scheduler: Any) -> OnScheduler | None:
+    """Dask does not stop a plugin that it unregisters, so a scheduler has one for all its life."""
+    return getattr(scheduler, "moorings_plugin", None)
+
+
+def reinstate(dask_scheduler: Any) -> None:
+    if (plugin := started_plugin(dask_scheduler)) and plugin.name not in dask_scheduler.plugins:
+        plugin.catch_up()
+        dask_scheduler.add_plugin(plugin)
+
+
 def attached_cluster(dask_scheduler: Any) -> str | None:
-    if not (plugin := dask_scheduler.plugins.get(OnScheduler.name)):
+    if not (plugin := started_plugin(dask_scheduler)):
         return None
     # A new cluster may have been started at the same address.
     with contextlib.suppress(Error), Worker(plugin.mailbox.address, None, None) as worker:
@@ -233,6 +245,9 @@ class OnScheduler(SchedulerPlugin):
 
     async def start(self, scheduler: Any) -> None:
         install(address := _current_worker(self.address).address)
+        # `connect` would make it the newest worker of what is often the user's own process.
+        self.mailbox = Worker(address, None, None)
+        # Nothing below may fail, or the next `attach` would replace these handlers again.
         self.scheduler = scheduler
         scheduler.add_plugin = self.add_plugin
         self.handlers = _requests.Handlers(scheduler)
@@ -244,13 +259,25 @@ class OnScheduler(SchedulerPlugin):
         self.sweeper = PeriodicCallback(self.sweep, TICK_MS)
         self.sweeper.start()
         self.locality = _locality.Locality(scheduler)
-        # `connect` would make it the newest worker of what is often the user's own process.
-        self.mailbox = Worker(address, None, None)
         self.closed = threading.Event()
         scheduler.handlers["moorings_mailbox"] = lambda: self.mailbox.id
         threading.Thread(target=self.listen, name="moorings-dask", daemon=True).start()
+        self.catch_up()
+        scheduler.moorings_plugin = self
+
+    def catch_up(self) -> None:
+        """Dask tells a plugin nothing while it is not registered."""
+        scheduler, tasks = self.scheduler, self.scheduler.tasks
         for worker in scheduler.workers:
             self.add_worker(scheduler, worker)
+        for worker in self.locality.hosts.keys() - scheduler.workers.keys():
+            self.remove_worker(scheduler, worker)
+        self.results = {key: it for key, it in self.results.items() if is_needed(scheduler, key)}
+        for key in list(self.sent):
+            if key not in tasks or tasks[key].state in ENDED:
+                del self.sent[key]
+        for key in self.tickets.wanted.keys() - tasks.keys():
+            self.tickets.forget(key)
 
     def add_plugin(self, *arguments: Any, **options: Any) -> None:
         """This one stays last, since Dask keeps the last for as long as any worker that joins."""
@@ -316,6 +343,8 @@ class OnScheduler(SchedulerPlugin):
             self.results.setdefault(key, []).extend(handles)
 
     def sweep(self) -> None:
+        if self.name not in self.scheduler.plugins:
+            self.catch_up()
         self.tickets.sweep()
         # Dask would keep for good a task that had ended before it heard of `fire_and_forget`.
         forgotten = getattr(self.scheduler.clients.get(FIRE_AND_FORGET), "wants_what", ())

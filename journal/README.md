@@ -40,6 +40,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Never inside bytes](never-inside-bytes.md): why an object may not pickle its own handle in a call.
 - [Class identity](class-identity.md): one copy of a class in place of digests, and code that names its Python.
 - [Handles and elements](handles-and-elements.md): when `==` and `bool` of a handle raise.
+- [Guessing pivots](guessing-pivots.md): two rules that need no guess, and why neither was kept.
 - [Carried in the handle](carried-in-the-handle.md): why nodes know nothing of carrying, and how two full hosts swap.
 - [Dask stops growing](dask-stops-growing.md): inner pickles, scattered tickets, the shuffle's fallback, and versions.
 - [Reading the client](reading-the-client.md): four faults that a second reading found, and what held.

@@ -6,6 +6,9 @@
 
 **Cause.** The fix of [bug 3723](3723-a-batch-of-pivots-crashes-scipy.md). A row of 0 to n - 1 is also the pivots of a matrix that needs no swap. Past 16,384 private mappings, a fetch copies.
 
-**Open.** No repair has been tried. The fix stays, since a crash is worse. Past that limit a part could copy only its own elements.
+**Fix.** Past that limit, a part with gaps copies only its own elements. Twenty columns of that grid now take 2 MiB in all. Below the limit nothing has changed.
+Each row still takes a mapping, which is [bug 4121](4121-a-row-of-indices-takes-a-mapping.md).
 
-**Test.** `test_a_grid_of_indices_takes_no_mapping_of_its_own` in `tests/api/test_guessing_pivots.py` is expected to fail. It shows the mappings, and not the copies.
+**Cost.** An `int32` part with gaps has two of its elements read twice.
+
+**Test.** `test_a_column_of_a_grid_of_indices_never_copies_the_whole_grid` in `tests/api/test_guessing_pivots.py`. Without the fix its 15 parts take 114 MiB.

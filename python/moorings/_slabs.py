@@ -8,9 +8,10 @@ from __future__ import annotations
 
 import math
 import operator
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
-from ._pickling import private_if_pivots
+from ._native import has_spare_mapping
+from ._pickling import may_be_pivots, private_if_pivots
 from .errors import BadIndex
 
 if TYPE_CHECKING:
@@ -106,7 +107,13 @@ def fetch(
         return numpy.ndarray(counts, dtype, nothing, strides=strides[fastest_first])
     axes = list(zip(counts[fastest_first], strides, strict=True))
     buffer: Any = handle._fetch_slab(start, dtype.itemsize, axes, timeout)
+    packing: Literal["C", "F"] = "F" if order == "F" else "C"
+    has_gaps = memoryview(buffer).nbytes != math.prod(counts) * dtype.itemsize
+    if has_gaps and may_be_pivots(buffer, counts, dtype, order) and not has_spare_mapping():
+        # A private view would copy the gaps too, which for a column are the whole value.
+        part = numpy.ndarray(counts, dtype, buffer, strides=strides[fastest_first])
+        return numpy.ndarray(counts, dtype, part.tobytes(packing), order=packing)
     buffer = private_if_pivots(buffer, counts, dtype, order)
-    if memoryview(buffer).nbytes == math.prod(counts) * dtype.itemsize:
-        return numpy.ndarray(counts, dtype, buffer, order="F" if order == "F" else "C")
+    if not has_gaps:
+        return numpy.ndarray(counts, dtype, buffer, order=packing)
     return numpy.ndarray(counts, dtype, buffer, strides=strides[fastest_first])

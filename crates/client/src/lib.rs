@@ -61,6 +61,7 @@ pub use moorings_ipc::Operation;
 pub use moorings_shm::{
     awake_time,
     fork::{is_main_thread, postpone as postpone_forks},
+    has_spare_mapping,
 };
 pub use moorings_types::{Axis, ClusterId, Slab, WorkerId};
 pub use put::{Draft, Value};

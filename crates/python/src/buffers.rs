@@ -156,6 +156,12 @@ impl Piece {
     }
 }
 
+/// Without one, `writable` copies all of a buffer.
+#[pyfunction]
+pub fn has_spare_mapping() -> bool {
+    client::has_spare_mapping()
+}
+
 /// Changes the kind of element in a new DLPack capsule, to one that NumPy can't export, of the same size.
 #[pyfunction]
 pub fn retype_dlpack(capsule: &Bound<PyAny>, code: u8) -> PyResult<()> {

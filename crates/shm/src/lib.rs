@@ -45,7 +45,7 @@ pub use mapping::Anchor;
 pub use marks::{Mark, Marks};
 pub use pin_table::{PinTable, Row};
 pub use pins::PinIds;
-pub use private::Private;
+pub use private::{Private, has_spare_mapping};
 pub use ring::{Corrupt, RING_BYTES, Signal};
 use rustix::time::{ClockId, clock_gettime};
 pub use session::{Inlet, NodeSession, Outlet, Sleeper, WorkerEnds, WorkerSession};

@@ -19,6 +19,11 @@ const MOST_MAPPINGS: usize = 16_384;
 
 static MAPPINGS: AtomicUsize = AtomicUsize::new(0);
 
+/// Without one, a private view is a copy of all its bytes.
+pub fn has_spare_mapping() -> bool {
+    MAPPINGS.load(Relaxed) < MOST_MAPPINGS
+}
+
 pub struct Private {
     memory: Memory,
     /// Where the value starts in that.
@@ -49,7 +54,7 @@ impl Private {
     /// # Safety
     /// The file has `bytes` at `offset`, and they stay so for as long as the result is in use.
     pub(crate) unsafe fn of(bytes: &[u8], file: BorrowedFd, offset: u64) -> io::Result<Self> {
-        if bytes.len() <= MOST_BYTES_TO_COPY || MAPPINGS.load(Relaxed) >= MOST_MAPPINGS {
+        if bytes.len() <= MOST_BYTES_TO_COPY || !has_spare_mapping() {
             return Self::copy_of(bytes);
         }
         let lead = offset as usize % page_bytes();

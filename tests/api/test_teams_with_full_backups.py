@@ -1,0 +1,30 @@
+"""A team's call that is repeated after each timeout, while only its backups lack room."""
+
+import contextlib
+import time
+
+import numpy as np
+import pytest
+
+import moorings
+from support import MB, WrongAnswer
+
+pytestmark = pytest.mark.slow
+
+# A put gives up on room after 20 s.
+SOON_ENOUGH = 26
+
+
+@pytest.mark.xfail(reason="bug 4002", raises=WrongAnswer, strict=True)
+def test_a_repeated_put_global_raises_once_its_backup_has_found_no_room(start, connect):
+    cluster = start(2, memory="16MiB")
+    filler = connect(cluster.nodes[0])
+    held = [filler.put(bytes(MB)) for _ in range(12)]
+    worker = connect(cluster.add_node(memory="256MiB"))
+    team, tile = moorings.Team(worker, [worker.id]), np.ones(MB)
+    deadline = time.monotonic() + SOON_ENOUGH
+    with pytest.raises(moorings.StoreFull):
+        while time.monotonic() < deadline:
+            with contextlib.suppress(moorings.Timeout):
+                team.put_global(tile, (0,), tile.shape, timeout=1)
+        raise WrongAnswer(f"it still times out, beside {len(held)} values that leave no room")

@@ -10,6 +10,12 @@ An executor with `max_tasks_per_child` hangs in the same way. So does a pool who
 
 **Cause.** The pool pickles `initargs` again for each child, on its `_handle_workers` thread. `_waiting.py` looks only at tasks and queued items, and does not count that thread as a pickler, so the handle gets no spare.
 
-**Open.**
+**Fix.** A handle is noted as it is pickled for a pool's or an executor's child. While that may start another, the handle counts as [waiting](../holding-what-waits-in-a-queue.md), so a `drop` or a `close` leaves a spare.
+To search `initargs` was rejected on paper: it would also hold what a `__getstate__` leaves out, for the pool's whole life.
 
-**Test.** `test_a_pool_holds_its_initializers_argument_for_later_children` in `tests/integrations/test_arguments_of_initializers.py`, an expected failure.
+Any other error of ours would have ended that thread too. So it now does as a queue's does: it waits for a fault that may pass, and otherwise gives the child a stand-in.
+If an initializer then raises, a `Pool` starts children for ever, as it does after any initializer's error. An executor that has had no task is [bug 4122](4122-an-executor-with-no-task-holds-no-initargs.md).
+
+**Cost.** Once `multiprocessing.queues` is imported, each plain pickle of a handle makes one more call in Python. While such a pool runs, any `drop` in its process frees its value about 50 ms later, as it does while tasks wait.
+
+**Test.** The tests in `tests/integrations/test_arguments_of_initializers.py`.

@@ -12,12 +12,14 @@ from __future__ import annotations
 import contextlib
 import functools
 import os
+import sys
 import threading
 import time
 import weakref
+from types import FrameType
 from typing import Any
 
-from . import _waiting
+from . import _initializers, _waiting
 from ._native import Handle
 from ._worker import Worker, _forget, _pools_worker_beside
 from .errors import Error, HandleDropped, Timeout, Unavailable, ValueLost
@@ -28,6 +30,7 @@ REST_FACTOR = 10
 # As long as any close waits for its node.
 CLOSE_SECONDS = 5
 _NAME = "moorings-queues"
+_PICKLER = "multiprocessing.reduction", "dumps"
 
 # By the `id` of the handle, since handles to one value are equal.
 _spares: dict[int, tuple[weakref.ref[Handle], Handle]] = {}
@@ -37,12 +40,38 @@ _leaving: dict[str, threading.Event] = {}
 
 
 def spare_of(handle: object) -> Any:
-    """Only a queue's own thread gets it."""
-    if not _waiting.is_pickler(threading.current_thread()):
+    """Only a queue's own thread gets it, or a pool as it starts a child."""
+    if not (_waiting.is_pickler(threading.current_thread()) or _initializers.is_starting_a_child()):
         return None
     if type(handle) is Handle and (has_left := _leaving.get(handle.holder)):
         has_left.wait()
     return _spares.get(id(handle), (None, None))[1]
+
+
+def has_spare(handle: Handle) -> bool:
+    return spare_of(handle) is not None
+
+
+def before_ticket(handle: Handle) -> None:
+    _initializers.note(handle)
+
+
+def after_ticket(made: tuple[bytes, str]) -> None:
+    """It is given the ticket and its maker's address."""
+    tickets_in_message(sys._getframe().f_back).append(made)
+
+
+def tickets_in_message(frame: FrameType | None) -> list[tuple[bytes, str]]:
+    """Those so far in the pickle that this frame is making, if an error would leave it unsent.
+
+    That is sure only of `multiprocessing`'s own pickler, with no code of the program's in between.
+    """
+    while frame and frame.f_globals.get("__name__") == "moorings._pools":
+        frame = frame.f_back
+    if not frame or (frame.f_globals.get("__name__"), frame.f_code.co_name) != _PICKLER:
+        return []
+    tickets: list[tuple[bytes, str]] = vars(frame.f_locals["buf"]).setdefault(_NAME, [])
+    return tickets
 
 
 def before_drop(handle: Handle) -> None:

@@ -18,6 +18,7 @@ from collections.abc import Iterator
 from types import CodeType, FrameType, FunctionType, GeneratorType, ModuleType
 from typing import Any
 
+from . import _initializers
 from ._native import Handle
 
 # These are pickled by name or not at all, and lead to the whole program.
@@ -43,7 +44,7 @@ def may_have_items() -> bool:
                 return True
         elif _tasks_of(thread) or _jobs_of(thread):
             return True
-    return False
+    return bool(_initializers.handles())
 
 
 def is_pickler(thread: threading.Thread) -> bool:
@@ -96,7 +97,7 @@ def handles() -> list[Any]:
     """It follows references as the garbage collector does, and so runs none of the items' code."""
     while (objects := _waiting_items()) is None:
         time.sleep(_POLL_SECONDS)
-    found = _handles_in(objects)
+    found = _handles_in(objects) + _initializers.handles()
     for thread in threading.enumerate():
         for job in _unsent_jobs(thread):
             found += _handles_in(*_rest_of(job))

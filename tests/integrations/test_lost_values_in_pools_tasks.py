@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import multiprocessing
+import pickle
 import time
 from concurrent.futures import ProcessPoolExecutor
 
@@ -10,7 +11,7 @@ import numpy as np
 import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import await_empty, demand
 
 
 def scene(cluster, control=False, seconds=20):
@@ -38,7 +39,39 @@ def scene(cluster, control=False, seconds=20):
     return left and f"{left} values are still there after {seconds} s"
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 4023")
 def test_a_task_that_fails_for_a_lost_value_keeps_no_other(start):
     wrong = scene(start(4, memory="64MiB"), seconds=10)
     demand(not wrong, wrong)
+
+
+def first(handles):
+    return handles[0].fetch()[0]
+
+
+class Forgiving:
+    """Its own pickle fails, which does not end the pool's."""
+
+    def __init__(self, handle):
+        self.handle = handle
+
+    def __reduce__(self):
+        with pytest.raises(moorings.HandleDropped):
+            pickle.dumps(self.handle)
+        return int, ()
+
+
+def test_only_the_tickets_of_a_task_that_is_not_sent_are_ended(a):
+    (dropped := a.put(np.ones(50_000))).drop()
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        pool.apply_async(time.sleep, (4,))  # By then a ticket that was ended would hold nothing.
+        with a.put(np.full(50_000, 7)) as sound:
+            sent = pool.apply_async(first, ([sound, Forgiving(dropped)],))
+        failed = []
+        for _ in range(20):
+            with a.put(np.ones(50_000)) as sound:
+                failed.append(pool.apply_async(first, ([sound, dropped],)))
+        for each in failed:
+            with pytest.raises(moorings.HandleDropped):
+                each.get(30)
+        assert sent.get(30) == 7
+    await_empty(a)

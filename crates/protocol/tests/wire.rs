@@ -174,6 +174,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Relay(Relay::Body(handle(n)).into()),
         Message::Relay(Relay::AskForwarded(n).into()),
         Message::Relay(Relay::Forwarded(n).into()),
+        Message::Relay(Relay::NoRoomFor(NodeId(small)).into()),
         Message::AskHeir,
         Message::Heir { groups: [value(n).group()].into(), progress: n },
         Message::Reported { barrier: n },

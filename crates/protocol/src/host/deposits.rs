@@ -1,10 +1,10 @@
 //! When a host gives its mail for a peer to that peer's [deputy](crate::mail::deputy) as well,
 //! and how long it waits for its own.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use super::{Host, TURNS};
-use crate::{Handle, NodeId, Relay, Time, ValueId, mail::deputy::deputy_of, wire::link::Link};
+use crate::{Handle, NodeId, Relay, Time, ValueId, mail::deputy::deputies_of, wire::link::Link};
 
 /// A peer that answers has this long to pull a body, beyond the window in which it would say so.
 const PULL_WITHIN: Duration = Duration::from_secs(1);
@@ -18,24 +18,34 @@ const DEPUTYS_BYTES: usize = 256 << 20;
 /// Deposits wait while the link to the deputy has this much, so that they throttle no worker.
 const MOST_BACKLOG: usize = 2 << 20;
 
-/// Present while a peer's deputy has anything, or the peer may lack a long body.
+/// A second deputy seldom has anything, so its silence should not hide a sender's death for long.
+const SECOND_ANSWERS_WITHIN: Duration = Duration::from_secs(5);
+
+/// Present while a peer's deputies have anything, or the peer may lack a long body.
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Deposited {
-    deputy: Option<NodeId>,
+    given: BTreeMap<NodeId, Given>,
+    /// The first body that the peer may lack, and since when it has been that.
+    oldest_body: Option<(ValueId, Time)>,
+    /// A deputy has had no room for one, since the peer last lacked none.
+    is_crowded_out: bool,
+}
+
+/// What one deputy has.
+#[derive(Clone, Debug, Default, Hash)]
+struct Given {
     /// The deputy has the messages after `handled`, up to `last`.
     handled: u64,
     last: u64,
     bodies: Vec<Handle>,
     /// Absent if there are no bodies.
     remind_at: Option<Time>,
-    /// The first body that the peer may lack, and since when it has been that.
-    oldest_body: Option<(ValueId, Time)>,
 }
 
 /// A longer gap between two looks is this host's own pause, and no silence of its deputy's.
 const LONGEST_GAP: Duration = Duration::from_secs(1);
 
-/// A question that this host's deputy has yet to answer.
+/// A question that this host's deputies have yet to answer.
 #[derive(Clone, Copy, Debug, Hash)]
 pub(super) struct Unanswered {
     view: u64,
@@ -48,11 +58,12 @@ impl Host {
     pub(super) fn review_own_deputy(&mut self) {
         let old = self.unanswered.take();
         let Some(node) = &mut self.node else { return };
-        let Some(view) = node.asked_deputy_in() else { return };
+        let Some((view, [first, _])) = node.awaited_deputies() else { return };
         let waited = old
             .filter(|old| old.view == view)
             .map_or(Duration::ZERO, |old| old.waited + (self.now - old.looked_at).min(LONGEST_GAP));
-        if waited < self.settings.expel_after {
+        if waited < self.settings.expel_after && (first.is_some() || waited < SECOND_ANSWERS_WITHIN)
+        {
             self.unanswered = Some(Unanswered { view, looked_at: self.now, waited });
         } else {
             node.give_up_on_deputy();
@@ -64,7 +75,9 @@ impl Host {
         for peer in self.reach.doubts() {
             self.deposited.entry(*peer).or_default();
         }
+        let crowded_out = self.node.as_mut().map(|it| it.take_crowded_out()).unwrap_or_default();
         for (peer, mut deposited) in std::mem::take(&mut self.deposited) {
+            deposited.is_crowded_out |= crowded_out.contains(&peer);
             if self.review_deposit(peer, &mut deposited) {
                 self.deposited.insert(peer, deposited);
             }
@@ -72,21 +85,26 @@ impl Host {
     }
 
     /// Returns whether there will be more to do.
-    fn review_deposit(&mut self, to: NodeId, done: &mut Deposited) -> bool {
+    fn review_deposit(&mut self, to: NodeId, all: &mut Deposited) -> bool {
         let (Some(node), Some(link)) = (&mut self.node, self.links.get(&to)) else { return false };
-        let Some(deputy) = deputy_of(node.view(), to, Some(node.id())) else { return false };
-        if done.deputy != Some(deputy) {
-            *done = Deposited { deputy: Some(deputy), ..Deposited::default() };
-        }
-        let (mut bodies, handled) = (node.bodies_for(to), link.unhandled.forgotten());
-        done.oldest_body = bodies.first().map(|body| {
-            done.oldest_body.filter(|old| old.0 == body.value).unwrap_or((body.value, self.now))
+        let deputies @ [Some(first), _] = deputies_of(node.view(), to, Some(node.id())) else {
+            return false;
+        };
+        all.given.retain(|deputy, _| deputies.contains(&Some(*deputy)));
+        let (lacked, handled) = (node.bodies_for(to), link.unhandled.forgotten());
+        all.oldest_body = lacked.first().map(|body| {
+            all.oldest_body.filter(|old| old.0 == body.value).unwrap_or((body.value, self.now))
         });
-        let is_doubted = |peer| self.reach.doubts().contains(&peer);
-        if !is_doubted(deputy) {
-            let is_silent = is_doubted(to) && !self.reach.is_misled();
-            let patience = PULL_WITHIN + self.settings.window;
-            if !is_silent && done.oldest_body.is_none_or(|(_, since)| self.now < since + patience) {
+        all.is_crowded_out &= !lacked.is_empty();
+        let doubts = self.reach.doubts();
+        let is_silent = doubts.contains(&to) && !self.reach.is_misled();
+        let patience = PULL_WITHIN + self.settings.window;
+        let is_late = all.oldest_body.is_some_and(|(_, since)| since + patience <= self.now);
+
+        for deputy in deputies.into_iter().flatten().filter(|it| !doubts.contains(it)) {
+            let is_needed = deputy == first || doubts.contains(&first) || all.is_crowded_out;
+            let (done, mut bodies) = (all.given.entry(deputy).or_default(), lacked.clone());
+            if !(is_needed && (is_silent || is_late)) {
                 let newest = done.bodies.last();
                 let told = bodies.iter().position(|body| Some(body) == newest);
                 bodies.truncate(told.map_or(0, |index| index + 1));
@@ -101,10 +119,12 @@ impl Host {
             done.handled = handled;
 
             let mut backlog = self.links.get(&deputy).map_or(0, Link::backlog);
-            let (share, mut bytes) = (DEPUTYS_BYTES / node.view().members.len(), 0);
+            // One member may be the second deputy of all that are silent.
+            let sharers = if deputy == first { 1 } else { doubts.len().max(1) };
+            let (share, mut bytes) = (DEPUTYS_BYTES / node.view().members.len() / sharers, 0);
             for kept in link.unhandled.iter() {
                 bytes += kept.bytes();
-                if !is_silent || bytes > share || backlog > MOST_BACKLOG {
+                if !(is_needed && is_silent) || bytes > share || backlog > MOST_BACKLOG {
                     break;
                 }
                 if kept.number > done.last {
@@ -114,6 +134,7 @@ impl Host {
                 }
             }
         }
-        done.handled < done.last || !done.bodies.is_empty() || done.oldest_body.is_some()
+        let has_any = |done: &Given| done.handled < done.last || !done.bodies.is_empty();
+        all.given.values().any(has_any) || all.oldest_body.is_some()
     }
 }

@@ -1,10 +1,10 @@
 //! What a third host keeps of the mail that is slow to reach its receiver's, in case its sender's is lost.
 //!
-//! Invariants: a sender and a receiver name the same **deputy**, in whatever views, unless that has been
-//! expelled. A deputy forwards only what an expelled node has left, as it installs that expulsion. So
-//! nothing follows its answer to a question that was asked in that view.
+//! Invariants: a sender and a receiver name the same two **deputies**, in whatever views, but for any that has
+//! been expelled. A deputy forwards only what an expelled node has left, as it installs that expulsion.
+//! So nothing follows its answer to a question that was asked in that view.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,8 @@ pub enum Relay {
     /// Receiver to deputy, in this view, which has expelled somebody. Answered at once.
     AskForwarded(u64),
     Forwarded(u64),
+    /// Deputy to sender: it has had no room for a long body that is for this node.
+    NoRoomFor(NodeId),
 }
 
 impl Relay {
@@ -66,10 +68,22 @@ impl Parcel {
     }
 }
 
-/// The nearest member before the receiver, or else after it. Ids only grow, so no joiner displaces one.
-pub(crate) fn deputy_of(view: &View, receiver: NodeId, sender: Option<NodeId>) -> Option<NodeId> {
-    let others = view.members.keys().copied().filter(|id| *id != receiver && Some(*id) != sender);
-    others.min_by_key(|id| (*id > receiver, id.0.abs_diff(receiver.0)))
+/// The first, and the second, which is used only when the first is silent or full.
+pub(crate) type Deputies = [Option<NodeId>; 2];
+
+/// The nearest member before the receiver, or else after it; and the same from half of its id, since
+/// neighbours often fall silent together. Ids only grow, so no joiner displaces one.
+pub(crate) fn deputies_of(view: &View, receiver: NodeId, sender: Option<NodeId>) -> Deputies {
+    let nearest = |to: NodeId, taken: Option<NodeId>| {
+        let is_free = |id: &NodeId| ![Some(receiver), sender, taken].contains(&Some(*id));
+        view.members
+            .keys()
+            .copied()
+            .filter(is_free)
+            .min_by_key(|id| (*id > to, id.0.abs_diff(to.0)))
+    };
+    let first = nearest(receiver, None);
+    [first, nearest(NodeId(receiver.0 / 2), first)]
 }
 
 /// One node's mail for another.
@@ -89,13 +103,45 @@ pub(crate) struct Deputy {
     pub deposits: BTreeMap<(NodeId, NodeId), Deposits>,
     /// How many messages this node has had of each peer's, for as long as more can come.
     pub received: Table<NodeId, u64>,
-    /// The view in which this node has asked its own deputy, until that answers.
-    pub asked_in: Option<u64>,
+    /// The view in which this node has asked its own deputies, and those that have yet to answer.
+    pub asked: Option<(u64, Deputies)>,
+    /// The receivers for whose bodies a deputy has had no room, since the host last looked.
+    pub crowded_out: BTreeSet<NodeId>,
 }
 
 impl Deputy {
     /// Entries in every table that empties.
     pub fn len(&self) -> usize {
-        self.deposits.len() + usize::from(self.asked_in.is_some())
+        self.deposits.len() + usize::from(self.asked.is_some()) + self.crowded_out.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::*;
+
+    #[test]
+    fn a_receiver_asks_every_member_that_a_sender_chose_in_an_earlier_view() {
+        let mut view = View::clone(context(A).view());
+        let member = view.members[&A].clone();
+        let mut choose = |members: u32, receiver, sender: Option<u32>| {
+            view.members = Default::default();
+            let ids = (0..9).filter(|id| members >> id & 1 == 1);
+            ids.for_each(|id| _ = view.members.insert(NodeId(id), member.clone()));
+            deputies_of(&view, NodeId(receiver), sender.map(NodeId))
+        };
+        for (receiver, sender) in (0..49).map(|n| (n / 7, n % 7)).filter(|(r, s)| r != s) {
+            for before in (0..128).map(|it| it | 1 << receiver | 1 << sender) {
+                let chosen = choose(before, receiver, Some(sender));
+                // Nodes 7 and 8 may join, and any may go.
+                for kept in (0..512).filter(|it| it & 127 & !before == 0) {
+                    let after = (kept | 1 << receiver) & !(1 << sender);
+                    let asked = choose(after, receiver, None);
+                    let mut left = chosen.iter().flatten().filter(|id| after >> id.0 & 1 == 1);
+                    assert!(left.all(|id| asked.contains(&Some(*id))), "{chosen:?} {asked:?}");
+                }
+            }
+        }
     }
 }

@@ -6,7 +6,7 @@ use super::{NODE_ITSELF, Node};
 use crate::{
     Handle, Holder, Message, NodeId, Parcel, Relay, View,
     holder::HoldKind,
-    mail::deputy::{Deposits, deputy_of},
+    mail::deputy::{Deposits, Deputies, deputies_of},
 };
 
 const ITSELF: Holder = Holder::Worker(NODE_ITSELF);
@@ -33,6 +33,11 @@ impl Node {
     /// The long bodies that a peer may have yet to pull, oldest first.
     pub(crate) fn bodies_for(&self, peer: NodeId) -> Vec<Handle> {
         self.holdings.uncovered_among(peer, u64::MAX).filter(|handle| handle.is_body).collect()
+    }
+
+    /// The receivers for whose bodies a deputy has had no room, since this was last called.
+    pub(crate) fn take_crowded_out(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.deputy.crowded_out)
     }
 }
 
@@ -64,8 +69,11 @@ impl Node {
                 }
             }
             Relay::AskForwarded(view) => self.relay(peer, Relay::Forwarded(view)),
-            Relay::Forwarded(view) if self.deputy.asked_in == Some(view) => self.on_forwarded(),
-            Relay::Outstanding { .. } | Relay::Forwarded(_) => {}
+            Relay::Forwarded(view) => self.on_deputys_answer(peer, view),
+            Relay::NoRoomFor(to) if !self.bodies_for(to).is_empty() => {
+                self.deputy.crowded_out.insert(to);
+            }
+            Relay::Outstanding { .. } | Relay::NoRoomFor(_) => {}
         }
     }
 
@@ -86,13 +94,14 @@ impl Node {
                 self.deputy.deposits.insert(pair, deposits);
             }
         }
-        match deputy_of(&view, self.id(), None).filter(|_| self.deputy.is_in_use) {
-            Some(deputy) => {
-                self.deputy.asked_in = Some(view.number);
-                self.mail.await_forwards(old);
-                self.relay(deputy, Relay::AskForwarded(view.number));
-            }
-            None => self.on_forwarded(),
+        let deputies = deputies_of(&view, self.id(), None);
+        if !self.deputy.is_in_use || deputies == [None; 2] {
+            return self.on_forwarded();
+        }
+        self.deputy.asked = Some((view.number, deputies));
+        self.mail.await_forwards(old);
+        for deputy in deputies.into_iter().flatten() {
+            self.relay(deputy, Relay::AskForwarded(view.number));
         }
     }
 
@@ -117,6 +126,11 @@ impl Node {
         let mut over = self.deputy.deposits.remove(&pair).unwrap_or_default();
         let parcels = over.parcels.split_off(&handled.saturating_add(1));
         let new = BTreeSet::from_iter(bodies.iter().map(|body| body.value));
+        let was_given_up =
+            |body: &Handle| new.contains(&body.value) && !self.copies.knows(body.value);
+        if over.bodies.iter().any(was_given_up) {
+            self.relay(pair.0, Relay::NoRoomFor(pair.1));
+        }
         for &body in &bodies {
             self.copies.expect(&mut self.cx, body, pair.0);
         }
@@ -176,9 +190,19 @@ impl Node {
         }
     }
 
-    /// The view in which this node has asked its deputy, while it waits for the answer.
-    pub(crate) fn asked_deputy_in(&self) -> Option<u64> {
-        self.deputy.asked_in
+    /// The view in which this node has asked its deputies, and those that have yet to answer.
+    pub(crate) fn awaited_deputies(&self) -> Option<(u64, Deputies)> {
+        self.deputy.asked
+    }
+
+    fn on_deputys_answer(&mut self, deputy: NodeId, view: u64) {
+        let Some((_, awaited)) = self.deputy.asked.as_mut().filter(|it| it.0 == view) else {
+            return;
+        };
+        *awaited = awaited.map(|it| it.filter(|it| *it != deputy));
+        if *awaited == [None; 2] {
+            self.on_forwarded();
+        }
     }
 
     pub(crate) fn give_up_on_deputy(&mut self) {
@@ -190,7 +214,7 @@ impl Node {
     fn on_forwarded(&mut self) {
         let (cx, copies) = (&mut self.cx, &self.copies);
         let view = cx.view().clone();
-        self.deputy.asked_in = None;
+        self.deputy.asked = None;
         for node in self.deputy.received.keys_where(|node, _| !cx.is_member(node)) {
             self.deputy.received.remove(&node);
         }

@@ -497,6 +497,11 @@ impl Copies {
         self.size_of(value).is_some()
     }
 
+    /// Whether the bytes are here, or sought.
+    pub fn knows(&self, value: ValueId) -> bool {
+        self.copies.contains_key(&value)
+    }
+
     pub fn is_in_memory(&self, value: ValueId) -> bool {
         self.copies.get(&value).is_some_and(|copy| copy.bytes == Bytes::Here && !copy.is_spilled)
     }

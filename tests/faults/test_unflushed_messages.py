@@ -6,7 +6,7 @@ import pytest
 
 import moorings
 from api.test_direct import open_way
-from support import WrongAnswer, await_empty, demand
+from support import MB, WrongAnswer, await_empty, demand
 from support.faults import declare_dead, paused
 from support.open_bugs import must_not_raise, publish_on
 
@@ -121,3 +121,24 @@ def test_a_direct_message_with_a_handle_waits_for_no_window(start, connect):
     with receiver.recv(sender=sender.id, timeout=60).body as handle:
         assert handle.fetch() == b"tide" * 25_000
     await_empty(receiver)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 4111")
+def test_more_than_a_deputy_takes_outlives_its_senders_host(start, connect):
+    arrived = send_and_die(start, connect, [30_000] * 800)
+    demand(arrived == 800, f"only {arrived} of 800 messages arrived")
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 4112")
+def test_a_message_behind_a_waiting_put_outlives_its_senders_host(start, connect):
+    cluster = start(1, memory="256MiB")
+    here, there = cluster.nodes[0], cluster.add_node(memory="64MiB")
+    sender, receiver = connect(here), connect(there)
+    with sender.put(bytes(50 * MB)) as handle:
+        sender.send(receiver.id, sender.put_async(bytes(30 * MB)))
+        sender.send(receiver.id, handle, tag="saved")
+        time.sleep(3)
+        here.kill()
+    declare_dead(here.id, there)
+    with must_not_raise(moorings.PeerGone):
+        receiver.recv(sender=sender.id, tag="saved", timeout=20)

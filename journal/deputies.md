@@ -26,4 +26,21 @@ Shifted random numbers also showed [bug 3896](bugs/3896-a-silent-keeper-is-dropp
 - A body that takes over 1.25 s to pull leaves its host twice.
 - A deputy that falls silent keeps the values of its deposits until it answers or is expelled.
 
-**What is left.** There is one deputy, chosen by id and not by rack, so it can be silent together with the receiver. Bug 3895 has the rest.
+## A second deputy
+
+The first is the receiver's neighbour by id, so the two are often silent together. Then 2 of 80 messages arrived.
+
+| option | verdict |
+| --- | --- |
+| The next neighbour. | Not built. It is as likely to share the rack. |
+| The oldest member. | Not built. Every node would ask that one at each expulsion. |
+| The member nearest to half of the receiver's id. | Chosen. No joiner displaces it, which a test checks for every view of seven nodes. |
+
+The sender turns to it when it doubts the first, or when that answers a reminder with `NoRoomFor`. Otherwise it is sent nothing.
+
+**Cost.** The receiver can't know whether it was used, so it always asks both. A silent second deputy delays `PeerGone` by 5 s, and what it forwards after that is lost. The whole of `expel_after` would have doubled bug 3991's triggers.
+
+**In the simulator.** Of 8,500 seeds one failed: 100402 of `--aimed --tight --actions 1500`, with a group that is not whole. Every member that could have kept it was full, and had refused.
+One had a withheld copy of the group's only value, and `lacks_room` counts only missing bytes, so the judge took that one to have room. That is read from the trace. The judge was left as it is.
+
+**What is left.** Neither deputy is chosen by rack, and both can be silent or full. Bug 3895 has the rest.

@@ -40,7 +40,7 @@ The sender turns to it when it doubts the first, or when that answers a reminder
 
 **Cost.** The receiver can't know whether it was used, so it always asks both. A silent second deputy delays `PeerGone` by 5 s, and what it forwards after that is lost. The whole of `expel_after` would have doubled bug 3991's triggers.
 
-**In the simulator.** Of 8,500 seeds one failed: 100402 of `--aimed --tight --actions 1500`, with a group that is not whole. Every member that could have kept it was full, and had refused.
+**In the simulator.** Of 14,500 runs one failed: 100402 of `--aimed --tight --actions 1500`, with a group that is not whole. Every member that could have kept it was full, and had refused.
 One had a withheld copy of the group's only value, and `lacks_room` counts only missing bytes, so the judge took that one to have room. That is read from the trace. The judge was left as it is.
 
 **What is left.** Neither deputy is chosen by rack, and both can be silent or full. Bug 3895 has the rest.

@@ -130,7 +130,7 @@ mod tests {
         let mut choose = |members: u32, receiver, sender: Option<u32>| {
             view.members = Default::default();
             let ids = (0..9).filter(|id| members >> id & 1 == 1);
-            ids.for_each(|id| _ = view.members.insert(NodeId(id), member.clone()));
+            ids.for_each(|id| view.members.insert(NodeId(id), member.clone()));
             deputies_of(&view, NodeId(receiver), sender.map(NodeId))
         };
         for (receiver, sender) in (0..49).map(|n| (n / 7, n % 7)).filter(|(r, s)| r != s) {

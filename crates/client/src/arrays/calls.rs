@@ -149,8 +149,8 @@ impl Series {
         match before {
             State::Busy { .. } => Err(at_once()),
             State::Idle { next } => {
+                self.ranks.note_entered();
                 let step = given.as_ref().ok().and_then(|it| it.step);
-                self.ranks.note_entered(step);
                 let significant = given.as_ref().map_or(Vec::new(), |it| it.significant.clone());
                 let arguments = given.map(|it| it.arguments).map_err(Error::clone);
                 let (round, progress) = (Round::new(next, step), Box::<P>::default());

@@ -96,7 +96,7 @@ impl Ranks {
     }
 
     /// The first call of a team compares its count with the other ranks'.
-    pub fn note_entered(&self, step: Option<i64>) {
+    pub fn note_entered(&self) {
         if mem::replace(&mut self.state().is_used, true) {
             return;
         }
@@ -104,7 +104,7 @@ impl Ranks {
         let session = self.worker.session();
         // Under the lock, so that two threads' news leaves in the order in which it was made.
         let mut inbox = session.inbox();
-        if let Some(news) = inbox.teams.of(self.workers).begin_to_use(self.count, step) {
+        if let Some(news) = inbox.teams.of(self.workers).begin_to_use(self.count) {
             session.send_news(self.ids.iter().copied(), self.workers, &news);
         }
     }
@@ -146,13 +146,7 @@ impl Ranks {
     }
 
     /// Why a call of this kind can't go on, if it has yet to hear from the `awaited` ranks under this tag.
-    pub fn find_end(
-        &self,
-        kind: Kind,
-        tag: &Tag,
-        step: Option<i64>,
-        awaited: &[usize],
-    ) -> Option<End> {
+    pub fn find_end(&self, kind: Kind, tag: &Tag, awaited: &[usize]) -> Option<End> {
         let finished = match &*self.state() {
             State { end: Some(why), .. } => return Some(self.alone(why.clone())),
             state => state.finished[kind as usize],
@@ -166,7 +160,7 @@ impl Ranks {
         };
         let mut silent = Vec::from_iter(awaited.iter().copied().filter(|rank| !has_spoken(rank)));
         let teams = inbox.teams.of(self.workers);
-        teams.note_doubts(self.count, step);
+        teams.note_doubts(self.count);
         let spare = teams.find_spare(self.count).and_then(|(ahead, counts)| {
             let (other, own) = (self.rank_of(ahead)?, self.rank);
             let remedy = match counts.end > self.count + 1 {

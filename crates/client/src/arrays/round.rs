@@ -111,8 +111,7 @@ impl Line<'_> {
         advance: impl FnOnce(&mut Line) -> Result<T>,
     ) -> Result<T> {
         let (ranks, awaited, began) = (&*series.ranks, &RefCell::new(Vec::new()), awake_time());
-        let step = round.step;
-        let find_end = || ranks.find_end(series.kind, &series.tag, step, &awaited.borrow());
+        let find_end = || ranks.find_end(series.kind, &series.tag, &awaited.borrow());
         let must_stop = || wait.check_interrupted("").is_err() || find_end().is_some();
         let check = || {
             let Some(end) = find_end() else { return Ok(()) };

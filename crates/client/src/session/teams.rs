@@ -5,8 +5,7 @@
 //!
 //! A team is *in doubt* if this worker, in a call of it, hears that one who has made more teams has passed it over.
 //! That one is late for it, or has a spare. Until it uses the team, or either lets go of it, no later team
-//! goes ahead here. Nothing else settles a doubt, and time least of all. There is none if the two calls give
-//! different steps, since a rank with a spare would be making the same call as this one.
+//! goes ahead here. Nothing else settles a doubt, and time least of all.
 //!
 //! Invariant: sending news never waits and never fails for want of time or room, and it arrives behind all that its
 //! sender had sent before.
@@ -35,8 +34,6 @@ pub(crate) enum News {
         made: u64,
         /// It still has one of them, so it may only be late to use it.
         is_held: bool,
-        /// That of the call which passes them over.
-        step: Option<i64>,
     },
     /// It has begun to use one of those after all.
     Used(u64),
@@ -155,24 +152,19 @@ impl Counts {
     }
 
     /// For a team's first call. Gives what the other ranks must be told, if teams are not used as they were made.
-    pub fn begin_to_use(&mut self, count: u64, step: Option<i64>) -> Option<News> {
+    pub fn begin_to_use(&mut self, count: u64) -> Option<News> {
         let counts = self.unused..count;
         if count < self.unused {
             return Some(News::Used(count));
         }
         self.unused = count + 1;
         let is_held = counts.clone().any(|count| self.live.contains(&count));
-        (!counts.is_empty()).then_some(News::PassedOver { counts, made: self.made, is_held, step })
+        (!counts.is_empty()).then_some(News::PassedOver { counts, made: self.made, is_held })
     }
 
     /// What the other ranks must be told when this one lets go of a team that it never used.
     pub fn news_of_spare(&self, count: u64) -> Option<News> {
-        let news = News::PassedOver {
-            counts: count..count + 1,
-            made: self.made,
-            is_held: false,
-            step: None,
-        };
+        let news = News::PassedOver { counts: count..count + 1, made: self.made, is_held: false };
         (count < self.unused).then_some(news)
     }
 
@@ -183,13 +175,12 @@ impl Counts {
     }
 
     /// For a call of this team, whenever it looks at the news.
-    pub fn note_doubts(&mut self, count: u64, own_step: Option<i64>) {
+    pub fn note_doubts(&mut self, count: u64) {
         if self.met.contains(&count) {
             return;
         }
         for (sender, news) in &self.news {
-            if let News::PassedOver { counts, made, is_held, step } = news
-                && !(*is_held && step.zip(own_step).is_some_and(|(other, own)| other != own))
+            if let News::PassedOver { counts, made, is_held } = news
                 && counts.contains(&count)
                 && *made > self.made
                 && self.unused <= counts.end

@@ -11,12 +11,12 @@ The n-th team that each rank makes of some workers is one team. If a rank, in a 
 | the other rank | then |
 | --- | --- |
 | uses the team, as its news or any answer of rank 0 shows | It was late. All goes on. |
-| lets go of it unused | It was a spare. The calls are refused. If this rank has made no more teams meanwhile, all count afresh. Otherwise they may be at different steps, so later teams are refused too. |
+| lets go of it unused | It was a spare, or that rank skipped a step. The calls are refused, and so are all later teams of those workers. |
 | goes | `PeerGone`. |
 
 If this rank lets go of the team first, the two can never meet in it, and its later teams are refused while the doubt lasts. The first build had them wait, which could be for good.
 
-There is no doubt if the other rank keeps the team, and its call gives another `step=` than this one's. A rank with a spare would be making the same call.
+Nothing sets the counts right. So ranks that make the same teams are never joined wrongly, whatever they skip.
 
 A timeout no longer means anything to a team's identity.
 
@@ -35,7 +35,7 @@ So no rule ends all four, or even one without harming its twin. A rule gives bot
 
 ## Options
 
-Only the chosen one was built.
+The chosen one and the last two were built.
 
 | option | why not |
 | --- | --- |
@@ -44,9 +44,22 @@ Only the chosen one was built.
 | `Team()` waits for all ranks | It would hang programs that make every rank's team in one thread, and block an event loop. |
 | A name for each team | It is exact, but no existing program gives one. |
 | An equal `step=` lets a later team go ahead | With a team for heat and one for salt in each step, a spare joins one rank's heat to another's salt, at an equal step. That turns a refusal into a wrong answer. `test_an_equal_step_does_not_join_one_field_to_another` guards against it. |
+| Different steps end a doubt | One rank may have skipped while the other has a spare: [bug 4061](bugs/4061-a-spare-and-a-skipped-step-mix-fields.md). |
+| Count afresh once a spare is let go of | A loop lets go of a skipped team too, and is then one call apart for good: [bug 4063](bugs/4063-a-loop-that-skips-a-call-mixes-steps.md). |
+
+Each build played 840 programs of two ranks and four steps. They had a spare or none, a skipped step or none, kept or rebound teams, one or two teams for each step, `step=` or not, and seven timings. Each cell has how many ended right, ended in errors, and gave a mixed array.
+
+| build | no spare | a spare |
+| --- | --- | --- |
+| cf8c3f30, which only counts (the half without `step=`) | 78, 6, 0 | 0, 87, 249 |
+| the last two options | 98, 46, 24 | 60, 400, 212 |
+| only the last | 80, 64, 24 | 60, 420, 192 |
+| neither, as chosen | 80, 88, 0 | 0, 544, 128 |
+
+Of the 168 with no spare, the 56 that skip nothing all end right. In the 128 that are still mixed, the other rank had skipped or given up its first call before the spare's news came ([3418](bugs/3418-a-late-rank-with-a-spare-team-mixes-steps.md), [4131](bugs/4131-a-spare-team-mixes-the-fields-of-one-step.md)).
 
 ## Cost
 
 One correct program that used to end now waits: a rank calls in the second team and only then in the first, while another begins the first in a thread before it has made the second. It has to make both teams first. A call that waits for a doubt looks every 20 ms.
 
-A rank that skips a step and keeps that step's team looks like one with a spare, so without `step=` later teams are refused ([bug 3726](bugs/3726-a-skipped-step-has-every-later-team-refused.md)).
+A rank that skips a step's team while another waits in it looks like one with a spare, so later teams are refused (bugs [3726](bugs/3726-a-skipped-step-has-every-later-team-refused.md) and [4021](bugs/4021-a-rebound-team-after-a-skipped-step.md)). A program with a spare must connect new workers, or list them in another order.

@@ -22,7 +22,7 @@ Only the chosen ones were built. The rest were rejected on paper.
 | Which calls fail? | All, at once. A slow rank would lose a step that the failing rank had finished. | The news says how many calls its sender finished. |
 | Who decides a `put_global`? | The root. Two ranks that each think they are the root wait for good. | Rank 0, which passes the handles on. |
 | When is a team counted? | At its first use. A rank that skips a team would join its next step to the others' last. | When it is made. |
-| How are counts set right? | To the highest. With three different counts, one rank fails twice and another once. | All jump to the next multiple of 2⁴⁰. |
+| How are counts set right? | To the highest. With three different counts, one rank fails twice and another once. | All jump to the next multiple of 2⁴⁰. Since bug 4063, those teams are refused too. |
 | How does a polled copy end? | Progress kept in `out`, which may be another array at the same address. Or a private copy, which doubles the memory. | The next try sees it through. |
 | When is the tile summed? | At every call, which is a whole pass for a thin halo. | When a call is left unfinished. |
 

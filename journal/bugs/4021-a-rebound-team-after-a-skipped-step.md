@@ -6,8 +6,8 @@
 
 **Promise.** The guide says to give `step=` if you ever skip a step, and the known issues give that as the way round [bug 3726](3726-a-skipped-step-has-every-later-team-refused.md).
 
-**Cause.** `note_doubts` in session/teams.rs heeds different steps only if `is_held`. Rebinding lets go of the skipped team, so it is taken for a spare. One rank's step n and the other's step n + 1 are refused together, and both count afresh, one step apart for good.
+**Cause.** Rebinding lets go of the skipped team, so it looks like a spare. Since the fix of [bug 4063](4063-a-loop-that-skips-a-call-mixes-steps.md), the error says that one rank has made more teams or skipped one. Keeping the team no longer helps.
 
-**Open.**
+**Given up.** The fix would be that of bug 3726, for teams that are let go of too. That fix gave a wrong answer ([bug 4061](4061-a-spare-and-a-skipped-step-mix-fields.md)), and was undone. To skip a step, have every rank skip it. See [a team's identity](../team-identity.md).
 
 **Test.** `test_the_teams_after_a_skipped_step_work_though_its_team_was_let_go_of` in `tests/api/test_rebound_teams_after_skipped_steps.py`, an expected failure.

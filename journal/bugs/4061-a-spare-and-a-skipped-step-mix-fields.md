@@ -9,6 +9,6 @@ From then on rank 0's call for heat is refused, and its call for salt returns an
 
 **Cause.** `note_doubts`, in `session/teams.rs`, has no doubt if the two calls give different steps. That shows that one rank has skipped a step, but not that the other has no spare.
 
-**Open.**
+**Fix.** That fix is undone, so bug 3726 is open again for calls with `step=`. If the rank with the spare has given up day 1 before the other calls, the fields are still mixed, as they were before: [bug 4131](4131-a-spare-team-mixes-the-fields-of-one-step.md).
 
-**Test.** `tests/api/test_spare_teams_and_skipped_steps.py` is expected to fail.
+**Test.** `tests/api/test_spare_teams_and_skipped_steps.py`.

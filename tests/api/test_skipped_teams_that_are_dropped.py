@@ -5,12 +5,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 from .test_teams_after_skipped_steps import put
 
 
-@pytest.mark.xfail(reason="bug 4063", raises=WrongAnswer, strict=False)
 @pytest.mark.parametrize(("fields", "gives_steps"), [([100], False), ([100, 200], True)])
 def test_a_loop_that_skips_a_call_mixes_no_later_ones(a, b, fields, gives_steps):
     def days(worker):

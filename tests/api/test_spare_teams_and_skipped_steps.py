@@ -2,17 +2,14 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 from .test_teams_after_skipped_steps import put
 
 HEAT, SALT = 100, 200
 
 
-@pytest.mark.xfail(reason="bug 4061", raises=WrongAnswer, strict=False)
 def test_a_spare_and_a_skipped_step_join_no_field_to_another(a, b):
     ids = [a.id, b.id]
     kept = [moorings.Team(b, ids)]

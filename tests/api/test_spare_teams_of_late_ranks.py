@@ -8,10 +8,10 @@ import moorings
 from support import WrongAnswer, demand
 
 
-def put(team, day, timeout=10):
+def put(team, day, timeout=10, step=None):
     """The root's array as a list, None on another rank, or the error."""
     try:
-        array = team.put_global([day], team.rank, team.size, timeout=timeout)
+        array = team.put_global([day], team.rank, team.size, step=step, timeout=timeout)
     except (moorings.Timeout, moorings.PeerGone, moorings.Refused) as error:
         return error.with_traceback(None)
     return None if array is None else array[...].tolist()
@@ -33,3 +33,14 @@ def scene(a, b, control=False):
 def test_a_late_rank_with_a_spare_team_mixes_no_steps(a, b):
     wrong = scene(a, b)
     demand(not wrong, wrong)
+
+
+@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 4131")
+def test_a_late_rank_with_a_spare_team_mixes_no_fields_of_one_step(a, b):
+    ids, heat, salt = [a.id, b.id], 15, 35
+    moorings.Team(b, ids)
+    assert isinstance(put(moorings.Team(a, ids), heat, 0.2, step=1), moorings.Error)
+    second = moorings.Team(a, ids)
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(put, moorings.Team(b, ids), heat, step=1)
+        demand((got := put(second, salt, step=1)) != [salt, heat], f"the root got {got}")

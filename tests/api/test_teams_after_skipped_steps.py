@@ -39,6 +39,7 @@ def test_the_teams_after_a_skipped_step_work(cluster, a, b):
     demand(not wrong, wrong)
 
 
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3726")
 @pytest.mark.parametrize("skipper", [0, 1])
 def test_they_do_if_the_calls_give_their_steps(a, b, skipper):
     ids = [a.id, b.id] if skipper else [b.id, a.id]
@@ -51,7 +52,7 @@ def test_they_do_if_the_calls_give_their_steps(a, b, skipper):
         for day in 2, 3:
             other = pool.submit(put, second if day == 2 else moorings.Team(b, ids), day, 60, day)
             got = [put(moorings.Team(a, ids), day, 60, day), other.result()]
-            assert got[:: 1 if skipper else -1] == [[day, day], None]
+            demand(got[:: 1 if skipper else -1] == [[day, day], None], f"they got {got}")
             skipped = None  # noqa: F841
 
 

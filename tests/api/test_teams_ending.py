@@ -83,16 +83,17 @@ def test_a_spare_team_that_is_kept_never_mixes_steps(a, b, c, spares):
 
 @pytest.mark.parametrize("spares", [(0, 1, 0), (1, 0, 0), (0, 1, 2)], ids=str)
 @pytest.mark.parametrize("is_kept_at_first", [False, True])
-def test_a_spare_team_fails_one_call_on_every_rank(a, b, c, spares, is_kept_at_first):
+def test_a_spare_team_fails_each_call_on_every_rank(a, b, c, spares, is_kept_at_first):
     kept = make_spares((a, b, c), spares)
     if is_kept_at_first:
         threading.Timer(0.5, kept.clear).start()
     else:
         kept.clear()
-    for error in on_each(teams_of(a, b, c), lambda it: put_day(it, 0, SECONDS)):
-        assert isinstance(error, moorings.Refused) and "more teams" in str(error)
-    for day in 1, 2:
-        field, *_ = on_each(teams_of(a, b, c), lambda it, day=day: put_day(it, day, SECONDS))
+    for day in range(3):
+        for error in on_each(teams_of(a, b, c), lambda it, day=day: put_day(it, day, SECONDS)):
+            assert isinstance(error, moorings.Refused) and "more teams" in str(error)
+    for day in 3, 4:
+        field, *_ = on_each(teams_of(a, c, b), lambda it, day=day: put_day(it, day, SECONDS))
         assert set(field[...]) == {day}
 
 

@@ -163,12 +163,8 @@ impl Ranks {
         teams.note_doubts(self.count);
         let spare = teams.find_spare(self.count).and_then(|(ahead, counts)| {
             let (other, own) = (self.rank_of(ahead)?, self.rank);
-            let remedy = match counts.end > self.count + 1 {
-                true => "make a new one on every rank",
-                false => "connect a new team",
-            };
             let why = format!("rank {other} has made more teams of these workers than rank {own}");
-            Some((refused(format!("{why}; {remedy}")), counts))
+            Some((refused(format!("{why}, or skipped one; connect a new team")), counts))
         });
         let stopping = teams.leavers(self.count).filter(|(id, it)| {
             finished >= it.allowed[kind as usize] || silent.iter().any(|&n| self.ids[n] == *id)
@@ -176,7 +172,7 @@ impl Ranks {
         let ends =
             spare.into_iter().chain(stopping.map(|(_, it)| (it.why.clone(), it.counts.clone())));
         let doubted = teams.find_doubted(self.count).and_then(|id| self.rank_of(id));
-        // One that sets the counts right comes first.
+        // One that ends later teams too comes first.
         if let Some((mut why, counts)) = ends.min_by_key(|(_, counts)| u64::MAX - counts.end) {
             if let Some(other) = doubted.filter(|_| why.kind == ErrorKind::PeerGone) {
                 why.message =

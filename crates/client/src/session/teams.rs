@@ -5,7 +5,8 @@
 //!
 //! A team is *in doubt* if this worker, in a call of it, hears that one who has made more teams has passed it over.
 //! That one is late for it, or has a spare. Until it uses the team, or either lets go of it, no later team
-//! goes ahead here. Nothing else settles a doubt, and time least of all.
+//! goes ahead here. Nothing else settles a doubt, and time least of all. If it is let go of unused, every
+//! later team is refused, since a spare and a skipped step look the same, and need different partners.
 //!
 //! Invariant: sending news never waits and never fails for want of time or room, and it arrives behind all that its
 //! sender had sent before.
@@ -22,7 +23,7 @@ use crate::{Error, Tag, envelope::Envelope, packing::Layout};
 
 pub(super) const NEWS: Tag = Tag::Team(0);
 
-/// Ranks whose counts differ all begin again at the next multiple of this.
+/// Ranks whose counts differ all go on from the next multiple of this, so that each hears its teams refused at once.
 const FRESH_COUNTS: u64 = 1 << 40;
 
 #[derive(Serialize, Deserialize)]
@@ -96,7 +97,6 @@ impl Teams {
         teams.met.remove(&count);
         if next > teams.made {
             (teams.made, teams.unused) = (next, next);
-            teams.doubts.clear();
         }
         teams.news.retain(|(_, news)| news.matters(teams.made, &teams.live));
         self.unaware.insert((workers, count), partners);
@@ -199,7 +199,7 @@ impl Counts {
         let mut doubts = self.doubts.iter().take_while(|((it, _), _)| *it <= count);
         let (&(spare, worker), _) = doubts
             .find(|((it, _), passed)| **passed == Passed::Spare || !self.live.contains(it))?;
-        // Once this worker has gone on to the other's team, they may be at different steps. Then counts stay apart.
+        // The other is waiting in a team that this worker has yet to make.
         let is_behind = self.news.iter().any(|(_, news)| {
             news.passes_over(count)
                 && matches!(news, News::PassedOver { made, .. } if *made > self.made)

@@ -10,6 +10,12 @@ So 60 hosts would take 20 minutes, and the caller is told nothing meanwhile. Wit
 **Cause.** In `Crew::run_some`, in `saves/crew.rs`, a scribe that reports `StoreFull` is dropped, and its share is dealt to another, whose put waits `ROOM_WAIT` afresh. That goes on until one scribe is left, though `weigh_stores` has just seen that all are full.
 A large load into an empty cluster that is too small keeps every scribe waiting at once, and took 40 s on 4 to 16 hosts.
 
-**Open.**
+**Given up,** untried. It only delays an error, and each rule that we weighed could refuse a load that works today:
+
+- Pass over hosts that are weighed full. `stats` does not say which of them can spill, or how much they would evict.
+- Give later tries no time. A host that must spill first needs some.
+- Move a share only once. Of stores that differ in size, the emptiest need not have the most room.
+
+A `timeout` bounds the whole load.
 
 **Test.** `test_a_load_waits_for_room_once_and_not_on_each_host`, in `tests/operations/test_loads_that_do_not_fit.py`, is expected to fail.

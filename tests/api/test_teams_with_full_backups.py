@@ -15,7 +15,6 @@ pytestmark = pytest.mark.slow
 SOON_ENOUGH = 26
 
 
-@pytest.mark.xfail(reason="bug 4002", raises=WrongAnswer, strict=True)
 def test_a_repeated_put_global_raises_once_its_backup_has_found_no_room(start, connect):
     cluster = start(2, memory="16MiB")
     filler = connect(cluster.nodes[0])

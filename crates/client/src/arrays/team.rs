@@ -75,6 +75,7 @@ enum Answer {
 #[derive(Default)]
 struct Progress {
     put: Option<StartedPut>,
+    has_put_again: bool,
     /// From when it is saved until it is sent.
     tile: Option<Handle>,
     /// Why this rank has no question.
@@ -219,24 +220,20 @@ impl Progress {
 
     fn put(&mut self, line: &mut Line, tile: &Tile) -> Result<Handle> {
         let Tile { elements, order, meta, site, .. } = tile;
-        loop {
-            let is_new = self.put.is_none();
-            let put = match &mut self.put {
-                Some(put) => put,
-                none => {
-                    none.insert(Source::joined(std::slice::from_ref(elements), *order, |parts| {
-                        line.start_put(Value { meta, site, ..Value::new(parts) })
-                            .map(|(_, put)| put)
-                    })?)
-                }
-            };
-            let saved = put.await_end(line.wait)?;
-            self.put = None;
-            // What failed an earlier try's put may have passed, and no other rank has heard of it.
-            if is_new || saved.is_ok() {
-                return saved;
+        // What failed a put between two tries may have passed, and no other rank has heard of it.
+        let put = match self.put.take().map(StartedPut::try_finish) {
+            Some(Ok(saved)) if saved.is_ok() || self.has_put_again => return saved,
+            Some(Err(unfinished)) => unfinished,
+            failed => {
+                self.has_put_again |= failed.is_some();
+                Source::joined(std::slice::from_ref(elements), *order, |parts| {
+                    line.start_put(Value { meta, site, ..Value::new(parts) }).map(|(_, put)| put)
+                })?
             }
-        }
+        };
+        let saved = self.put.insert(put).await_end(line.wait)?;
+        self.put = None;
+        saved
     }
 }
 

@@ -1,0 +1,11 @@
+# 4081: a long `isend` does not move during `plan.run`
+
+**Found by** the model that fixed [bug 4024](4024-an-isend-before-a-plan.md), of which it is what is left.
+
+**How it shows.** A rank gives `team.isend` an object whose own pickle is over MPI's limit for eager messages, 64 KB over TCP. It calls `plan.run` before it waits for the request, and its receiver calls `recv` first. Both wait until the run's timeout, or for good.
+
+**Cause.** MPI moves a long message only while its sender is in MPI, and a team's waits never call it.
+
+**Given up,** untried. It loses nothing, and the guide says to put what is large. The native waits would have to call back into MPI, on any thread. Cutting a run into short tries in Python would change when it raises `StoreFull`.
+
+**Test.** `test_so_it_may_if_the_message_itself_is_long`, in `tests/integrations/test_isend_before_a_plan.py`, is expected to fail.

@@ -6,6 +6,17 @@
 
 **Cause.** A link to a silent peer takes up to 132 MiB before it throttles. It keeps only 16 MiB for [a deputy](../deputies.md), which takes less among more than 16 hosts.
 
-**Open.** No fix was built.
+**Two attempts,** each run once on four hosts. A worker sends to a paused host until it has done or `send` blocks, and its host dies 4 s later.
+
+| | of 4,000 of 30 KB: sent, arrived | of 600,000 of 10 bytes: sent, arrived | the deputy's peak MiB in each |
+| --- | --- | --- | --- |
+| as it is | 4,000, 556 | 600,000, 115,817 | 81, 77 |
+| keep and deposit everything | 4,000, 1,410 | 600,000, 439,078 | 162, 242 |
+| throttle at 12 MiB | 422, 422 | 86,899, 86,899 | 57, 66 |
+
+The first failed. Deposits go at 2 MiB for each look, so as to throttle no worker, and most had yet to leave. Nothing would bound a deputy's memory either.
+
+**Open.** The second lost nothing, but was not kept. It takes away the room that links to silent hosts were given, without which [every worker of four machines stood still for 37 s](../separate-machines.md) when one died.
+Among 60 hosts it would have to throttle at about 4 MiB. It would thus trade a loss of unflushed mail in two faults for a stall in one, and there was no time to measure that under load.
 
 **Test.** `test_more_than_a_deputy_takes_outlives_its_senders_host`, in `tests/faults/test_unflushed_messages.py`, is expected to fail.

@@ -1,0 +1,13 @@
+# Bug 4042: a host file's ports are dropped
+
+**Found by** a model that tested the operator's tools.
+
+**How it shows.** A `--hostfile` has `ebb slots=2 port=2222`, as for containers whose `sshd` is on another port. Open MPI's `mpirun` dials that port. `moorings run` with the same file dials the default one, so its nodes can't start.
+
+**Promise.** `moorings run --hostfile hosts -- mpirun --hostfile hosts ./ocean` starts a node on each of the file's hosts (docs/operations/cluster.md).
+
+**Cause.** `mpirun` in `python/moorings/run/launchers.py` passes on only the hosts' names. `username=`, and MPICH's `user=` and `ifhn=`, are dropped in the same way.
+
+**Open.** No fix has been tried.
+
+**Test.** `test_a_hosts_ssh_port_is_heeded` in `tests/operations/test_open_mpi_host_files.py` is expected to fail.

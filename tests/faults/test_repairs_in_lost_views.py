@@ -15,7 +15,6 @@ DATA = b"tide" * 25_000
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3641")
 @isolated
 def test_a_host_that_goes_back_keeps_a_repaired_last_copy(start, connect, tmp_path):
     cluster = start(3, voters=5, memory="64MiB")
@@ -55,7 +54,6 @@ def repair_behind_a_cut(start, connect):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3641")
 @isolated
 def test_a_copy_that_has_come_back_gets_a_backup_and_is_freed_in_the_end(start, connect, tmp_path):
     owner, backup, heir, behind = repair_behind_a_cut(start, connect)

@@ -110,8 +110,9 @@ impl Host {
 
     pub fn on_log(&mut self, input: FromLog) {
         if let FromLog::Snapshot(new) = &input
-            && self.table.take_if(|old| new.departs_from(old)).is_some()
+            && let Some(old) = self.table.take_if(|old| new.departs_from(old))
         {
+            self.membership.note_places(&old.view, new);
             self.membership.end(new);
             if self.node.is_some() {
                 self.end_membership(HostEvent::Expelled);

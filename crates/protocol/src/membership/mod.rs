@@ -14,8 +14,10 @@ pub mod silence;
 pub mod suspects;
 pub mod timing;
 
+use std::collections::BTreeMap;
+
 use crate::{
-    Flaw, Node, NodeId, Profile, Settings, Time, View,
+    Flaw, GroupId, Node, NodeId, Profile, Settings, Time, View,
     membership::{lease::Lease, reach::Reach, rejoin::Rejoin},
     table::{Join, Renewal, Request, Table},
 };
@@ -61,6 +63,8 @@ pub(crate) struct Membership {
     /// As of the last view that had this host as a member. A drain that has finished outlasts an
     /// expulsion. Any other fails with its command, which alone would have undone it for want of hosts.
     is_drained: bool,
+    /// See [`Join::kept`]. A member discards what its view does not give it, so this ends with the join.
+    kept: BTreeMap<GroupId, u64>,
     lease: Lease,
     next_request: Time,
 }
@@ -75,6 +79,7 @@ impl Membership {
             predecessors: None,
             rejoin: None,
             is_drained: false,
+            kept: BTreeMap::new(),
             lease: Lease::default(),
             next_request: Time::ZERO,
         }
@@ -162,6 +167,7 @@ impl Membership {
             let own = view.members.iter().find(|(_, member)| member.profile == self.profile);
             let Some((&me, _)) = own else { return Finding::Outside };
             (self.me, self.rejoin) = (Some(me), None);
+            self.kept.clear();
             self.lease.reset(&table.liveness);
             self.hurry();
         }
@@ -180,6 +186,17 @@ impl Membership {
         }
         self.end(table);
         Finding::Expelled
+    }
+
+    /// This host is giving up the table with that view, for a recovered one.
+    pub fn note_places(&mut self, view: &View, new: &Table) {
+        let Some(me) = self.id_in(view).filter(|_| view.cluster == new.view.cluster) else {
+            return;
+        };
+        self.kept.extend(view.groups.iter().filter_map(|(id, group)| {
+            let as_reserve = group.reserves.iter().find(|(_, node)| *node == me).map(|it| it.0);
+            Some((*id, as_reserve.or(group.keepers.contains(&me).then_some(view.number))?))
+        }));
     }
 
     /// If the table still has this host as a member, it resigns.
@@ -244,6 +261,7 @@ impl Membership {
             departures: table.view.departures(),
             is_draining: self.is_drained,
             has_reached_members: self.sought(table).is_empty(),
+            kept: self.kept.clone(),
         })
     }
 }

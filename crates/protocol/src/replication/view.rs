@@ -3,7 +3,8 @@
 //! A view records decisions and makes almost none. It keeps these true, whatever is asked of it:
 //!
 //! - A group's owner is a member and one of its keepers. It has one whenever a keeper is a member.
-//! - A node becomes a keeper only when the group is made, or by [`Step::Promote`].
+//! - A node becomes a keeper only when the group is made, by [`Step::Promote`], or as its best reserve
+//!   when its last keeper dies.
 //! - A keeper that is expelled keeps its place, and has it again when the same store returns.
 //! - A group's epoch moves whenever anyone that it names comes, goes or changes role, and whenever it
 //!   can take puts again.
@@ -40,7 +41,7 @@ pub struct View {
     pub copies: usize,
     pub encrypts_values: bool,
     pub members: IdMap<NodeId, Member>,
-    /// Nodes that were expelled, and are still keepers.
+    /// Nodes that were expelled, and are still keepers or reserves.
     pub absent: IdMap<NodeId, Profile>,
     pub groups: IdMap<GroupId, Group>,
     /// Groups whose keepers all died. Any other that is gone was retired, because it was empty.
@@ -89,6 +90,9 @@ pub struct Group {
     pub newcomer: Option<NodeId>,
     /// The view in which that member was named. Zero if there is none.
     pub newcomer_since: u64,
+    /// Nodes that were its keepers in views which a recovery lost, each with the last such view that it had.
+    /// They leave their copies as they are, and nothing waits for them. The last is the best.
+    pub reserves: Vec<(u64, NodeId)>,
     /// Its first owner still owns it. Only that node puts values in it, so no id is repeated.
     pub is_open: bool,
     /// If it was opened for the puts that are aimed at one of its keepers, that node.
@@ -107,6 +111,7 @@ impl Group {
             keepers: SmallVec::from_slice(&keepers),
             newcomer: None,
             newcomer_since: 0,
+            reserves: Vec::new(),
             is_open: true,
             aim,
             owner_since: since,
@@ -127,6 +132,10 @@ impl Group {
     #[inline]
     pub fn names(&self, node: NodeId) -> bool {
         self.keepers.iter().any(|keeper| keeper.0 == node.0) || self.newcomer == Some(node)
+    }
+
+    pub fn has_in_reserve(&self, node: NodeId) -> bool {
+        self.reserves.iter().any(|(_, reserve)| *reserve == node)
     }
 
     /// Everyone that is named but the owner.
@@ -155,6 +164,10 @@ pub enum Change {
     Step { group: GroupId, epoch: u64, step: Step },
     /// A group that its owner has opened already. A keeper that the view has forgotten is absent again.
     Record(Arc<Opening>),
+    /// A joiner kept the group in that view, which a recovery has lost.
+    Reserve { group: GroupId, node: NodeId, view: u64 },
+    /// A keeper may have served the group, so its reserves are out of date.
+    Release(GroupId),
 }
 
 /// What a group's keepers can ask for it.
@@ -327,7 +340,8 @@ impl View {
             (!matches!(it, Change::Record(_)), matches!(it, Change::Step { .. }))
         });
         changes.into_iter().for_each(|change| next.apply(change));
-        let keepers = next.groups.values().flat_map(Group::named);
+        let keepers = (next.groups.values())
+            .flat_map(|group| group.named().chain(group.reserves.iter().map(|(_, node)| *node)));
         next.absent = keepers.filter_map(|it| Some((it, next.absent.get(&it)?.clone()))).collect();
         for joined in (self.next_node..next.next_node).map(NodeId) {
             let groups = placement::groups_for_a_join(&next, joined);
@@ -384,6 +398,8 @@ impl View {
             Change::Open(keepers) => self.open(keepers, None),
             Change::OpenAimed(keepers) => self.open(keepers.clone(), keepers.get(1).copied()),
             Change::Record(opening) => self.record(&opening),
+            Change::Reserve { group, node, view } => self.reserve(group, node, view),
+            Change::Release(group) => self.release(group),
             Change::Step { group, epoch, step } => {
                 // A request can come from a later view, whose epoch this one may be using too.
                 let is_known = epoch < self.number;
@@ -407,8 +423,26 @@ impl View {
         if let Some(old) = former {
             self.expel(old);
             self.edit_groups_naming(old, |group| {
-                group.keepers.iter_mut().filter(|k| **k == old).for_each(|k| *k = joiner);
+                let reserves = group.reserves.iter_mut().map(|(_, node)| node);
+                let places = group.keepers.iter_mut().chain(reserves);
+                places.filter(|k| **k == old).for_each(|k| *k = joiner);
             });
+        }
+    }
+
+    fn reserve(&mut self, id: GroupId, node: NodeId, view: u64) {
+        let is_new = |group: &Group| !group.names(node) && !group.has_in_reserve(node);
+        if self.members.contains_key(&node) && self.groups.get(&id).is_some_and(is_new) {
+            self.edit_group(id, |group| {
+                group.reserves.push((view, node));
+                group.reserves.sort_unstable();
+            });
+        }
+    }
+
+    fn release(&mut self, id: GroupId) {
+        if self.groups.contains_key(&id) {
+            self.edit_group(id, |group| group.reserves.clear());
         }
     }
 
@@ -422,7 +456,13 @@ impl View {
 
     fn strike(&mut self, node: NodeId) {
         self.expel(node);
-        self.edit_groups_naming(node, |group| group.keepers.retain(|keeper| *keeper != node));
+        self.edit_groups_naming(node, |group| {
+            group.keepers.retain(|keeper| *keeper != node);
+            group.reserves.retain(|(_, reserve)| *reserve != node);
+            if group.keepers.is_empty() {
+                group.keepers.extend(group.reserves.pop().map(|(_, best)| best));
+            }
+        });
     }
 
     /// The node may have asked to retire its empty groups, which can now take puts again.
@@ -461,6 +501,10 @@ impl View {
     }
 
     fn take_step(&mut self, id: GroupId, step: Step) {
+        // Only a keeper that runs asks for one.
+        if !self.groups[&id].reserves.is_empty() {
+            self.release(id);
+        }
         match step {
             Step::Recruit(newcomer) => {
                 let keepers = &self.groups[&id].keepers;
@@ -487,7 +531,7 @@ impl View {
     }
 
     fn edit_groups_naming(&mut self, node: NodeId, edit: impl Fn(&mut Group)) {
-        let naming = self.groups.iter().filter(|(_, group)| group.names(node));
+        let naming = self.groups.iter().filter(|(_, it)| it.names(node) || it.has_in_reserve(node));
         for id in naming.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.edit_group(id, &edit);
         }
@@ -533,6 +577,8 @@ impl View {
                 && group.newcomer.is_none_or(|it| is_member(&it) && !group.keepers.contains(&it))
                 && group.keepers.iter().all(|k| is_member(k) || self.absent.contains_key(k))
                 && !group.keepers.is_empty()
+                && (group.reserves.iter())
+                    .all(|(_, it)| self.profile_of(*it).is_some() && !group.names(*it))
         };
         self.groups.iter().all(is_sound)
             && self.known().all(|(node, _)| node.0 > 0 && self.knows_node(node))

@@ -1,11 +1,15 @@
 //! What a host and the log say to each other.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 
 use super::{Entry, Op, ReadId, Stamp, Table};
-use crate::{Change, NodeId, Profile};
+use crate::{Change, GroupId, NodeId, Profile};
 
 /// Any of these may be lost, repeated or late. The host asks until the table shows that it is done.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -101,6 +105,8 @@ pub struct Join {
     pub is_draining: bool,
     /// If not, it has been expelled, and is let in only if no member runs.
     pub has_reached_members: bool,
+    /// The groups that it kept when it went back to a recovered log, each with the view that it had.
+    pub kept: BTreeMap<GroupId, u64>,
 }
 
 /// What one member asks of the view.

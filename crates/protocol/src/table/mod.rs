@@ -7,6 +7,7 @@
 //! - A batch is applied once, however often it is sent.
 
 mod difference;
+mod dormant;
 mod exchange;
 mod liveness;
 pub mod names;
@@ -39,6 +40,7 @@ pub struct Table {
     pub is_in_doubt: bool,
     /// The numbers that operators' recoveries have skipped.
     lost_views: Vec<Range<u64>>,
+    dormant: dormant::Dormant,
     /// The number of each member's last batch, and what came of it.
     receipts: BTreeMap<NodeId, (u64, Vec<OpResult>)>,
     /// How many requests for changes each member has had carried out.
@@ -107,6 +109,7 @@ impl Table {
             published: published::Published::default(),
             is_in_doubt: false,
             lost_views: Vec::new(),
+            dormant: dormant::Dormant::default(),
             receipts: BTreeMap::new(),
             settled: BTreeMap::new(),
         }
@@ -120,7 +123,10 @@ impl Table {
             Entry::Batches(batches) => {
                 batches.iter().for_each(|batch| self.apply_batch(batch, &mut effects));
             }
-            Entry::Beat(beat) => self.liveness.apply(beat, &self.view),
+            Entry::Beat(beat) => {
+                self.dormant.on_beat(beat, &self.view);
+                self.liveness.apply(beat, &self.view);
+            }
             Entry::View { difference, settled } => {
                 if let Some(view) = difference.applied_to(&self.view) {
                     settled.iter().for_each(|node| *self.settled.entry(*node).or_default() += 1);
@@ -133,6 +139,7 @@ impl Table {
                 self.liveness.restart_silences();
                 if !is_whole {
                     self.is_in_doubt = true;
+                    self.dormant.on_recovery(&self.view);
                     let view = self.view.skipping_ids();
                     self.lost_views.push(self.view.number.saturating_add(1)..view.number);
                     self.install(Arc::new(view), &mut effects);
@@ -175,6 +182,14 @@ impl Table {
                 && self.view.groups.get(id).is_some_and(|own| !keeps(&self.view, own))
         };
         self.view.number < new.view.number && !new.view.groups.iter().any(could_overrule)
+    }
+
+    /// The groups that have reserves, and may have been served since those were keepers.
+    fn outdated_reserves(&self) -> impl Iterator<Item = GroupId> {
+        let groups =
+            (!self.lost_views.is_empty()).then_some(&self.view.groups).into_iter().flatten();
+        let reserved = groups.filter(|(_, group)| !group.reserves.is_empty());
+        reserved.map(|(id, _)| *id).filter(|id| !self.dormant.contains(*id))
     }
 
     pub fn changes_settled(&self, node: NodeId) -> u64 {
@@ -225,6 +240,7 @@ impl Table {
     fn install(&mut self, view: Arc<View>, effects: &mut Vec<Effect>) {
         let old = std::mem::replace(&mut self.view, view);
         self.liveness.install(&self.view);
+        self.dormant.on_view(&old, &self.view);
         let joiners = self.view.members.iter().filter(|(node, _)| !old.knows_node(**node));
         joiners.for_each(|(_, member)| self.roster.note_join(&member.profile));
         self.settled.retain(|node, _| self.view.members.contains_key(node));

@@ -1,6 +1,9 @@
 //! The table's part of a recovery, and joins that most members miss.
 
-use moorings_protocol::{GroupId, table::Entry};
+use moorings_protocol::{
+    GroupId,
+    table::{Entry, Join},
+};
 
 use super::*;
 
@@ -35,6 +38,58 @@ fn only_a_recovery_that_may_have_lost_entries_skips_ids_and_leaves_the_table_in_
         hosts.run(seconds(2));
         assert_eq!(hosts.all[new].id(), Some(NodeId(if is_whole { 4 } else { 4 + 65_536 })));
         assert_eq!(hosts.load_within(seconds(1), 2, ticket), Some(Ok(Outcome::Nothing)));
+    }
+}
+
+/// Bugs 3641 and 3931.
+#[test]
+fn a_place_from_a_lost_view_counts_only_once_the_keepers_have_died_without_serving() {
+    let recover = |hosts: &mut Hosts| {
+        hosts.log.append(Entry::Recovered { is_whole: false });
+        hosts.elect(Duration::ZERO);
+        hosts.run(seconds(1));
+    };
+    for case in 0..32 {
+        let [has_served, recovers_again, is_expelled, was_lost, returns] =
+            [1, 2, 4, 8, 16].map(|it| case & it != 0);
+        let mut hosts = Hosts::new(5);
+        let value = hosts.put(0);
+        hosts.leave_in_ticket(0, &[value]);
+        let keepers = Vec::from_iter(hosts.group(value).keepers.iter().map(|it| index(*it)));
+        let kept = [(value.value.group(), hosts.view().number + u64::from(was_lost))].into();
+        hosts.paused.extend(&keepers[usize::from(has_served)..]);
+        recover(&mut hosts);
+        hosts.paused.extend(&keepers);
+        if recovers_again {
+            recover(&mut hosts);
+        }
+        if is_expelled {
+            hosts.log.change(keepers.iter().map(|it| Change::Expel(node(*it))));
+        }
+        let join = Join {
+            profile: profile(9),
+            predecessors: Vec::new(),
+            departures: hosts.view().departures(),
+            is_draining: false,
+            has_reached_members: true,
+            kept,
+        };
+        hosts.log.ask(hosts.now, Request::Join(join));
+        hosts.run(STEP * 2);
+        assert_eq!(hosts.members().len(), if is_expelled { 4 } else { 6 });
+        let heir = *hosts.view().members.keys().next_back().unwrap();
+        let is_reserve = was_lost && !has_served;
+        assert_eq!(hosts.group(value).has_in_reserve(heir), is_reserve, "{case}");
+        assert!(!hosts.group(value).names(heir), "{case}");
+        if returns {
+            hosts.paused.retain(|it| *it != keepers[0]);
+            hosts.run(seconds(8));
+            assert_eq!(hosts.group(value).reserves, [], "{case}");
+            continue;
+        }
+        hosts.log.change(hosts.group(value).named().map(Change::Dead).collect::<Vec<_>>());
+        assert_eq!(hosts.view().owner_of(value.value), is_reserve.then_some(heir), "{case}");
+        assert_eq!(hosts.view().lost.contains(&value.value.group()), !is_reserve, "{case}");
     }
 }
 

@@ -101,7 +101,9 @@ impl Views {
             Change::Dead(node) => table.may_run(*node),
             _ => false,
         });
-        changes.extend(self.take_joins(view));
+        // Ahead of any death, which would make one of them a keeper.
+        changes.splice(..0, table.outdated_reserves().map(Change::Release));
+        changes.extend(self.take_joins(table));
 
         let mut settled = Vec::new();
         let is_resting = now < self.aimed_rest_until;
@@ -145,7 +147,7 @@ impl Views {
 
     /// If nobody has left since a join was asked for, and its store is no member, it has not been
     /// carried out. Its sender asks again in each view.
-    fn take_joins(&mut self, view: &View) -> Vec<Change> {
+    fn take_joins(&mut self, Table { view, dormant, .. }: &Table) -> Vec<Change> {
         self.joins.retain(|store, join| {
             (join.departures == view.departures() || self.settings.has(Flaw::StaleJoin))
                 && view.members.values().all(|member| member.profile.store != *store)
@@ -153,7 +155,7 @@ impl Views {
         let mut changes = Vec::new();
         let joins = std::iter::from_fn(|| self.joins.pop_first()).take(MOST_JOINS);
         for (id, (_, join)) in (view.next_joiner().0..).zip(joins) {
-            let Join { profile, predecessors, is_draining, .. } = join;
+            let Join { profile, predecessors, is_draining, kept, .. } = join;
             let struck = view.known().filter(|(_, old)| {
                 let is_proven = predecessors.contains(&old.store) && old.seat == profile.seat;
                 (old.address == profile.address && old.store != profile.store)
@@ -161,16 +163,23 @@ impl Views {
             });
             changes.extend(struck.map(|(node, _)| Change::Dead(node)));
             changes.push(Change::Join(profile));
+            let kept = kept.into_iter().filter(|(group, view)| dormant.admits(*group, *view));
+            changes.extend(kept.map(|(group, view)| Change::Reserve {
+                group,
+                node: NodeId(id),
+                view,
+            }));
             changes.extend(is_draining.then_some(Change::Drain(NodeId(id))));
         }
         changes
     }
 }
 
-/// Joins, expulsions and deaths have requests and rules of their own.
+/// Joins, expulsions, deaths and reserves have requests and rules of their own.
 fn is_allowed(view: &View, change: &Change) -> bool {
     match change {
         Change::Join(_) | Change::Expel(_) | Change::Dead(_) => false,
+        Change::Reserve { .. } | Change::Release(_) => false,
         Change::Undrain(node) => view.can_undrain(*node),
         _ => true,
     }

@@ -7,13 +7,14 @@ import time
 
 import pytest
 
+import moorings
 from faults.test_keepers_that_return_after_an_heir import Scene
 from faults.test_names_in_doubt import recover
 from faults.test_repairs_in_lost_views import DATA, repair_behind_a_cut
-from support import command, eventually
+from support import WrongAnswer, command, eventually
 from support.faults import paused
 from support.network import heal, isolated
-from support.open_bugs import demand_empty
+from support.open_bugs import demand_empty, must_not_raise
 
 pytestmark = pytest.mark.slow
 
@@ -77,3 +78,38 @@ def test_it_lets_go_once_a_keeper_is_back(start, connect, tmp_path):
             assert reader.lookup(name).fetch() == DATA
             reader.unpublish(name)
         demand_empty(reader)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 4101")
+@isolated
+def test_an_open_ticket_that_it_had_missed_is_not_said_to_have_ended(start, connect, tmp_path):
+    with contextlib.ExitStack() as stack:
+        scene = Scene(start, connect, stack)
+        worker = connect(scene.owner)
+        handle = worker.lookup("checkpoint")
+        scene.backup.kill()
+        eventually(lambda: scene.heir.id in handle.hosts, 20)
+        time.sleep(1)
+        scene.backup.restart(repaired=False)
+        time.sleep(4)
+        scene.silence(scene.heir)
+        eventually(lambda: scene.backup.id in handle.hosts, 20)
+        ticket = worker.dumps(handle)
+        scene.silence(scene.owner)
+        for node in scene.owner, scene.backup:
+            node.kill()
+        scene.backup.id = scene.ids[1]
+        recover(scene.behind, without=scene.gone)
+        command("recover", "--accept", node=scene.behind)
+        for id in scene.ids:
+            command("expel", id, node=scene.behind)
+        heal()
+        reader = connect(scene.behind)
+        scene.pauses[scene.heir].close()
+        eventually(lambda: len(reader.stats()["hosts"]) == 2, 25)
+        for id in scene.ids[:2]:
+            command("expel", id, "--dead", node=scene.behind)
+        reader.unpublish("checkpoint")
+        time.sleep(5)
+        with must_not_raise(moorings.HandleExpired), contextlib.suppress(moorings.ValueLost):
+            assert reader.loads(ticket).fetch() == DATA

@@ -38,3 +38,8 @@ We ran 5,000 seeds from 100,000 in each of five modes, with 1,000 actions. No na
 - **100786** (`--voters --ambush --laggards`) says that a minority expelled a node. That was cut from the log a millisecond after its join, never read it, and so answered nobody for 29 s. It had no workers.
   The oracle means to allow that for a node that never ran, but counts one that ends itself as having run. No join followed, so the wider excuse would not have applied either. We left the oracle as it is, and the seed still fails.
 - **101778** (`--voters --recoveries --ambush`) says that `recover` gave up a cluster with a survivor. The only voter died 7 ms after a second node had joined. The operator asked a third, which had not joined, and named only the voter, so by the trace it had not heard of that join. The seed still fails.
+  We then printed each machine's state: the second node had never read its join either, so it had no worker and no value, and the refusal is right. The oracle counts a survivor by the log that died.
+  The same holds for 100707 in that mode, and for 101800 and 102190 with `--laggards --losses` too.
+
+A later run of that mode also failed **100310** and **101731**, with a value that was not freed in 15 s. In each, a join landed after its process had died, and the group's new owner had that silent member to wait for.
+Promise 5 allows that, but the oracle does not count such a member as silent. We read this from the traces, and left the oracle as it is.

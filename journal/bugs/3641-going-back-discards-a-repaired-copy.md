@@ -6,7 +6,9 @@
 
 **Cause.** A node that goes back keeps only the groups that the recovered table places on it, and the repair's view was lost. `Table::may_yield_to` looks only at groups that had left the node.
 
-**Given up,** after an attempt that failed. In e31f3248 its join named the groups that it kept, and it [got its place back](../going-back.md#places-that-a-lost-view-gave) in each that no keeper had served since the recovery. Both tests passed.
-But a first keeper that was alive, and came back later, then discarded what only it had: [bug 3931](3931-a-reinstated-keeper-overrules-the-first.md). So the attempt is undone. It never reached [bug 3871](3871-a-repaired-copy-comes-back-too-late.md).
+**A failed attempt.** In e31f3248 it became a keeper again as it joined. A first keeper that was alive, and came back later, then discarded what only it had: [bug 3931](3931-a-reinstated-keeper-overrules-the-first.md). That was undone.
 
-**Test.** `test_a_host_that_goes_back_keeps_a_repaired_last_copy` and the one after it, in `tests/faults/test_repairs_in_lost_views.py`, are expected to fail.
+**Fix.** It becomes a [reserve](../going-back.md#places-that-a-lost-view-gave), which keeps its copies and serves fetches, and owns the group only once all the keepers are dead.
+Bugs [3871](3871-a-repaired-copy-comes-back-too-late.md) and [4101](4101-a-reserve-has-missed-a-ticket.md) remain.
+
+**Test.** `test_a_host_that_goes_back_keeps_a_repaired_last_copy` and the one after it, in `tests/faults/test_repairs_in_lost_views.py`, and those in `tests/faults/test_reserves.py`.

@@ -6,7 +6,10 @@
 
 **Cause.** In the recovered table the old backup is in sync. It becomes the owner, and its inventory overrides the tickets of the host that returns.
 
-**Given up,** since no fix is possible. The old backup has seen the same whether or not a ticket was made. If none was, it must free the value within 15 s of the last holder's going, which may be before any other keeper returns.
+**Given up,** after an attempt that failed. We built [a revival](../going-back.md#reviving-a-group): if the group has been retired, the returning host's join brings it back, with its values and tickets. The test passed.
+But with other values in the group, the load still raised `HandleExpired`. And a ticket that had been loaded since the recovery was open again: it still held its value after 15 s, and loaded a second time. So it did not land.
+
+No fix can reach every case. The old backup has seen the same whether or not a ticket was made. If none was, it must free the value within 15 s of the last holder's going, which may be before any other keeper returns.
 To merge the tickets of a host that does return in time would save some. We did not build that: the owner keeps no record of ended tickets, so it would bring back those that were loaded since the recovery, and they would hold their values for good.
 The converse, a ticket that had ended and is open again, is part of [bug 3272](3272-an-ended-ticket-loads-again.md).
 

@@ -13,6 +13,6 @@ If the owner is back first, both are kept. Before the fix of [bug 3641](3641-goi
 
 **Cause.** `Change::Reinstate` makes the returning host the only keeper that is a member, and so the owner. A keeper that returns later follows its inventory. `table/dormant.rs` shows that nothing was confirmed since the recovery, but not that the host has all that the other keepers have.
 
-**Fix.** The fix of bug 3641 is undone, and that bug is open again. We saw no small repair: either host may have what the other lacks, and a group has one owner's inventory. [The options](../going-back.md#places-that-a-lost-view-gave) are with the design.
+**Fix.** The fix of bug 3641 was undone, and that bug was later fixed with reserves, which never overrule a keeper. At the time we saw no small repair: either host may have what the other lacks, and a group has one owner's inventory. [The options](../going-back.md#places-that-a-lost-view-gave) are with the design.
 
 **Test.** Both in `tests/faults/test_keepers_that_return_after_an_heir.py`.

@@ -1,4 +1,4 @@
-"""A host that went back to a recovered log has a group in reserve, and then something else happens."""
+"""A host that went back to a recovered log has a group in reserve."""
 
 import contextlib
 import os

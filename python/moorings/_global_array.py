@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import copy
 import operator
+import sys
 from typing import TYPE_CHECKING, Any, NoReturn, Self
 
 from . import _elements, _foreign, _native, _parts, _slabs, _values
@@ -239,7 +240,12 @@ def plain(given: Any, name: str) -> NDArray[Any]:
     import numpy
 
     array = _foreign.to_numpy(given)
-    if numpy.ma.isMaskedArray(given) or array.dtype.hasobject or _values.hides_something(array):
+    # Importing `numpy.ma` here could turn a signal's exception into another error.
+    if (
+        isinstance(given, getattr(sys.modules.get("numpy.ma"), "MaskedArray", ()))
+        or array.dtype.hasobject
+        or (type(array) is not numpy.ndarray and _values.hides_something(array))
+    ):
         refuse_as_not_plain(name)
     return numpy.asarray(array)
 

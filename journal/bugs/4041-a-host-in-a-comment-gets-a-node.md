@@ -8,6 +8,6 @@
 
 **Cause.** `host_names` in `python/moorings/run/host_lists.py` knows only `#` as a comment.
 
-**Open.** No fix has been tried.
+**Fixed.** One pattern takes out all three of Open MPI's kinds of comment, before the lines are read.
 
-**Test.** `test_a_host_in_one_of_open_mpis_comments_gets_no_node` in `tests/operations/test_open_mpi_host_files.py` is expected to fail.
+**Test.** `test_a_host_in_one_of_open_mpis_comments_gets_no_node` in `tests/operations/test_open_mpi_host_files.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** `mpirun` in `python/moorings/run/launchers.py` passes on only the hosts' names. `username=`, and MPICH's `user=` and `ifhn=`, are dropped in the same way.
 
-**Open.** No fix has been tried.
+**Given up,** untried. The job fails at its start with `ssh`'s own message, and `~/.ssh/config` can name the port. `--host` has no place for one, so each kind of launcher would need a host file written for it. Refusing such a line would stop files that work today, as with `port=22`.
 
 **Test.** `test_a_hosts_ssh_port_is_heeded` in `tests/operations/test_open_mpi_host_files.py` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Cause.** `give_up_groups` in `crates/daemon/src/admin/operations/draining.rs` ends a stalled drain only for want of room, or of hosts that answer. Its order never lands, and nothing looks at the log.
 
-**Open.** No fix has been tried.
+**Fixed.** A drain that has stalled with no leader fails and says so. It orders its own undoing, and does not wait for that, which needs a leader too.
 
-**Test.** `test_a_drain_ends_though_the_log_has_no_leader` in `tests/operations/test_drains_with_no_leader.py` is expected to fail.
+**Test.** `test_a_drain_ends_though_the_log_has_no_leader` in `tests/operations/test_drains_with_no_leader.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** `srun` in `python/moorings/run/launchers.py` counts the hosts by `SLURM_JOB_NUM_NODES`, which is as it was when the job began.
 
-**Open.** No fix has been tried.
+**Given up,** untried. It fails before anything is stored. The count would have to come from `scontrol`, for each part of a job, and a host can be lost just after it is read.
 
 **Test.** `test_a_job_that_has_lost_a_host_starts_nodes_on_the_rest` in `tests/operations/test_jobs_that_have_lost_a_host.py` is expected to fail.

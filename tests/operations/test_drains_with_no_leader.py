@@ -4,10 +4,8 @@ import os
 import signal
 import subprocess
 
-import pytest
-
 import moorings
-from support import MB, MOORINGS, WrongAnswer, demand
+from support import MB, MOORINGS, demand
 
 EXPEL_AFTER = 2
 
@@ -30,7 +28,6 @@ def scene(control=False, seconds=EXPEL_AFTER + 25):
     return None
 
 
-@pytest.mark.xfail(reason="bug 4043", strict=True, raises=WrongAnswer)
 def test_a_drain_ends_though_the_log_has_no_leader():
     wrong = scene()
     demand(not wrong, wrong)

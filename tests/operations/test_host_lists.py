@@ -39,6 +39,7 @@ WAYS_TO_PASS_ON = {
         (["u@a c[1,2,3]"], "u@a c1 c2 c3"),
         (["a slots=1,10-0-0-2", "b binding=user:0,1-2,10-0-0-3"], "a 10-0-0-2 b 10-0-0-3"),
         (["10.0.0.1 10.0.0.2"], "10.0.0.1 10.0.0.2"),
+        (["a // b", "/* c", "d # */ e slots=2", "# /*", "f"], "a e f"),
     ],
 )
 def test_a_list_gives_each_host_once(lines, names):

@@ -40,7 +40,6 @@ def scene(text):
     return None if got == expected else f"with {text!r}, it dials {got} and mpirun {expected}"
 
 
-@pytest.mark.xfail(reason="bug 4041", strict=True, raises=WrongAnswer)
 def test_a_host_in_one_of_open_mpis_comments_gets_no_node():
     need("mpirun")
     wrong = scene(COMMENTED)

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator
 from ..errors import Refused
 
 MOST_HOSTS = 100_000
+COMMENT = re.compile(r"(?:#|//)[^\n]*|/\*.*?(?:\*/|\Z)", re.DOTALL)
 COMMA_BETWEEN_HOSTS = re.compile(r",(?![^\[]*\])")
 # What may follow a host: `:4`, `slots=4`, or a count, after which Grid Engine has its queue.
 ABOUT_A_HOST = re.compile(r"\s*:\s*\d\S*|\s+[\w-]+\s*=\s*\S*|\s+\d+(?!\S)(\s+\S+@.*)?")
@@ -20,7 +21,8 @@ BRACKETS = re.compile(r"\[(\d{1,18}(?:-\d{1,18})?(?:,\d{1,18}(?:-\d{1,18})?)*)\]
 
 def host_names(lines: Iterable[str]) -> list[str]:
     """Each host once, from lines such as `a,b c`, `a:4`, `c[01-16,20]` and `a slots=4 # note`."""
-    texts = (MORE_CORES.sub(r"\1", line.partition("#")[0]) for line in lines)
+    bare = COMMENT.sub("\n", "\n".join(lines)).splitlines()
+    texts = (MORE_CORES.sub(r"\1", line) for line in bare)
     entries = (entry.strip() for text in texts for entry in COMMA_BETWEEN_HOSTS.split(text))
     words = (word for entry in entries for word in ABOUT_A_HOST.sub("", entry).split())
     patterns = dict.fromkeys(word.partition(":")[0] for word in words)

@@ -8,6 +8,6 @@
 
 **Cause.** Each `drop` calls `may_have_items`, which builds all of `_initializers.handles()` and asks `_may_start` once for each handle. A pool's notes stay for as long as its object does.
 
-**Open.** The notes could be kept by pool, so that a `drop` asks each pool once.
+**Fix.** The notes are kept by pool. A `drop` asks each pool once, and looks at no handle.
 
-**Test.** `test_a_drop_is_no_slower_for_the_handles_that_a_pool_was_given` in `tests/integrations/test_drops_beside_initializers.py`, an expected failure.
+**Test.** `test_a_drop_is_no_slower_for_the_handles_that_a_pool_was_given` in `tests/integrations/test_drops_beside_initializers.py`.

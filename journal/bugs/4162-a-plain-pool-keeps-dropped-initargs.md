@@ -9,6 +9,8 @@ A put that fitted before the fix of [bug 4022](4022-dropped-initargs-hang-a-pool
 
 **Cause.** `_may_start` in `_initializers.py` is true of every running `Pool`, since it would replace a child that died. So the handle's spare lasts as long as the pool, or the dropped handle's object.
 
-**Open.** It is a trade. If only a pool with `maxtasksperchild` held the value, the successor of a child that died would get a stand-in.
+**Fix.** A `Pool` holds its `initargs` only if it has `maxtasksperchild`. An executor still holds them until it has all its children, since any `submit` may start one.
 
-**Test.** `test_a_value_that_a_pools_lasting_children_have_dropped_can_be_freed` in `tests/integrations/test_drops_beside_initializers.py`, an expected failure.
+**Cost.** The successor of a child that died gets a stand-in, which is [bug 4123](4123-a-dead-childs-successor-gets-no-initargs.md).
+
+**Test.** `test_a_value_that_a_pools_lasting_children_have_dropped_can_be_freed` in `tests/integrations/test_drops_beside_initializers.py`.

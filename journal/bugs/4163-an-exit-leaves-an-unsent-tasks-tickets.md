@@ -8,6 +8,11 @@
 
 **Cause.** `_abandon_the_message` in `_pools.py` gives the tickets to a daemon thread, which loads them one by one. Nothing waits for it at exit.
 
-**Open.**
+**Fix.** The error is raised only once that thread has tried each ticket, or after 5 s. There is no wait if the thread is already behind, so an outage does not delay each task.
+A wait at exit was rejected on paper: the program's worker or its cluster may have ended by then.
 
-**Test.** `test_a_program_that_ends_on_the_error_leaves_no_value` in `tests/integrations/test_after_an_unsent_task.py`, an expected failure.
+Tickets that are unspent when the program ends, after a fault or beyond those 5 s, stay as any pickle does that is never loaded.
+
+**Cost.** Such a task's error comes later, by the time that its tickets take to load.
+
+**Test.** `test_a_program_that_ends_on_the_error_leaves_no_value` in `tests/integrations/test_after_an_unsent_task.py`.

@@ -6,8 +6,8 @@
 
 **Promise broken.** A task that can't be sent for one handle frees its others.
 
-**Cause.** Read, and not traced. After an error, `Queue._feed` still has the item in its variable `obj`, which `_waiting_items` counts as waiting. So the handle's spare stays.
+**Cause.** After an error, `Queue._feed` still has the item in its variable `obj`, which `_waiting_items` counts as waiting. So the handle's spare stays.
 
-**Open.**
+**Fix.** That variable does not count while the thread waits for its next item.
 
-**Test.** `test_an_idle_executor_keeps_nothing_of_it` in `tests/integrations/test_after_an_unsent_task.py`, an expected failure.
+**Test.** `test_an_idle_executor_keeps_nothing_of_it` in `tests/integrations/test_after_an_unsent_task.py`.

@@ -17,23 +17,28 @@ from typing import Any
 _STARTERS = "Pool._repopulate_pool", "ProcessPoolExecutor._spawn_process"
 _OWN_THREADS = "Pool._handle_workers", "_ExecutorManagerThread.run"
 
-# By the `id` of the handle and of its pool.
-_noted: dict[tuple[int, int], tuple[weakref.ref[Any], weakref.ref[Any]]] = {}
+# Each pool by its `id`, with its handles by theirs.
+_noted: dict[int, tuple[weakref.ref[Any], dict[int, weakref.ref[Any]]]] = {}
 os.register_at_fork(after_in_child=_noted.clear)
 
 
 def note(handle: object) -> None:
     """Called as any handle is pickled."""
     if frame := _spawning_frame(_STARTERS):
-        key = id(handle), id(pool := frame.f_locals["self"])
-        forget = functools.partial(_noted.pop, key)
-        _noted[key] = weakref.ref(handle, forget), weakref.ref(pool, forget)
+        key = id(pool := frame.f_locals["self"])
+        _, its = _noted.setdefault(key, (weakref.ref(pool, functools.partial(_noted.pop, key)), {}))
+        its[id(handle)] = weakref.ref(handle, functools.partial(its.pop, id(handle)))
+
+
+def may_have_handles() -> bool:
+    """Each `drop` asks this, so it looks at no handle."""
+    return any(its and _may_start(pool()) for pool, its in list(_noted.values()))
 
 
 def handles() -> list[Any]:
     """Those that a pool or an executor may yet pickle."""
-    pairs = [(handle(), pool()) for handle, pool in list(_noted.values())]
-    return [handle for handle, pool in pairs if handle is not None and _may_start(pool)]
+    lists = [list(its.values()) for pool, its in list(_noted.values()) if _may_start(pool())]
+    return [handle for refs in lists for ref in refs if (handle := ref()) is not None]
 
 
 def is_starting_a_child() -> bool:
@@ -54,8 +59,11 @@ def _spawning_frame(functions: tuple[str, ...]) -> FrameType | None:
 
 
 def _may_start(pool: Any) -> bool:
-    thread: threading.Thread | None = getattr(pool, "_worker_handler", None)
-    if hasattr(pool, "_executor_manager_thread"):
+    """A child's death is not provided for, or no `drop` could free a value while its pool runs."""
+    thread: threading.Thread | None = None
+    if getattr(pool, "_maxtasksperchild", None):
+        thread = getattr(pool, "_worker_handler", None)
+    elif hasattr(pool, "_executor_manager_thread"):
         # One that has all its children replaces none that dies.
         is_full = len(pool._processes or ()) >= pool._max_workers
         thread = pool._executor_manager_thread if pool._max_tasks_per_child or not is_full else None

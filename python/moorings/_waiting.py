@@ -44,7 +44,7 @@ def may_have_items() -> bool:
                 return True
         elif _tasks_of(thread) or _jobs_of(thread):
             return True
-    return bool(_initializers.handles())
+    return _initializers.may_have_handles()
 
 
 def is_pickler(thread: threading.Thread) -> bool:
@@ -197,7 +197,9 @@ def _waiting_items() -> list[Any] | None:
             for frame in _frames(thread, "_feed"):
                 if frame.f_lineno in _lines_that_name("bpopleft", frame.f_code):
                     return None
-                items.append(_variables(frame, "obj")["obj"])
+                # An idle thread still has its last item, if it failed to send that.
+                if frame.f_lineno not in _lines_that_name("nwait", frame.f_code):
+                    items.append(_variables(frame, "obj")["obj"])
     return items
 
 

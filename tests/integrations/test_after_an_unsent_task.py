@@ -4,14 +4,11 @@ import multiprocessing
 from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
-import pytest
 
 import moorings
-from support import WrongAnswer
 from support.open_bugs import demand_soon, run_apart
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 4163")
 def test_a_program_that_ends_on_the_error_leaves_no_value(a):
     source = """
         import multiprocessing, sys, numpy as np, moorings
@@ -29,7 +26,6 @@ def test_a_program_that_ends_on_the_error_leaves_no_value(a):
     demand_soon(lambda: not a.stats()["values"], 8, "values are still stored")
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 4164")
 def test_an_idle_executor_keeps_nothing_of_it(a):
     (dropped := a.put(np.ones(50_000))).drop()
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:

@@ -1,4 +1,4 @@
-"""Bugs 4022 and 4122: the handle in a pool's `initargs` is dropped before its last child starts."""
+"""Bugs 4022, 4122 and 4123: a handle in `initargs` is dropped before the last child starts."""
 
 import os
 import subprocess
@@ -148,3 +148,22 @@ def test_an_executor_holds_it_before_its_first_task(a, tmp_path):
     code = run_program(tmp_path, sys.executable, main, a.address)[0]
     assert code in (0, 7)
     demand(not code, "submit raised HandleDropped")
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 4123")
+def test_a_pool_holds_it_for_the_successor_of_a_child_that_died(a, tmp_path):
+    main = """
+        handle = moorings.connect(sys.argv[1]).put(np.arange(50_000))
+        with multiprocessing.get_context("spawn").Pool(1, keep, (handle,)) as pool:
+            assert run(pool, 0) == 0
+            handle.drop()
+            time.sleep(1)
+            pool.apply_async(os._exit, (1,))
+            try:
+                assert run(pool, 1) == 1
+            except moorings.HandleDropped:
+                sys.exit(7)
+    """
+    code = run_program(tmp_path, sys.executable, main, a.address)[0]
+    assert code in (0, 7)
+    demand(not code, "the new child's handle raised HandleDropped")

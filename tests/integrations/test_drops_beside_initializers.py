@@ -4,13 +4,11 @@ import multiprocessing
 import time
 
 import numpy as np
-import pytest
 
-from support import WrongAnswer, demand
+from support import demand
 from support.open_bugs import demand_soon
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 4161")
 def test_a_drop_is_no_slower_for_the_handles_that_a_pool_was_given(a):
     def seconds_to_drop():
         copies = [handles[0].__copy__() for _ in range(1000)]
@@ -34,7 +32,6 @@ def read_and_drop(handle):
         handle.fetch().sum()
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 4162")
 def test_a_value_that_a_pools_lasting_children_have_dropped_can_be_freed(a):
     handle = a.put(np.ones(50_000))
     with multiprocessing.get_context("spawn").Pool(1, read_and_drop, (handle,)) as pool:

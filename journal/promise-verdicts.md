@@ -17,7 +17,7 @@ Every other bug below is a [known issue](../docs/reference/known-issues.md). Tho
 | R3 | nothing is freed early | **broken** by 3895, 317, 58 | Record: all of 18,118 held values were stored. With room, all of some 400 messages for a silent host outlived their senders' hosts. In small stores 68 of 168 did not, which is 3895. |
 | R4 | expulsion | **broken** by 800 | Record: 18,039 uses of old handles raised `Expelled`. |
 | R5, R7, R57 | memory comes back | **broken** by 94, 96, 97, 3537, 3538, 3877, 3894 | Record: all was freed within 15 s in 55 audits, and the system had it back in 28. |
-| R6 | one run at full size | not checked | Five cores are too few. Apart, these held: 3 million handles and a 2 GB value, each through its owner's death, and 464 MB/s, or 40 TB a day, for 8 s. |
+| R6 | one run at full size | not checked | Five cores are too few: 1,000 native workers on 60 hosts held 2.9 million handles through a death, with no error but 809 `PeerGone`, and freed all in 10 s, but made 11,800 handoffs a second of 20,000, with waits of up to 34 s. Apart, these held: 3 million handles and a 2 GB value, each through its owner's death, and 464 MB/s, or 40 TB a day, for 8 s. |
 | R8 | carried values | held | Scene. |
 | R9 | faults cost only time | **broken** by 3008, 3641, 3863, 3864, 3871, 3872, 3981 | No loss or wrong answer in the record or walks. 302 stops handed over. The test of bug 3801 passes. |
 | R10 | an error has a cause, and names it | **broken** by **4002**, 3664, 3903, 3953 | Record: each of 19,007 errors had a fault, a short timeout or a small store behind it. |

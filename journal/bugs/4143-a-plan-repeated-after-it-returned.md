@@ -1,0 +1,13 @@
+# 4143: a `plan` that is repeated after it returned leaves every rank waiting
+
+**Found by** a model that tested teams, with four ranks whose timer's handler raised every 13 ms. It showed in 4 of 1,031 teams, and in none of 1,419 with no timer.
+
+**How it showed.** A signal lands just after `plan` has returned on one rank, which takes it for an interrupted call and repeats it. The others go on to `run`, with `step=`. All time out at every try, or wait for good.
+
+**Promise.** The guide gives `step=` as the way to catch such a signal, but `plan` takes none.
+
+**Cause.** A team's calls and a plan's runs are numbered apart, in `arrays/calls.rs`, so no rank hears a call that it could refuse. The fix of [bug 3055](3055-an-interrupted-run-is-run-twice.md) left this.
+
+**Open.**
+
+**Test.** `tests/api/test_plans_repeated_after_they_returned.py` is expected to fail.

@@ -1,0 +1,14 @@
+# Bug 4152: a dead sender's body keeps repairs out
+
+**Found by.** A model that tested [deputies](../deputies.md).
+
+**How it shows.** Two of four hosts keep twelve published values of 4 MiB. One of them sends 50 MiB to a full host, and dies. The deputy, with 64 MiB and no disk, takes the repairs of only three values.
+The other keeper dies 10 s later, and nine values can't be fetched. Before the fix of [bug 4062](4062-repairs-evict-a-deputys-body.md) all twelve were repaired and read, and the message was lost.
+
+**Promise broken.** Values are copied again within seconds of a death, where there is room. Here confirmed values are given up for a message that was never flushed.
+
+**Cause.** `guard_bodies`, in `node/relay.rs`, holds the body against everything, and a repair waits for room. After the expulsion [bug 3953](3953-a-forwarded-body-takes-a-bystanders-room.md) goes on holding it.
+
+**Open.** A repair that can neither spill nor go elsewhere could evict the body. Bug 4062's own deputy had a disk.
+
+**Test.** The second in `tests/faults/test_guarded_bodies.py` is expected to fail.

@@ -1,0 +1,15 @@
+# 4173: a value that a reserve lacks is never called lost
+
+**Found by** a model that tested the fix of [bug 3641](3641-going-back-discards-a-repaired-copy.md), which causes it.
+
+**How it shows.** In entries that a recovery loses, a group is repaired onto a host, and one of its values is freed, since its holder's host was expelled. That host survives, and the reserve takes the group over.
+Each fetch of the value then waits for 45 s, and raises `Unavailable`, which says to try again. `status` counts nothing as lost, though `dumps` and `publish` raise `ValueLost`.
+Before the fix the fetch raised `ValueLost` at once, but the group's other values were lost too.
+
+**Promise broken.** A value whose keepers have all died raises `ValueLost`, so that a program knows to compute it again.
+
+**Cause.** An owner answers `IsLost`, in `crates/protocol/src/keeper/mod.rs`, only for a value that it has marked as lost. A reserve that became the owner has no record of this one. [Bug 4101](4101-a-reserve-has-missed-a-ticket.md) is its like for tickets.
+
+**Open.** No fix has been tried.
+
+**Test.** `test_a_fetch_of_such_a_value_ends` in `tests/faults/test_values_that_a_reserve_lacks.py` is expected to fail.

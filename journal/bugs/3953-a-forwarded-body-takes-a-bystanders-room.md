@@ -12,6 +12,6 @@
 To evict them loses that message, all that is behind it, and the values that only those hold. To push them on the receiver, or keep them beyond the store, breaks a host's limit on memory by any amount.
 A disk could take them where there is one, but a long body is never spilled, and nothing could mend one that went bad there. So a put gets a clear error, and the protocol now says so.
 
-The fix of [bug 4062](4062-repairs-evict-a-deputys-body.md) makes the hold begin when the sender's host falls silent, and [a second deputy](../deputies.md#a-second-deputy) may have such a body too.
+[A second deputy](../deputies.md#a-second-deputy) may have such a body too.
 
 **Test.** The second in `tests/faults/test_deputies_that_were_full.py` is expected to fail.

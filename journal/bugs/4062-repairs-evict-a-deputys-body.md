@@ -9,11 +9,10 @@ Once the sender is expelled, the receiver gets `PeerGone`. With fewer values it 
 
 **Cause.** A body is a spare until it is forwarded, and `free`, in `admission/eviction.rs`, evicts spares before it spills anything. Repairs begin 2 s after the death, and the expulsion comes up to 30 s later. By then nobody has the body to pull again.
 
-**Fix.** A deputy that expects a body probes its sender at every look. It holds what it has while the sender is late, which takes up to 0.75 s, and lets go at the next answer.
-Its own doubt would come too late, since others' start the repairs. Never to evict a body would let one full receiver keep a bystander's puts out with no fault at all.
+**Given up,** after an attempt that was undone. In 45515ee4 a deputy probed the sender of a body, and held the copy while that was late in answering. The test passed.
+But the held body kept out puts ([bug 4151](4151-a-paused-senders-body-keeps-puts-out.md)) and the repairs of confirmed values, which a second death then lost ([bug 4152](4152-a-dead-senders-body-keeps-repairs-out.md)).
+That is worse than losing a message that was never flushed. Never to evict a body would do the same with no fault at all.
 
-**Cost.** Four probes a second for each such sender. While both that sender and the receiver are held up, the deputy's puts can't have the body's room.
+To hold it only on a deputy that can spill was not tried.
 
-**What is left.** A deputy that is busy and full evicts the body while the sender lives, or in that 0.75 s. That is [bug 3895's](3895-a-message-that-has-not-left-its-host.md) deputy with no room.
-
-**Test.** The first in `tests/faults/test_deputies_that_spill.py`. The second shows that the room comes back.
+**Test.** The first in `tests/faults/test_deputies_that_spill.py` is expected to fail.

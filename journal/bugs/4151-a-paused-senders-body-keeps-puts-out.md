@@ -9,6 +9,6 @@ Among four hosts so do those on the remaining one, whose backups have nowhere el
 
 **Cause.** `guard_bodies`, in `node/relay.rs`, holds the body from 0.75 s of its sender's silence until an answer or an expulsion.
 
-**Open.**
+**Fixed,** by undoing that fix.
 
-**Test.** The first in `tests/faults/test_guarded_bodies.py` is expected to fail.
+**Test.** The first in `tests/faults/test_guarded_bodies.py`.

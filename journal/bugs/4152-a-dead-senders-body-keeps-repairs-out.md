@@ -9,6 +9,6 @@ The other keeper dies 10 s later, and nine values can't be fetched. Before the f
 
 **Cause.** `guard_bodies`, in `node/relay.rs`, holds the body against everything, and a repair waits for room. After the expulsion [bug 3953](3953-a-forwarded-body-takes-a-bystanders-room.md) goes on holding it.
 
-**Open.** A repair that can neither spill nor go elsewhere could evict the body. Bug 4062's own deputy had a disk.
+**Fixed,** by undoing that fix.
 
-**Test.** The second in `tests/faults/test_guarded_bodies.py` is expected to fail.
+**Test.** The second in `tests/faults/test_guarded_bodies.py`.

@@ -2,14 +2,17 @@
 
 import time
 
+import pytest
+
 import moorings
-from support import MB, await_empty, eventually
+from support import MB, WrongAnswer, await_empty, eventually
 from support.faults import paused
 from support.open_bugs import must_not_raise
 
 BODY = b"tide" * 25_000
 
 
+@pytest.mark.xfail(reason="bug 4062", raises=WrongAnswer, strict=False)
 def test_a_deputy_with_a_disk_keeps_a_body_through_repairs(start, connect, tmp_path):
     nodes = start(4, memory="32MiB", spill_directory=tmp_path).nodes
     deputy, there, here, other = sorted(nodes, key=lambda node: node.id)

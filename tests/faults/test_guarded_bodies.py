@@ -5,7 +5,7 @@ import time
 import pytest
 
 import moorings
-from support import MB, WrongAnswer, noise
+from support import MB, noise
 from support.faults import paused
 from support.open_bugs import must_not_raise
 
@@ -19,7 +19,6 @@ def fill_with_views(receiver, maker, owner):
     return held
 
 
-@pytest.mark.xfail(reason="bug 4151", raises=WrongAnswer, strict=False)
 def test_a_paused_senders_body_keeps_no_put_out(start, connect):
     cluster = start(2, memory="256MiB")
     here, other = cluster.nodes
@@ -34,7 +33,6 @@ def test_a_paused_senders_body_keeps_no_put_out(start, connect):
             bystander.put(bytes(20 * MB), timeout=4).drop()
 
 
-@pytest.mark.xfail(reason="bug 4152", raises=WrongAnswer, strict=False)
 def test_a_dead_senders_body_keeps_no_repair_out(start, connect):
     cluster = start(2, memory="256MiB")
     here, other = cluster.nodes

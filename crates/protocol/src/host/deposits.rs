@@ -71,16 +71,6 @@ impl Host {
         }
     }
 
-    /// As a deputy. It keeps probing the senders of bodies, so as to miss one before any repair wants room.
-    pub(super) fn watch_depositors(&mut self) {
-        let Some(node) = &mut self.node else { return };
-        let senders = node.senders_of_bodies();
-        if !senders.is_empty() {
-            node.guard_bodies(|sender| self.reach.is_late(sender));
-            senders.into_iter().for_each(|sender| self.probe(sender));
-        }
-    }
-
     pub(super) fn review_deposits(&mut self) {
         for peer in self.reach.doubts() {
             self.deposited.entry(*peer).or_default();

@@ -72,10 +72,6 @@ impl Host {
             Some(Message::Probe) => 1,
             Some(_) => TURNS,
         });
-        if matches!(frame.message, Some(Message::Relay(_))) {
-            // This host may now have a depositor to watch.
-            self.next_look.get_or_insert(self.now + LOOK_EVERY);
-        }
         let link = self.links.entry(from).or_default();
         let (was_full, awaited) = (link.is_full(), link.awaited_after());
         // A frame that is refused may still have acknowledged something.

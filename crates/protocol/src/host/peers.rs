@@ -119,7 +119,6 @@ impl Host {
         self.reach.tried().collect::<Vec<_>>().into_iter().for_each(|peer| self.probe(peer));
         self.review_deposits();
         self.review_own_deputy();
-        self.watch_depositors();
         if !self.reach.reaches().is_empty()
             || !self.deposited.is_empty()
             || self.unanswered.is_some()

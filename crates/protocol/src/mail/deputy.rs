@@ -93,8 +93,6 @@ pub(crate) struct Deposits {
     pub parcels: BTreeMap<u64, Parcel>,
     /// These are only expected, so they take no room that anything else wants.
     pub bodies: Vec<Handle>,
-    /// Those of them that this node holds in transit, while their sender does not answer.
-    pub guarded: Vec<Handle>,
 }
 
 #[derive(Clone, Debug, Default, Hash)]

@@ -137,35 +137,12 @@ impl Node {
         over.bodies.retain(|body| !new.contains(&body.value));
         self.let_go_of(over);
         if !parcels.is_empty() || !bodies.is_empty() {
-            self.deputy.deposits.insert(pair, Deposits { parcels, bodies, guarded: Vec::new() });
+            self.deputy.deposits.insert(pair, Deposits { parcels, bodies });
         }
-    }
-
-    /// The members whose long bodies this node has been told to expect.
-    pub(crate) fn senders_of_bodies(&self) -> BTreeSet<NodeId> {
-        let with_bodies = self.deputy.deposits.iter().filter(|(_, it)| !it.bodies.is_empty());
-        with_bodies.map(|((from, _), _)| *from).collect()
-    }
-
-    /// A silent sender's bodies can't be pulled again, so nothing evicts them.
-    pub(crate) fn guard_bodies(&mut self, is_silent: impl Fn(NodeId) -> bool) {
-        for ((from, _), deposits) in &mut self.deputy.deposits {
-            let bodies = deposits.bodies.iter().copied();
-            let guarded =
-                bodies.filter(|it| is_silent(*from) && self.copies.is_in_memory(it.value));
-            let old = std::mem::replace(&mut deposits.guarded, guarded.collect());
-            for &body in &deposits.guarded {
-                self.copies.acquire(body, ITSELF, HoldKind::Transit);
-            }
-            for body in old {
-                self.copies.release(&mut self.cx, body, ITSELF, HoldKind::Transit);
-            }
-        }
-        self.route_signals();
     }
 
     fn let_go_of(&mut self, deposits: Deposits) {
-        for handle in deposits.parcels.values().flat_map(listed).chain(deposits.guarded) {
+        for handle in deposits.parcels.values().flat_map(listed) {
             self.release(handle, ITSELF, HoldKind::Transit);
         }
         deposits.bodies.iter().for_each(|body| self.unexpect(body.value));
@@ -183,7 +160,6 @@ impl Node {
                 self.relay(to, Relay::Body(body));
             }
         }
-        deposits.guarded.into_iter().for_each(|body| self.release(body, ITSELF, HoldKind::Transit));
     }
 }
 

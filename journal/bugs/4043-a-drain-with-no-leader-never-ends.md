@@ -9,6 +9,7 @@ A worker's calls do wait without end once its node has lost its lease, as the re
 
 **Cause.** `give_up_groups` in `crates/daemon/src/admin/operations/draining.rs` ends a stalled drain only for want of room, or of hosts that answer. Its order never lands, and nothing looks at the log.
 
-**Fixed.** A drain that has stalled with no leader fails and says so. It orders its own undoing, and does not wait for that, which needs a leader too.
+**Fixed.** A drain that has not begun, and still has no leader after `--expel-after` and 10 s, fails and says so.
+At first any stalled drain did, which caused [bug 4172](4172-a-drain-that-says-it-is-undone-finishes.md) and bug 4174. One that has begun must wait, since only a leader can finish or undo it.
 
 **Test.** `test_a_drain_ends_though_the_log_has_no_leader` in `tests/operations/test_drains_with_no_leader.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** `isend`, in `mpi.py`, now makes a short ticket, as `send` does. That puts each carried value again, which needs room.
 
-**Open.**
+**Given up.** The fix stays, since the old bug was a hang with no fault, and this is a clear error on a full host, as `send` has. `sendrecv` needs no room. Falling back to a long message would bring that hang back.
 
 **Test.** `test_a_rank_whose_store_is_full_can_isend_small_values`, in `tests/integrations/test_isend_from_a_full_host.py`, is expected to fail.

@@ -9,6 +9,6 @@ Before the fix the command waited, and then reported success.
 
 **Cause.** The copies arrive without a leader, so the owners' promotions wait beside the order to undo the drain. If they land first, no group names the host, and `can_undrain` is false. `give_up_groups` in `crates/daemon/src/admin/operations/draining.rs` checks for that, but returns before the check if it lacks a leader.
 
-**Open.** No fix has been tried.
+**Fixed.** Only a drain that has not begun fails for want of a leader. One that has begun waits for a leader, as before.
 
-**Test.** `test_a_drain_that_says_it_is_undone_leaves_the_host_in_use` in `tests/operations/test_drains_whose_leader_returns.py` is expected to fail, in about half of its runs.
+**Test.** `test_a_drain_that_says_it_is_undone_leaves_the_host_in_use` in `tests/operations/test_drains_whose_leader_returns.py` failed in about half of its runs.

@@ -8,6 +8,6 @@
 
 **Cause.** `give_up_groups` in `crates/daemon/src/admin/operations/draining.rs` counts its patience from the last group that moved. From then on, one look that finds no leader ends it.
 
-**Open.** No fix has been tried.
+**Fixed** with [bug 4172](4172-a-drain-that-says-it-is-undone-finishes.md).
 
-**Test.** `test_a_long_drain_outlasts_a_few_seconds_with_no_leader` in `tests/operations/test_long_drains.py` is expected to fail.
+**Test.** `test_a_long_drain_outlasts_a_few_seconds_with_no_leader` in `tests/operations/test_long_drains.py`.

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from support import MB, MOORINGS, WrongAnswer, demand, eventually, noise
+from support import MB, MOORINGS, demand, eventually, noise
 from support.faults import paused
 from support.network import isolated, shell
 from support.open_bugs import publish_on
@@ -47,7 +47,6 @@ def play(start, connect, seconds_without_leader=EXPEL_AFTER + 14):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 4172")
 @isolated
 def test_a_drain_that_says_it_is_undone_leaves_the_host_in_use(start, connect, tmp_path):
     play(start, connect)

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from operations.test_drains_whose_leader_returns import slow_long_packets_from
-from support import MB, MOORINGS, WrongAnswer, demand, noise
+from support import MB, MOORINGS, demand, noise
 from support.faults import paused
 from support.network import isolated
 from support.open_bugs import publish_on
@@ -32,7 +32,6 @@ def play(start, connect, seconds_without_leader=7):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 4174")
 @isolated
 def test_a_long_drain_outlasts_a_few_seconds_with_no_leader(start, connect, tmp_path):
     play(start, connect)

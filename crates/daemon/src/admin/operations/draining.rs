@@ -95,7 +95,7 @@ impl Cluster<'_> {
             }
             Ok(false)
         };
-        let (mut has_begun, mut lacks_leader) = (false, false);
+        let mut has_begun = false;
         let outcome = is_done(&self.view).and_then(|_| {
             // A put fails once its group has moved, and a drain that has moved them all can't be undone.
             self.await_deliveries(commander, "the drain has not begun")?;
@@ -106,8 +106,8 @@ impl Cluster<'_> {
                 commander.check_waits()?;
                 if progress.has_stalled(view.groups.values().filter(|it| it.names(me)).count()) {
                     thread::sleep(SURVEY_EVERY);
-                    lacks_leader = !self.log.standing().has_leader();
-                    if lacks_leader {
+                    // One that has begun waits, since only a leader can finish or undo it.
+                    if view.is_staying(me) && !self.log.standing().has_leader() {
                         return Err(no_leader());
                     }
                     if self.lacks_room()? {
@@ -121,9 +121,6 @@ impl Cluster<'_> {
             // Otherwise the host would take no more puts. That holds even if the drain has yet to land.
             self.inbox.send(Input::Withdraw(Change::Drain(me)));
             self.inbox.send(Input::Order(Change::Undrain(me)));
-            if lacks_leader {
-                return outcome;
-            }
             self.wait_until(|view| Ok(view.is_staying(me) || is_drained(view)))?;
             // If not, it has finished after all.
             if self.view_now()?.is_staying(me) {
@@ -222,8 +219,8 @@ fn no_room() -> Failure {
 }
 
 fn no_leader() -> Failure {
-    let message = "the drain has not finished, since the log has no leader; it is undone once \
-                   there is one; `moorings status` names the missing voters";
+    let message = "the drain has not begun, since the log has no leader; `moorings status` names \
+                   the missing voters";
     Failure::new(FailureKind::Unavailable, message)
 }
 

@@ -93,3 +93,12 @@ A pull gives its connection up early only if its path is left, and the detour wa
 
 Now the path changes and the pool empties under one lock, and a pull takes a connection and notes its path under that lock too. The test is unchanged, and then passed 200 of 200.
 No test forces that moment, so this one would catch the fault's return only now and then.
+
+## Two failures of the teams' seeded test
+
+`test_python_ranks_mix_no_steps_and_never_wait_for_good` failed twice on a machine that others were loading. **Neither is explained.**
+
+One took 95 s, and its message was lost. Runs that take 20 s longer are common, and are no fault: a rank beside the one that fills the store waits for room, with no timeout.
+We first blamed the deputies' latest changes, but with only full stores a build from before them waited so in 8 of 16 tests, and one with second deputies in 7.
+
+In the other a rank exited 1.5 s in, with no output and nothing in the kernel's log. That seed's first four faults then passed 200 of 200 times. The test now gives the rank's exit status.

@@ -43,7 +43,7 @@ class Rank:
     def hear(self):
         assert select.select([self.process.stdout], [], [], SECONDS)[0], "a rank waits for good"
         answer = self.process.stdout.readline().strip()
-        assert answer, "a rank has exited"
+        assert answer, f"a rank has exited with {self.process.wait()}"
         return answer
 
 

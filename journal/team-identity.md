@@ -35,7 +35,7 @@ So no rule ends all four, or even one without harming its twin. A rule gives bot
 
 ## Options
 
-The chosen one and the last two were built.
+The chosen one and the last three were built.
 
 | option | why not |
 | --- | --- |
@@ -44,10 +44,11 @@ The chosen one and the last two were built.
 | `Team()` waits for all ranks | It would hang programs that make every rank's team in one thread, and block an event loop. |
 | A name for each team | It is exact, but no existing program gives one. |
 | An equal `step=` lets a later team go ahead | With a team for heat and one for salt in each step, a spare joins one rank's heat to another's salt, at an equal step. That turns a refusal into a wrong answer. `test_an_equal_step_does_not_join_one_field_to_another` guards against it. |
+| Excuse a team that was made before another failed | A spare may be let go of with a failed team too, and fields are then mixed: [bug 4141](bugs/4141-teams-that-are-made-again-are-refused-for-good.md). |
 | Different steps end a doubt | One rank may have skipped while the other has a spare: [bug 4061](bugs/4061-a-spare-and-a-skipped-step-mix-fields.md). |
 | Count afresh once a spare is let go of | A loop lets go of a skipped team too, and is then one call apart for good: [bug 4063](bugs/4063-a-loop-that-skips-a-call-mixes-steps.md). |
 
-Each build played 840 programs of two ranks and four steps. They had a spare or none, a skipped step or none, kept or rebound teams, one or two teams for each step, `step=` or not, and seven timings. Each cell has how many ended right, ended in errors, and gave a mixed array.
+Each build below played 840 programs of two ranks and four steps. They had a spare or none, a skipped step or none, kept or rebound teams, one or two teams for each step, `step=` or not, and seven timings. Each cell has how many ended right, ended in errors, and gave a mixed array.
 
 | build | no spare | a spare |
 | --- | --- | --- |
@@ -62,4 +63,4 @@ Of the 168 with no spare, the 56 that skip nothing all end right. In the 128 tha
 
 One correct program that used to end now waits: a rank calls in the second team and only then in the first, while another begins the first in a thread before it has made the second. It has to make both teams first. A call that waits for a doubt looks every 20 ms.
 
-A rank that skips a step's team while another waits in it looks like one with a spare, so later teams are refused (bugs [3726](bugs/3726-a-skipped-step-has-every-later-team-refused.md) and [4021](bugs/4021-a-rebound-team-after-a-skipped-step.md)). A program with a spare must connect new workers, or list them in another order.
+A rank that skips a step's team while another waits in it looks like one with a spare, so later teams are refused (bugs [3726](bugs/3726-a-skipped-step-has-every-later-team-refused.md) and [4021](bugs/4021-a-rebound-team-after-a-skipped-step.md)). So does one that an error keeps from using a team ([bug 4141](bugs/4141-teams-that-are-made-again-are-refused-for-good.md)). Such a program, like one with a spare, must connect new workers, or list them in another order.

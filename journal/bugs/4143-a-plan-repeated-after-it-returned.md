@@ -8,6 +8,6 @@
 
 **Cause.** A team's calls and a plan's runs are numbered apart, in `arrays/calls.rs`, so no rank hears a call that it could refuse. The fix of [bug 3055](3055-an-interrupted-run-is-run-twice.md) left this.
 
-**Open.**
+**Given up**, with nothing built. One rank is in a second `plan`, and the other in a run of the first. A correct program does the same, if each rank runs the first plan in one thread and makes the second in another, and one thread on each rank is late. To refuse the one refuses the other. A `step=` for `plan` would not be enough, since ranks in different series of calls compare nothing. With timeouts, the ranks get `Timeout`.
 
 **Test.** `tests/api/test_plans_repeated_after_they_returned.py` is expected to fail.

@@ -92,6 +92,7 @@ def test_a_spare_team_fails_each_call_on_every_rank(a, b, c, spares, is_kept_at_
     for day in range(3):
         for error in on_each(teams_of(a, b, c), lambda it, day=day: put_day(it, day, SECONDS)):
             assert isinstance(error, moorings.Refused) and "more teams" in str(error)
+            assert "list the ids in a new order" in str(error)
     for day in 3, 4:
         field, *_ = on_each(teams_of(a, c, b), lambda it, day=day: put_day(it, day, SECONDS))
         assert set(field[...]) == {day}

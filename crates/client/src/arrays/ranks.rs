@@ -25,6 +25,9 @@ use crate::{
 /// So that news of an end always fits in one short message.
 const MOST_CHARS_OF_A_CAUSE: usize = 1000;
 
+/// Each list of workers has its own count of teams.
+const BEGIN_AFRESH: &str = "connect new workers, or have every rank list the ids in a new order";
+
 /// No bell rings for news.
 const LOOK_AT_DOUBTS_EVERY: Duration = Duration::from_millis(20);
 
@@ -136,7 +139,7 @@ impl Ranks {
     fn doubt_of(&self, other: usize) -> String {
         format!(
             "rank {other}, which had made more teams of these workers than rank {}, \
-             to use an earlier one (if that is a spare, connect a new team)",
+             to use an earlier one (if that is a spare, {BEGIN_AFRESH})",
             self.rank
         )
     }
@@ -164,7 +167,8 @@ impl Ranks {
         let spare = teams.find_spare(self.count).and_then(|(ahead, counts)| {
             let (other, own) = (self.rank_of(ahead)?, self.rank);
             let why = format!("rank {other} has made more teams of these workers than rank {own}");
-            Some((refused(format!("{why}, or skipped one; connect a new team")), counts))
+            let why = format!("{why}, or left one unused, so later ones may be refused too");
+            Some((refused(format!("{why}; {BEGIN_AFRESH}")), counts))
         });
         let stopping = teams.leavers(self.count).filter(|(id, it)| {
             finished >= it.allowed[kind as usize] || silent.iter().any(|&n| self.ids[n] == *id)

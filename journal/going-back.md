@@ -42,6 +42,10 @@ In the first attempt our wrong guess was that such a node is as good as the othe
 A reserve holds its memory until the keepers return or are said to be dead. Until then its drain is refused, and its stop waits as for any last copy. Each group costs a byte more in a view.
 A cluster that has never lost entries has no dormant group, and so no reserve. The simulator's operator names only the dead, so its nodes seldom go back: the tests with real processes are the evidence here.
 
+Two rules complete it. A group that a reserve has taken over is marked, and its owner calls lost any value that it does not know ([bug 4173](bugs/4173-a-value-that-a-reserve-lacks-is-never-lost.md)).
+And a keeper that comes back without a group leaves it to a reserve ([bug 4171](bugs/4171-an-emptied-keeper-overrules-a-reserve.md)). That goes by its store, and not by its lost view: a host that was expelled has discarded nothing, whatever the view says.
+We did not build the other option, that it waits while there is a reserve. Only naming a live host as dead would end that wait.
+
 ## Reviving a group
 
 For bugs 3871 and 3872 we built one more rule on top of reserves: if the table had a group at the recovery, and has since lost or retired it, a joiner that kept it brings it back as its only keeper. It did not land. Each scene ran on real processes:
@@ -58,7 +62,7 @@ The second row could be mended by having each host remember those calls too. The
 
 ## What is left
 
-- A reserve may have [missed a ticket](bugs/4101-a-reserve-has-missed-a-ticket.md).
-- A repaired copy may come back [too late](bugs/3871-a-repaired-copy-comes-back-too-late.md), and an open ticket be [forgotten](bugs/3872-going-back-forgets-an-open-ticket.md).
+- A reserve may have [missed a ticket](bugs/4101-a-reserve-has-missed-a-ticket.md), and `status` [does not count](bugs/4102-status-misses-what-a-reserve-lacks.md) the values that it lacks.
+- A repaired copy may come back [too late](bugs/3871-a-repaired-copy-comes-back-too-late.md) or [after an emptied keeper](bugs/4103-an-emptied-keeper-comes-back-first.md), and an open ticket be [forgotten](bugs/3872-going-back-forgets-an-open-ticket.md).
 - What was put in a group of a lost view is lost with those entries, as `recover --accept` says.
 - What the node freed on the word of lost entries stays freed. So a name that those had replaced raises an error, until it is published again.

@@ -10,6 +10,7 @@ Had the backup died too, the values would have survived. They were lost before t
 
 **Cause.** `may_yield_to` in `crates/protocol/src/table/mod.rs` lets a node that has discarded a group come back once it is the only keeper, since it then has nobody to overrule. It does not count reserves, and the join ends the group's dormancy, which releases them.
 
-**Open.** No fix has been tried. A join could name the groups that its host has discarded, and give up its place in those that have a reserve.
+**Fix.** A join names the groups that the recovered table counts on its host for, and that its store no longer has. It gives up its place in each that has a reserve, as if it had died.
+A repaired copy that comes back later is still discarded: [bug 4103](4103-an-emptied-keeper-comes-back-first.md).
 
-**Test.** `test_an_emptied_backup_does_not_overrule_a_reserve` in `tests/faults/test_keepers_that_return_empty.py` is expected to fail.
+**Test.** `test_an_emptied_backup_does_not_overrule_a_reserve` in `tests/faults/test_keepers_that_return_empty.py` fails without the fix. `a_keeper_that_has_discarded_a_group_leaves_it_to_a_reserve` in `crates/protocol/tests/hosts/recoveries.rs` covers the table's part.

@@ -10,6 +10,7 @@ Before the fix the fetch raised `ValueLost` at once, but the group's other value
 
 **Cause.** An owner answers `IsLost`, in `crates/protocol/src/keeper/mod.rs`, only for a value that it has marked as lost. A reserve that became the owner has no record of this one. [Bug 4101](4101-a-reserve-has-missed-a-ticket.md) is its like for tickets.
 
-**Open.** No fix has been tried.
+**Fix.** The view marks a group that a reserve has taken over, and its owner calls lost any value that it has no record of. Such a group takes no puts, so none can be on its way.
+`status` still does not count the value: [bug 4102](4102-status-misses-what-a-reserve-lacks.md).
 
-**Test.** `test_a_fetch_of_such_a_value_ends` in `tests/faults/test_values_that_a_reserve_lacks.py` is expected to fail.
+**Test.** `test_a_fetch_of_such_a_value_ends` in `tests/faults/test_values_that_a_reserve_lacks.py` fails without the fix.

@@ -42,7 +42,32 @@ def play(start, connect, backup_returns=True):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 4171")
 @isolated
 def test_an_emptied_backup_does_not_overrule_a_reserve(start, connect, tmp_path):
     play(start, connect)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 4103")
+@isolated
+def test_nor_a_repaired_copy_that_comes_back_after_it(start, connect, tmp_path):
+    with contextlib.ExitStack() as stack:
+        scene = Scene(start, connect, stack)
+        handle = connect(scene.owner).lookup("checkpoint")
+        with paused(scene.backup.pid):
+            eventually(lambda: scene.heir.id in handle.hosts, 20)
+        time.sleep(3)
+        with paused(scene.heir.pid):
+            with paused(scene.backup.pid):
+                scene.owner.kill()
+                recover(scene.behind, without=scene.gone)
+                command("recover", "--accept", node=scene.behind)
+                for id in scene.ids:
+                    command("expel", id, node=scene.behind)
+                heal()
+            command("expel", scene.ids[0], "--dead", node=scene.behind)
+            reader = connect(scene.behind)
+            eventually(lambda: len(reader.stats()["hosts"]) == 2, 25)
+        eventually(lambda: len(reader.stats()["hosts"]) == 3, 25)
+        with must_not_raise(moorings.Unavailable, moorings.ValueLost):
+            assert reader.lookup("checkpoint", timeout=5).fetch() == DATA

@@ -46,10 +46,23 @@ def play(start, connect, is_freed=True):
         command("expel", node.id, "--dead", node=behind)
     with must_not_raise(moorings.Timeout), contextlib.suppress(moorings.ValueLost):
         assert held.fetch(timeout=8) == DATA
+    return behind, reader, held
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 4173")
 @isolated
 def test_a_fetch_of_such_a_value_ends(start, connect, tmp_path):
-    play(start, connect)
+    _, reader, held = play(start, connect)
+    with pytest.raises(moorings.ValueLost):
+        held.fetch(timeout=8)
+    assert reader.lookup("grid").fetch() == DATA
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 4102")
+@isolated
+def test_status_counts_such_a_value(start, connect, tmp_path):
+    behind, _, held = play(start, connect)
+    with held:
+        if ", 1 lost" not in (status := command("status", node=behind, check=False).stdout):
+            raise WrongAnswer(status)

@@ -121,6 +121,8 @@ impl Host {
             let was_keeper = |id| {
                 new.view.groups.get(&id).zip(me).is_some_and(|(it, me)| it.keepers.contains(&me))
             };
+            let places = new.view.groups.keys().copied().filter(|id| was_keeper(*id));
+            self.membership.note_discarded(places.filter(|id| !self.store.has_replica(*id)));
             self.store.end_unpublished(&new.published, was_keeper, self.now);
         }
         match (input, &mut self.table) {

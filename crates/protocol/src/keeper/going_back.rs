@@ -12,6 +12,10 @@ use crate::{GroupId, TicketId, Time, table::published::Published};
 const MOST_INHERITED: usize = 250_000;
 
 impl Store {
+    pub(crate) fn has_replica(&self, group: GroupId) -> bool {
+        self.keeper.replicas.contains_key(&group)
+    }
+
     /// Ends the published tickets that are not in the table, since nobody else would.
     ///
     /// Lost entries may also have ended the ticket of an edition that is current again. The table names

@@ -220,7 +220,12 @@ impl Keeper {
                 }
             }
             (Role::Owner(owner), Message::IsLost(value)) => {
-                if let Some(Stored { bytes: Bytes::Lost, .. }) = replica.values.get(&value) {
+                let is_lost = match replica.values.get(&value) {
+                    Some(stored) => stored.bytes == Bytes::Lost,
+                    // Such a group is closed, so the value can't be on its way.
+                    None => cx.view().group_of(value).is_some_and(|group| group.has_gaps),
+                };
+                if is_lost {
                     owner.answer_lost(cx, from, value);
                 }
             }

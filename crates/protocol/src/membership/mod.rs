@@ -14,7 +14,7 @@ pub mod silence;
 pub mod suspects;
 pub mod timing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Flaw, GroupId, Node, NodeId, Profile, Settings, Time, View,
@@ -65,6 +65,8 @@ pub(crate) struct Membership {
     is_drained: bool,
     /// See [`Join::kept`]. A member discards what its view does not give it, so this ends with the join.
     kept: BTreeMap<GroupId, u64>,
+    /// See [`Join::discarded`]. This too ends with the join.
+    discarded: BTreeSet<GroupId>,
     lease: Lease,
     next_request: Time,
 }
@@ -80,6 +82,7 @@ impl Membership {
             rejoin: None,
             is_drained: false,
             kept: BTreeMap::new(),
+            discarded: BTreeSet::new(),
             lease: Lease::default(),
             next_request: Time::ZERO,
         }
@@ -168,6 +171,7 @@ impl Membership {
             let Some((&me, _)) = own else { return Finding::Outside };
             (self.me, self.rejoin) = (Some(me), None);
             self.kept.clear();
+            self.discarded.clear();
             self.lease.reset(&table.liveness);
             self.hurry();
         }
@@ -197,6 +201,10 @@ impl Membership {
             let as_reserve = group.reserves.iter().find(|(_, node)| *node == me).map(|it| it.0);
             Some((*id, as_reserve.or(group.keepers.contains(&me).then_some(view.number))?))
         }));
+    }
+
+    pub fn note_discarded(&mut self, groups: impl Iterator<Item = GroupId>) {
+        self.discarded = groups.collect();
     }
 
     /// If the table still has this host as a member, it resigns.
@@ -262,6 +270,7 @@ impl Membership {
             is_draining: self.is_drained,
             has_reached_members: self.sought(table).is_empty(),
             kept: self.kept.clone(),
+            discarded: self.discarded.clone(),
         })
     }
 }

@@ -4,7 +4,7 @@
 //!
 //! - A group's owner is a member and one of its keepers. It has one whenever a keeper is a member.
 //! - A node becomes a keeper only when the group is made, by [`Step::Promote`], or as its best reserve
-//!   when its last keeper dies.
+//!   when its last keeper dies or forfeits.
 //! - A keeper that is expelled keeps its place, and has it again when the same store returns.
 //! - A group's epoch moves whenever anyone that it names comes, goes or changes role, and whenever it
 //!   can take puts again.
@@ -93,6 +93,8 @@ pub struct Group {
     /// Nodes that were its keepers in views which a recovery lost, each with the last such view that it had.
     /// They leave their copies as they are, and nothing waits for them. The last is the best.
     pub reserves: Vec<(u64, NodeId)>,
+    /// A reserve has taken it over, so its keepers may have no record of a value that is held.
+    pub has_gaps: bool,
     /// Its first owner still owns it. Only that node puts values in it, so no id is repeated.
     pub is_open: bool,
     /// If it was opened for the puts that are aimed at one of its keepers, that node.
@@ -112,6 +114,7 @@ impl Group {
             newcomer: None,
             newcomer_since: 0,
             reserves: Vec::new(),
+            has_gaps: false,
             is_open: true,
             aim,
             owner_since: since,
@@ -136,6 +139,17 @@ impl Group {
 
     pub fn has_in_reserve(&self, node: NodeId) -> bool {
         self.reserves.iter().any(|(_, reserve)| *reserve == node)
+    }
+
+    fn strike(&mut self, node: NodeId) {
+        self.keepers.retain(|keeper| *keeper != node);
+        self.reserves.retain(|(_, reserve)| *reserve != node);
+        if self.keepers.is_empty()
+            && let Some((_, best)) = self.reserves.pop()
+        {
+            self.keepers.push(best);
+            self.has_gaps = true;
+        }
     }
 
     /// Everyone that is named but the owner.
@@ -168,6 +182,8 @@ pub enum Change {
     Reserve { group: GroupId, node: NodeId, view: u64 },
     /// A keeper may have served the group, so its reserves are out of date.
     Release(GroupId),
+    /// A joiner has discarded the group. If that has a reserve, the joiner loses its place.
+    Forfeit { group: GroupId, node: NodeId },
 }
 
 /// What a group's keepers can ask for it.
@@ -400,6 +416,7 @@ impl View {
             Change::Record(opening) => self.record(&opening),
             Change::Reserve { group, node, view } => self.reserve(group, node, view),
             Change::Release(group) => self.release(group),
+            Change::Forfeit { group, node } => self.forfeit(group, node),
             Change::Step { group, epoch, step } => {
                 // A request can come from a later view, whose epoch this one may be using too.
                 let is_known = epoch < self.number;
@@ -446,6 +463,12 @@ impl View {
         }
     }
 
+    fn forfeit(&mut self, id: GroupId, node: NodeId) {
+        if self.groups.get(&id).is_some_and(|group| !group.reserves.is_empty()) {
+            self.edit_group(id, |group| group.strike(node));
+        }
+    }
+
     fn expel(&mut self, node: NodeId) {
         if let Some(member) = self.members.remove(&node) {
             self.absent.insert(node, member.profile);
@@ -456,13 +479,7 @@ impl View {
 
     fn strike(&mut self, node: NodeId) {
         self.expel(node);
-        self.edit_groups_naming(node, |group| {
-            group.keepers.retain(|keeper| *keeper != node);
-            group.reserves.retain(|(_, reserve)| *reserve != node);
-            if group.keepers.is_empty() {
-                group.keepers.extend(group.reserves.pop().map(|(_, best)| best));
-            }
-        });
+        self.edit_groups_naming(node, |group| group.strike(node));
     }
 
     /// The node may have asked to retire its empty groups, which can now take puts again.

@@ -107,6 +107,8 @@ pub struct Join {
     pub has_reached_members: bool,
     /// The groups that it kept when it went back to a recovered log, each with the view that it had.
     pub kept: BTreeMap<GroupId, u64>,
+    /// The groups that the recovered log counts on it for, and that it no longer has.
+    pub discarded: BTreeSet<GroupId>,
 }
 
 /// What one member asks of the view.

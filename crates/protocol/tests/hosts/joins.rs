@@ -120,6 +120,7 @@ fn a_join_that_lands_after_its_process_has_died_does_not_strike_the_next() {
         is_draining,
         has_reached_members,
         kept: [].into(),
+        discarded: Default::default(),
     };
     hosts.log.ask(hosts.now, Request::Join(late));
     hosts.run(seconds(40));

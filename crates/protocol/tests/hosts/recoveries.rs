@@ -73,6 +73,7 @@ fn a_place_from_a_lost_view_counts_only_once_the_keepers_have_died_without_servi
             is_draining: false,
             has_reached_members: true,
             kept,
+            discarded: Default::default(),
         };
         hosts.log.ask(hosts.now, Request::Join(join));
         hosts.run(STEP * 2);
@@ -90,6 +91,47 @@ fn a_place_from_a_lost_view_counts_only_once_the_keepers_have_died_without_servi
         hosts.log.change(hosts.group(value).named().map(Change::Dead).collect::<Vec<_>>());
         assert_eq!(hosts.view().owner_of(value.value), is_reserve.then_some(heir), "{case}");
         assert_eq!(hosts.view().lost.contains(&value.value.group()), !is_reserve, "{case}");
+    }
+}
+
+/// Bug 4171.
+#[test]
+fn a_keeper_that_has_discarded_a_group_leaves_it_to_a_reserve() {
+    for case in 0..8 {
+        let [has_discarded, has_reserve, join_together] = [1, 2, 4].map(|it| case & it != 0);
+        let mut hosts = Hosts::new(5);
+        let value = hosts.put(0);
+        hosts.leave_in_ticket(0, &[value]);
+        let (id, keepers) = (value.value.group(), hosts.group(value).keepers.clone());
+        let backup = hosts.view().members[&keepers[1]].profile.clone();
+        let kept = Vec::from_iter(has_reserve.then_some((id, hosts.view().number + 1)));
+        hosts.paused.extend(keepers.iter().map(|it| index(*it)));
+        hosts.log.append(Entry::Recovered { is_whole: false });
+        hosts.elect(Duration::ZERO);
+        hosts.run(seconds(1));
+        hosts.log.change(vec![Change::Dead(keepers[0]), Change::Expel(keepers[1])]);
+        let departures = hosts.view().departures();
+        let join = |profile| Join {
+            profile,
+            predecessors: Vec::new(),
+            departures,
+            is_draining: false,
+            has_reached_members: true,
+            kept: Default::default(),
+            discarded: Default::default(),
+        };
+        let heir = Join { kept: kept.into_iter().collect(), ..join(profile(9)) };
+        hosts.log.ask(hosts.now, Request::Join(heir));
+        if !join_together {
+            hosts.run(STEP * 2);
+        }
+        let discarded = has_discarded.then_some(id).into_iter().collect();
+        hosts.log.ask(hosts.now, Request::Join(Join { discarded, ..join(backup.clone()) }));
+        hosts.run(STEP * 2);
+        let (group, forfeits) = (hosts.group(value).clone(), has_discarded && has_reserve);
+        let owner = hosts.view().members[&group.owner.unwrap()].profile.store;
+        assert_eq!(owner, if forfeits { profile(9).store } else { backup.store }, "{case}");
+        assert_eq!((group.keepers.len(), group.has_gaps), (1, forfeits), "{case}");
     }
 }
 

@@ -83,6 +83,7 @@ fn request(table: &Table, next: Move) -> Option<Request> {
         Move::Request(request) => Some(request),
         Move::Join(profile, predecessors) => Some(Request::Join(Join {
             kept: [].into(),
+            discarded: Default::default(),
             is_draining: profile.token == 1,
             profile,
             predecessors,

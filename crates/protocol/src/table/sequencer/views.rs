@@ -152,10 +152,10 @@ impl Views {
             (join.departures == view.departures() || self.settings.has(Flaw::StaleJoin))
                 && view.members.values().all(|member| member.profile.store != *store)
         });
-        let mut changes = Vec::new();
+        let (mut changes, mut forfeits) = (Vec::new(), Vec::new());
         let joins = std::iter::from_fn(|| self.joins.pop_first()).take(MOST_JOINS);
         for (id, (_, join)) in (view.next_joiner().0..).zip(joins) {
-            let Join { profile, predecessors, is_draining, kept, .. } = join;
+            let Join { profile, predecessors, is_draining, kept, discarded, .. } = join;
             let struck = view.known().filter(|(_, old)| {
                 let is_proven = predecessors.contains(&old.store) && old.seat == profile.seat;
                 (old.address == profile.address && old.store != profile.store)
@@ -170,7 +170,11 @@ impl Views {
                 view,
             }));
             changes.extend(is_draining.then_some(Change::Drain(NodeId(id))));
+            let forfeit = |group| Change::Forfeit { group, node: NodeId(id) };
+            forfeits.extend(discarded.into_iter().map(forfeit));
         }
+        // A reserve may be joining in the same view.
+        changes.append(&mut forfeits);
         changes
     }
 }
@@ -179,7 +183,7 @@ impl Views {
 fn is_allowed(view: &View, change: &Change) -> bool {
     match change {
         Change::Join(_) | Change::Expel(_) | Change::Dead(_) => false,
-        Change::Reserve { .. } | Change::Release(_) => false,
+        Change::Reserve { .. } | Change::Release(_) | Change::Forfeit { .. } => false,
         Change::Undrain(node) => view.can_undrain(*node),
         _ => true,
     }

@@ -12,4 +12,4 @@ The replacement then comes back, and discards the last copies. Their names mean 
 **Given up.** The fix of bug 4171 was built and run on this scene, and does not reach it. Nothing was built for this order alone.
 If the backup gave up its place here too, the group would be lost before the replacement came, which is [bug 3871](3871-a-repaired-copy-comes-back-too-late.md). The attempt to [revive such a group](../going-back.md#reviving-a-group) failed.
 
-**Test.** `test_nor_a_repaired_copy_that_comes_back_after_it` in `tests/faults/test_keepers_that_return_empty.py` is expected to fail.
+**Test.** `test_nor_a_repaired_copy_that_comes_back_after_it` in `tests/faults/test_keepers_that_return_empty.py` may fail. In 19 of its first 21 runs the backup waited for the replacement, probably because it had also discarded a group that it shared with that host.

@@ -102,3 +102,7 @@ One took 95 s, and its message was lost. Runs that take 20 s longer are common, 
 We first blamed the deputies' latest changes, but with only full stores a build from before them waited so in 8 of 16 tests, and one with second deputies in 7.
 
 In the other a rank exited 1.5 s in, with no output and nothing in the kernel's log. That seed's first four faults then passed 200 of 200 times. The test now gives the rank's exit status.
+
+## A full disk
+
+CI once gave 52 failures and 802 errors, and pytest itself broke down. The nodes' logs said "No space left on device": 23 GB had been free, and its builds take about as much. Test builds now keep only line tables.

@@ -35,6 +35,13 @@ A fourth came after [deputies](deputies.md) and [making way](making-way.md). The
 | cf8c3f30 | 52, 25, 54 | 200,158, 200,011, 199,675 | 0.099, 0.091, 0.096 |
 | 8cbae9dd | 327, 295, 379 | 185,833, 186,343, 186,433 | 0.221, 0.222, 0.222 |
 
+The last fixes of the round were timed in the same way. The rate is 7% below the release's, and the worst p99 was 1.3 s. The release was slower in this series too, so we can't say that second deputies cost anything.
+
+| build | p99 in ms | handoffs a second | cores for each node |
+| --- | --- | --- | --- |
+| cf8c3f30 | 67, 94, 48 | 199,892, 195,894, 199,312 | 0.105, 0.107, 0.099 |
+| 68ae88d8 | 1,316, 272, 521 | 184,257, 185,098, 184,668 | 0.220, 0.222, 0.221 |
+
 ## Testing
 
 Three models that wrote none of the code tested cf8c3f30, and found 29 bugs in under an hour (3201 to 3230). One recorded 4.3 million calls under 534 faults, on 2 to 66 hosts, with 724,000 datagrams delayed, repeated or altered. Those records showed only bug 3206. The rest came from reading the code and building a scene.
@@ -44,3 +51,5 @@ Other models then tried to break the fixes (3321 and up). Every one of them foun
 Three more tested ab790135, and found 46 bugs (3501 to 3577). Their record of 2.4 million calls under 1,114 faults showed no loss or wrong answer. Six then tried the next fixes, and found 45 (3641 and up). Again each found some that a fix had caused.
 
 Three tested cf83a6a9, and found 11 (3801 to 3845). [Their record](promise-verdicts.md) of 3.8 million calls showed no loss or wrong answer. Five tried the next fixes, and found 13, of which a fix had caused 8. Two of those fixes were undone: bug 3641's and bug 3611's.
+
+Four tested 67fd9ebb, and found 14 (4001 to 4063), among them a wrong answer in a plain loop of teams. Their record of 3.7 million calls showed no loss or wrong answer. Six tried the next fixes, and found 14, of which a fix had caused 9. The fixes of bugs 3726 and 4062 were undone.

@@ -31,6 +31,7 @@ REST_FACTOR = 10
 CLOSE_SECONDS = 5
 _NAME = "moorings-queues"
 _PICKLER = "multiprocessing.reduction", "dumps"
+_OWN_REDUCERS = "moorings._pools", "moorings.dask._pickles"
 
 # By the `id` of the handle, since handles to one value are equal.
 _spares: dict[int, tuple[weakref.ref[Handle], Handle]] = {}
@@ -66,7 +67,7 @@ def tickets_in_message(frame: FrameType | None) -> list[tuple[bytes, str]]:
 
     That is sure only of `multiprocessing`'s own pickler, with no code of the program's in between.
     """
-    while frame and frame.f_globals.get("__name__") == "moorings._pools":
+    while frame and frame.f_globals.get("__name__") in _OWN_REDUCERS:
         frame = frame.f_back
     if not frame or (frame.f_globals.get("__name__"), frame.f_code.co_name) != _PICKLER:
         return []

@@ -9,8 +9,10 @@ from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 import pytest
+from distributed import Client
 
 import moorings
+import moorings.dask
 from support import await_empty, demand
 
 
@@ -75,3 +77,11 @@ def test_only_the_tickets_of_a_task_that_is_not_sent_are_ended(a):
                 each.get(30)
         assert sent.get(30) == 7
     await_empty(a)
+
+
+def test_so_they_are_in_a_process_that_has_used_dask(a, monkeypatch):
+    """Bug 4201."""
+    monkeypatch.setenv("MOORINGS_NODE", str(a.address))
+    with Client(n_workers=1, processes=False, dashboard_address="127.0.0.1:0") as client:
+        moorings.dask.attach(client)
+    test_only_the_tickets_of_a_task_that_is_not_sent_are_ended(a)

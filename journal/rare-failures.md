@@ -106,3 +106,9 @@ In the other a rank exited 1.5 s in, with no output and nothing in the kernel's 
 ## A full disk
 
 CI once gave 52 failures and 802 errors, and pytest itself broke down. The nodes' logs said "No space left on device": 23 GB had been free, and its builds take about as much. Test builds now keep only line tables.
+
+## A hopeless stop that was still advancing
+
+`test_a_stop_gives_up_though_two_full_hosts_take_turns` failed in CI, and then in 3 of 48 runs side by side. In 14 of 128 traced runs the node ran for about 13 s after its patience was cut, which was the test's limit.
+In all 14 the groups had uneven sizes, and a small one was handed over 6 s in. A stop rightly counts from its last progress, and the test counted from the cut.
+It now gives the same 13 s from the later of the cut and the last fall in the node's stored bytes. The scene is as it was.

@@ -86,6 +86,16 @@ Every other bug below is a [known issue](../docs/reference/known-issues.md). Tho
 | R99 | the format of saves | **broken** by 3866 | Scene: versions 1 to 3 load, and 99 is refused; a copied save loads; NumPy reads 20 arrays. |
 | R100 | versions and settings | held in part | Scenes: each setting that differs is refused, and so is a ticket with an altered heading. No other release was run. |
 
+## After the last fixes
+
+These were run on 11d46974, on overloaded cores, and cut short for want of time. The verdicts above were not made again. Since then bugs 3641, 3961, 3963 and 4002 have been fixed, and others found.
+
+| check | result |
+| --- | --- |
+| The scripts of the first 101 bugs | All pass. |
+| Four of the audit's runs | `both-die`, `spill-full` and `voters-lost` held. `apart` left one value, which is [bug 4202](bugs/4202-parts-of-a-plan-that-a-rank-never-got.md). The others were not finished. |
+| The same record, with new seeds | Two runs, of 266,000 calls under 62 faults, had no objection. Nor had 24 scenes, 9 walks and 6 recoveries. |
+
 ## Objections that were not new bugs
 
 | objection | why not |

@@ -107,6 +107,10 @@ In the other a rank exited 1.5 s in, with no output and nothing in the kernel's 
 
 CI once gave 52 failures and 802 errors, and pytest itself broke down. The nodes' logs said "No space left on device": 23 GB had been free, and its builds take about as much. Test builds now keep only line tables.
 
+## The checker beside other load
+
+Seven of the checker's runs once failed in a CI run, beside the load of up to 48 copies of the next test. Their messages were lost. On a quiet machine all passed.
+
 ## A hopeless stop that was still advancing
 
 `test_a_stop_gives_up_though_two_full_hosts_take_turns` failed in CI, and then in 3 of 48 runs side by side. In 14 of 128 traced runs the node ran for about 13 s after its patience was cut, which was the test's limit.

@@ -30,7 +30,9 @@ CALLED = (
     *(set, frozenset, range, slice),
 )
 
-_NAMED_TUPLE_ARGUMENTS = vars(collections.namedtuple("_", ""))["__getnewargs__"].__code__
+# A collection empties the namespace of a class that nothing refers to, even while it is being read.
+_NAMED_TUPLE = collections.namedtuple("_NAMED_TUPLE", "")
+_NAMED_TUPLE_ARGUMENTS = vars(_NAMED_TUPLE)["__getnewargs__"].__code__
 _FROZEN_SLOTS_STATE = getattr(dataclasses, "_dataclass_getstate", object.__getstate__)
 
 Hook = tuple[Any, str, Any]

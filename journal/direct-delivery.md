@@ -1,5 +1,7 @@
 # Direct delivery
 
+Superseded: [direct delivery was removed](removing-direct-delivery.md).
+
 ## The problem
 
 `counts` on 60 nodes took 29.5 cores of 32, so every wake-up of an exchange queued for one. A handoff woke three threads, each with cold caches, and

@@ -163,9 +163,6 @@ def add_options(add: Callable[..., object]) -> None:
     # Off: an aimed exchange of 4 KB takes 0.20 ms and not 0.81, but each node takes two cores for
     # good. For hosts with cores to spare. See journal/polling.md.
     add("--poll", action="store_true", help="nodes and waiting workers spin, on spare cores")
-    # Off: no worker opens a UDP port, but busy nodes take twice the CPU. For a site that forbids
-    # those ports, or a network that loses many datagrams. See journal/direct-delivery.md.
-    add("--no-direct", action="store_true", help="pass every message through the nodes")
     add("--expel-after", metavar="SECONDS", help="how long a worker or a node may be silent")
     add("--carry-limit", metavar="SIZE", help="the largest value that travels with its handle")
     # Off: lost tickets end by themselves (nothing to measure), but so do late ones. For when you

@@ -111,7 +111,6 @@ class Machine(Stage):
         rule = f"pref {TABLE} to {self.places[target][0]} table {TABLE}"
         ends = [f"ipproto tcp dport {PORTS[target]}"] * (source != ARBITERS)
         ends += [f"ipproto tcp sport {PORTS[source]}"] * (target != ARBITERS)
-        ends += ["ipproto udp"] * (ARBITERS not in (source, target))
         return [f"ip rule {'add' if is_dropped else 'del'} {rule} {end}" for end in ends]
 
     def start_clients(self):

@@ -242,8 +242,6 @@ def test_every_promise_holds(verdict_of, name):
     assert (broken(verdict), verdict["untested"]) == ({}, [])
     assert {"kill-worker", "pause-worker 29 s", "pause-worker 33 s"} <= set(verdict["faults"])
     assert verdict["counts"]["uses of an expelled worker's handles"]
-    if name == "crowd":
-        assert verdict["counts"]["messages straight from their senders"] > 1000
     if name == "aimed":
         assert {"aimed puts", "background fetches", "hosts filled"} <= set(verdict["counts"])
     if name == "detours":

@@ -1,15 +1,12 @@
 """A wait ends when the reference says, with an error that names its cause."""
 
-import contextlib
-import socket
 import subprocess
 import time
 
-import psutil
 import pytest
 
 import moorings
-from support import MB, MOORINGS, demand, eventually, script, takes
+from support import MB, MOORINGS, eventually, takes
 from support.network import cut_off, isolated, shell
 from support.open_bugs import begin, demand_soon, must_not_raise
 
@@ -45,47 +42,6 @@ def test_a_drain_with_no_room_is_undone_once_its_command_has_gone(start, connect
             drain.terminate()
     demand_soon(lambda: not is_draining(), 10, "the host still drains")
     worker.put(b"tide", timeout=10)
-
-
-def test_junk_datagrams_do_not_keep_recv_from_a_message_that_waits(start, connect):
-    junk = """
-        import socket, struct, sys, time
-        out = socket.socket(type=socket.SOCK_DGRAM)
-        out.connect((sys.argv[1], int(sys.argv[2])))
-        out.setsockopt(socket.IPPROTO_UDP, 103, 1200)  # UDP_SEGMENT
-        junk, deadline = struct.pack("<I1196x", 1) * 50, time.monotonic() + 3
-        while time.monotonic() < deadline:
-            out.send(junk)
-    """
-    here, there = start(2, memory="32MiB").nodes
-    before = doors(here)
-    receiver, far = connect(here), connect(there)
-    for _ in range(600):
-        far.send(receiver, 0)
-        receiver.recv(timeout=10)
-    (door,) = eventually(lambda: doors(here) - before)
-    neighbour = connect(here)
-    with contextlib.ExitStack() as stack:
-        senders = [stack.enter_context(script(junk, *door)) for _ in range(3)]
-        while any(sender.poll() is None for sender in senders):
-            neighbour.send(receiver, 0)
-            neighbour.flush()
-            began = time.monotonic()
-            receiver.recv(timeout=0.1)
-            demand(time.monotonic() - began < 1, "a recv with a timeout of 0.1 s took over 1 s")
-
-
-def doors(node):
-    """Where this process's workers on that node take direct messages."""
-    found = set()
-    for it in psutil.Process().net_connections("udp4"):
-        with socket.fromfd(it.fd, it.family, it.type) as door:
-            if (
-                it.laddr.ip == node.host
-                and door.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) > 65536
-            ):
-                found.add(it.laddr)
-    return found
 
 
 @pytest.mark.slow

@@ -5,7 +5,6 @@ import time
 import pytest
 
 import moorings
-from api.test_direct import open_way
 from support import MB, WrongAnswer, await_empty, demand
 from support.faults import declare_dead, paused
 from support.open_bugs import must_not_raise, publish_on
@@ -35,7 +34,6 @@ def send_and_die(start, connect, lengths, seconds=3):
     publish_on(*keepers, "field", b"tide" * 25_000)
     with sender.lookup("field") as handle:
         sender.unpublish("field")
-        open_way(sender, receiver)
         with paused(there.pid):
             for number, length in enumerate(lengths):
                 sender.send(receiver.id, (number, bytes(length), handle))
@@ -105,13 +103,12 @@ def test_a_message_outlives_a_host_that_dies_just_after_send(start, connect):
     demand(send_and_die(start, connect, [40_000], seconds=0) == 1, "the message is lost")
 
 
-def test_a_direct_message_with_a_handle_waits_for_no_window(start, connect):
+def test_a_message_with_a_handle_waits_for_no_window(start, connect):
     here, there, *keepers = start(4, memory="64MiB", window=1.9).nodes
     sender, receiver = connect(here), connect(there)
     publish_on(*keepers, "field", b"tide" * 25_000)
     with sender.lookup("field") as handle:
         sender.unpublish("field")
-        open_way(sender, receiver)
         sender.flush()
         sender.send(receiver.id, handle)
     time.sleep(1)

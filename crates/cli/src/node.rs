@@ -125,12 +125,6 @@ pub struct Options {
     /// good, and one for each worker during the first second of a wait.
     #[arg(long)]
     poll: bool,
-    // Gains a cluster that uses no UDP, and no port but the nodes' own. Off, since a busy cluster then
-    // takes more CPU. Turn it on if a site's rules forbid those ports, or its network loses many
-    // datagrams. See journal/direct-delivery.md.
-    /// Pass every message through the nodes, and none straight between workers over UDP.
-    #[arg(long)]
-    no_direct: bool,
     /// How long a worker or a host may be silent. The same on every host.
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
     expel_after: Duration,
@@ -367,7 +361,6 @@ impl Options {
             spill_directory: self.spill_directory,
             carry_limit: self.carry_limit.0,
             polls: self.poll,
-            is_direct: !self.no_direct,
             rack: self.rack,
             settings: Settings {
                 expel_after: self.expel_after,

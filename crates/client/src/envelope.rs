@@ -1,6 +1,6 @@
 //! What starts every body on the wire, and is all that a receiver needs in order to choose.
 //!
-//! That is one byte of flags, and then any number, tag and name. It stays inline however long the body is.
+//! That is one byte of flags, then any tag, and then any name. It stays inline however long the body is.
 
 use std::sync::Arc;
 
@@ -13,8 +13,6 @@ const NESTS: u8 = 2;
 const TAGGED: u8 = 4;
 const NAMED: u8 = 8;
 const CARRIED: u8 = 16;
-const NUMBERED: u8 = 32;
-// The last two bits are the node's.
 
 /// Marks a message, so that its receiver can pick it out. A number never equals a text.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -43,8 +41,6 @@ pub(crate) struct Envelope<'a, T> {
     /// All that would follow is a value, whose handle comes last.
     pub is_wrapped: bool,
     pub layout: Layout,
-    /// Among the messages from its sender to its receiver.
-    pub number: Option<u64>,
     pub tag: Option<T>,
     /// The sender's, with its claim's number, in its first message to each receiver. It may be gone
     /// when that is read.
@@ -59,11 +55,9 @@ impl Envelope<'_, &Tag> {
             flag(WRAPPED, self.is_wrapped)
                 | flag(NESTS, self.layout.has_nests)
                 | flag(CARRIED, self.layout.has_carried)
-                | flag(NUMBERED, self.number.is_some())
                 | flag(TAGGED, self.tag.is_some())
                 | flag(NAMED, self.name.is_some()),
         );
-        self.number.inspect(|number| moorings_types::append(number, out));
         self.tag.inspect(|tag| moorings_types::append(tag, out));
         self.name.inspect(|name| moorings_types::append(name, out));
     }
@@ -73,12 +67,11 @@ impl<'a> Envelope<'a, Tag> {
     /// Also gives what follows.
     #[inline]
     pub fn read(body: &'a [u8]) -> Option<(Self, &'a [u8])> {
-        let (&flags, mut rest) = body.split_first()?;
+        let (&flags, mut rest) = body.split_first().filter(|(flags, _)| **flags < 2 * CARRIED)?;
         let layout = Layout { has_carried: flags & CARRIED != 0, has_nests: flags & NESTS != 0 };
-        let number = if flags & NUMBERED != 0 { Some(take(&mut rest)?) } else { None };
         let tag = if flags & TAGGED != 0 { Some(take(&mut rest)?) } else { None };
         let name = if flags & NAMED != 0 { Some(take(&mut rest)?) } else { None };
-        Some((Self { is_wrapped: flags & WRAPPED != 0, layout, number, tag, name }, rest))
+        Some((Self { is_wrapped: flags & WRAPPED != 0, layout, tag, name }, rest))
     }
 }
 

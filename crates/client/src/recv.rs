@@ -2,8 +2,8 @@
 
 use std::{iter::from_fn, mem::take, ops::Deref, sync::Arc};
 
-use moorings_ipc::{Call, Delivery, Direct, Outcome, Request};
-use moorings_types::{COPY, WorkerId};
+use moorings_ipc::{Call, Delivery, Outcome, Request};
+use moorings_types::WorkerId;
 use smallvec::SmallVec;
 
 use crate::{
@@ -11,10 +11,8 @@ use crate::{
     envelope::Envelope,
     error::nonsense,
     packing::{Packing, pack, unpack},
-    session::{Content, Filter, Inbox, Letter, Place, Rank, Session, Taking},
+    session::{Content, Filter, Inbox, Letter, Place, Rank, Session},
 };
-
-const MOST_DATAGRAMS_OF_A_LOOK: usize = 1024;
 
 #[derive(Debug)]
 pub struct Message {
@@ -76,8 +74,7 @@ impl Deref for Body {
 /// What came of one look at the inbox.
 pub(crate) enum Look {
     Found(Message),
-    /// The oldest match is long, and the node has yet to say where its body is. Or it has yet to say
-    /// whether a datagram was taken in time.
+    /// The oldest match is long, and the node has yet to say where its body is.
     Fetching,
     Nothing,
 }
@@ -152,37 +149,13 @@ impl Worker {
             session.disconnect();
             session.check().expect_err("it has just ended")
         };
-        let (mut has_read, mut datagrams_left) = (false, MOST_DATAGRAMS_OF_A_LOOK);
+        let mut has_read = false;
         loop {
-            if !has_read && !inbox.reader.is_ready() && !inbox.arrivals.has_clear() {
-                inbox.arrivals.line_up(&inbox.inlet, session);
+            if !has_read && !inbox.reader.is_ready() {
                 inbox.inlet.read(inbox.reader.buffer()).map_err(|_| garbled())?;
                 has_read = true;
             }
-            let taken;
-            let delivery = if inbox.reader.is_ready() && !inbox.arrivals.is_unsure() {
-                inbox.reader.take().map_err(|_| garbled())?
-            } else if datagrams_left == 0 {
-                // It must look again before it sleeps.
-                session.shared.wake_all();
-                None
-            } else {
-                datagrams_left -= 1;
-                match inbox.arrivals.take(&inbox.numbers, &inbox.inlet, session) {
-                    Taking::Taken(it) => {
-                        taken = it.body;
-                        Some(Delivery::Message {
-                            sender: it.sender,
-                            handles: it.handles,
-                            body: &taken,
-                        })
-                    }
-                    Taking::Unsure => return Ok(Look::Fetching),
-                    Taking::Nothing if !has_read || inbox.reader.is_ready() => continue,
-                    Taking::Nothing => None,
-                }
-            };
-            let (sender, mut handles, body) = match delivery {
+            let (sender, mut handles, body) = match inbox.reader.take().map_err(|_| garbled())? {
                 Some(Delivery::Message { sender, handles, body }) => (sender, handles, body),
                 Some(Delivery::Exhausted(sender)) => {
                     inbox.on_exhausted(sender);
@@ -197,21 +170,12 @@ impl Worker {
             let is_whole = |(envelope, rest): &(Envelope<_>, &[u8])| {
                 !envelope.is_wrapped || rest.is_empty() && !handles.is_empty()
             };
-            let Some((Envelope { is_wrapped, layout, number, tag, name }, bytes)) =
+            let Some((Envelope { is_wrapped, layout, tag, name }, bytes)) =
                 Envelope::read(body).filter(is_whole)
             else {
                 session.drop_all(&handles);
                 return Err(nonsense("a message"));
             };
-            if let Some(number) = number {
-                if !inbox.numbers.note(sender, number) {
-                    // The node counts the handles of a datagram and its copy once.
-                    continue;
-                }
-                if body[0] & COPY != 0 {
-                    session.tell(&Request::Direct(Direct::Read { sender, number }), false);
-                }
-            }
             if let Some((name, claim)) = name {
                 session.notices().peers.note_holder(name, sender, Rank::Claimed(claim));
             }

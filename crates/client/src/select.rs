@@ -13,7 +13,6 @@ use crate::{
     address::holder_in,
     recv::Look,
     session::{Filter, Pending, Rank, Step},
-    task,
 };
 
 const WHAT: &str = "a message";
@@ -159,23 +158,10 @@ impl Worker {
             session.await_lease(wait)?;
             look(is_imminent)
         };
-        if task::is_running() {
-            // An event loop hears only the rings.
-            session.shut_door();
-        }
-        let (waiter, mut has_slept) = (session.wait_at_door(), false);
-        let sleep = |signal: &_, key, timeout| {
-            has_slept = true;
-            waiter.sleep(signal, key, timeout);
-        };
-        let timeout = match session.wait_with(WHAT, wait, sleep, is_due, || look(&mut is_imminent))
-        {
-            Err(error) if error.kind == ErrorKind::Timeout => error,
+        let timeout = match session.wait_until_due(WHAT, wait, is_due, || look(&mut is_imminent)) {
+            Err(error) if error.kind == ErrorKind::Timeout && is_imminent => error,
             result => return result,
         };
-        if !is_imminent && (has_slept || !waiter.glance()) {
-            return Err(timeout);
-        }
         session.wait_for(WHAT, wait.with_grace(), || match look(&mut is_imminent)? {
             Step::Await(_) if !is_imminent => Err(timeout.clone()),
             step => Ok(step),

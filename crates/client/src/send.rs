@@ -76,7 +76,7 @@ impl Stage<'_> {
             self.staged = Some((id, message));
             return Ok(Offer::Staged);
         };
-        let offer = Offer::of(outbox.offer(&Request::Release { staged, is_sent: true })?);
+        let offer = offer_last(outbox, &Request::Release { staged, is_sent: true })?;
         self.staged.take_if(|_| matches!(offer, Offer::Sent));
         Ok(offer)
     }
@@ -99,10 +99,9 @@ enum Offer {
     MustWrap,
 }
 
-impl Offer {
-    fn of(was_taken: bool) -> Self {
-        if was_taken { Self::Sent } else { Self::NoRoom }
-    }
+/// `request` is the one that sends the message.
+fn offer_last(outbox: &mut Outbox, request: &Request) -> Result<Offer> {
+    Ok(if outbox.offer(request)? { Offer::Sent } else { Offer::NoRoom })
 }
 
 impl Worker {
@@ -228,11 +227,9 @@ impl Worker {
             bytes.clear();
             // A staged message must not depend on what other threads send meanwhile.
             let must_say_name = parcel.is_long() || !outbox.unflushed.has(to);
-            let number = outbox.departures.next_number(to);
             let envelope = Envelope {
                 is_wrapped: wrapper.is_some(),
                 layout,
-                number: (!parcel.is_long()).then_some(number),
                 tag: parcel.tag,
                 name: self
                     .name()
@@ -248,26 +245,11 @@ impl Worker {
                 // No container has been dropped, so the worker still holds these.
                 parcel.nests.held.iter().for_each(|&inner| held.push(inner));
                 wrapper.inspect(|wrapper| held.push(wrapper.body));
-                match parcel.is_long() {
-                    true => stage.offer(outbox, (to, held, bytes.clone())),
-                    false => self
-                        .session()
-                        .offer_message(
-                            outbox,
-                            (to, number),
-                            (held, !parcel.handles.is_empty()),
-                            &bytes,
-                        )
-                        .map(Offer::of),
-                }
+                offer_encoded(outbox, to, &bytes, held, parcel.is_long().then_some(stage))
             } else {
                 Ok(Offer::MustWrap)
             };
             outbox.spare_body = bytes;
-            if matches!(offer, Ok(Offer::Sent)) {
-                outbox.departures.note_sent(to, number);
-                outbox.unflushed.note_sent(to);
-            }
             // The process may have been paused, and expelled, between the last check and the write.
             if outbox.was_cut_off() { self.session().check().and(offer) } else { offer }
         })
@@ -347,4 +329,21 @@ fn encode_inline(
         out.extend_from_slice(body);
     }
     Ok(fits)
+}
+
+fn offer_encoded(
+    outbox: &mut Outbox,
+    to: WorkerId,
+    body: &[u8],
+    handles: Handles,
+    stage: Option<&mut Stage>,
+) -> Result<Offer> {
+    let offer = match stage {
+        Some(stage) => stage.offer(outbox, (to, handles, body.to_vec()))?,
+        None => offer_last(outbox, &Request::Send { to, handles, body, staged_as: None })?,
+    };
+    if matches!(offer, Offer::Sent) {
+        outbox.unflushed.note_sent(to);
+    }
+    Ok(offer)
 }

@@ -28,7 +28,6 @@ use crate::{
     poller::{Poller, Source},
     startup,
     store::{copies::Copies, space, spills::Spills},
-    workers::doors::Doors,
 };
 
 const MOST_EVENTS: usize = 256;
@@ -72,13 +71,8 @@ impl Daemon {
             ..config.settings.clone()
         };
         let host = Host::new(settings, profile.clone());
-        let doors = Doors::new(&config)?;
-        let listener = Listener::open(
-            &config,
-            Some((&store, &doorbell, &doors)),
-            log.log.clone(),
-            inbox.clone(),
-        )?;
+        let listener =
+            Listener::open(&config, Some((&store, &doorbell)), log.log.clone(), inbox.clone())?;
         let log = log.start(&config, profile, transport.clone(), inbox.sender())?;
         let dispatcher = Dispatcher::new(
             &config,
@@ -87,7 +81,6 @@ impl Daemon {
             transport.clone(),
             log,
             poller,
-            doors,
         )?;
         let polls = config.polls;
         if polls {

@@ -69,8 +69,6 @@ pub struct Config {
     pub carry_limit: u64,
     /// The loop, a thread for short transfers, and workers that wait all spin instead of sleeping.
     pub polls: bool,
-    /// Workers may send short messages straight to those of other hosts, over UDP.
-    pub is_direct: bool,
     pub rack: Option<String>,
     pub settings: Settings,
 }

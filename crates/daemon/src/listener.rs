@@ -32,9 +32,7 @@ use crate::{
     failures::{not_a_member, refused},
     inbox::{Inbox, Input},
     workers::{
-        Newcomer,
-        doors::Doors,
-        mailbox_body_bytes,
+        Newcomer, mailbox_body_bytes,
         names::{Claim, LOG_WAIT},
     },
 };
@@ -59,14 +57,14 @@ struct Porter {
     carry_limit: u64,
     mailbox_bytes: u64,
     polls: bool,
-    /// The arena, the doorbell and the directory, which every worker gets after its own. An arbiter has none.
+    /// The arena and the doorbell, which every worker gets after its own. An arbiter has none.
     descriptors: Vec<OwnedFd>,
 }
 
 impl Listener {
     pub fn open(
         config: &Config,
-        for_workers: Option<(&Store, &Doorbell, &Doors)>,
+        for_workers: Option<(&Store, &Doorbell)>,
         log: Log,
         inbox: Inbox,
     ) -> io::Result<Self> {
@@ -77,10 +75,9 @@ impl Listener {
                 format!("can't listen at {path}: {error}; try another --socket"),
             )
         })?;
-        let descriptors = for_workers.into_iter().flat_map(|(store, doorbell, doors)| {
+        let descriptors = for_workers.into_iter().flat_map(|(store, doorbell)| {
             let [bell, sleep] = doorbell.descriptors();
-            [store.as_fd(), bell, sleep, doors.as_fd()]
-                .map(|descriptor| descriptor.try_clone_to_owned())
+            [store.as_fd(), bell, sleep].map(|descriptor| descriptor.try_clone_to_owned())
         });
         let porter = Arc::new(Porter {
             inbox,

@@ -204,8 +204,6 @@ counts! {
     /// Workers that their nodes have expelled, ever.
     expelled,
     handoffs,
-    /// Those that workers have taken straight from their senders.
-    direct_messages,
     bookkeeping_messages,
     bookkeeping_bytes,
     /// What the node was given.

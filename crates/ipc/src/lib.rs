@@ -1,8 +1,8 @@
 //! What a worker and its node say to each other.
 //!
 //! A worker connects to the node's Unix socket, sends a [`Hello`] and gets a [`Welcome`], with
-//! nine descriptors: its session, the file of marks, the three of its door, the node's arena, the two of its
-//! doorbell, and its directory of doors. From then on both sides use the session's three rings: [`Request`]s one way, [`Delivery`]s and [`Notice`]s
+//! five descriptors: its session, the file of marks, the node's arena, and the two of its doorbell. From then on
+//! both sides use the session's three rings: [`Request`]s one way, [`Delivery`]s and [`Notice`]s
 //! the other.
 //! Everything is postcard behind a little-endian `u32` length.
 //!
@@ -211,43 +211,13 @@ pub enum Request<'a> {
     Pledge(CallId),
     /// A [`Call::Fetch`] of each of these slabs. The node asks each host for all of its at once.
     FetchParts(Vec<(CallId, Handle, Slab)>),
-    Direct(#[serde(borrow)] Direct<'a>),
-}
-
-/// About the messages that go straight between workers. Each has a number between its two.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Direct<'a> {
-    /// A [`Request::Send`] of a message that is about to go in a datagram too.
-    Copy {
-        to: WorkerId,
-        number: u64,
-        handles: Handles,
-        #[serde(with = "serde_bytes")]
-        body: &'a [u8],
-        /// The datagram is expected to arrive.
-        may_wait: bool,
-    },
-    /// The worker has these handles from a datagram. If the directory still had that one's view after
-    /// this was written, it counts.
-    Took { sender: WorkerId, number: u64, handles: Handles },
-    /// Otherwise this asks. It is answered like a call, and fails if that did not count.
-    DidItCount { sender: WorkerId, number: u64, call: CallId },
-    /// The worker has read a [copy](moorings_types::COPY), and so will never take its datagram.
-    Read { sender: WorkerId, number: u64 },
-    /// The port at which the worker takes datagrams, if it does.
-    Door(Option<u16>),
-    /// A datagram to or from this node, or any, has failed.
-    Hurry(Option<NodeId>),
 }
 
 impl Request<'_> {
     /// The first handle of a send, or the handle of a drop.
     pub fn handle(&self) -> Option<&Handle> {
         match self {
-            Self::Send { handles, .. }
-            | Self::Direct(Direct::Copy { handles, .. } | Direct::Took { handles, .. }) => {
-                handles.first()
-            }
+            Self::Send { handles, .. } => handles.first(),
             Self::Drop(handle) => Some(handle),
             _ => None,
         }

@@ -1,6 +1,6 @@
 //! What a node asks of its driver, and how calls end.
 
-use crate::{Body, CallId, DoorNews, Handle, Handles, Message, NodeId, ValueId, WorkerId};
+use crate::{Body, CallId, Handle, Handles, Message, NodeId, ValueId, WorkerId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
@@ -77,8 +77,6 @@ pub enum Event {
         peer: NodeId,
         index: u64,
     },
-    /// Show this to the workers, for as long as that peer is a member.
-    Doors(NodeId, DoorNews),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

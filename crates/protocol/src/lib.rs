@@ -18,7 +18,6 @@
 //! | `puts` | which group a value goes in, and when to try another |
 //! | `copies` | which values' bytes this host has, and where it gets them |
 //! | `mail` | when a parcel is delivered, and when its sender must wait |
-//! | `direct` | which workers may send straight to each other, and which copies need no delivering |
 //! | `pledges` | when a message leaves that was sent before its put had ended |
 //! | `held_tickets`, `ticket_calls` | when a ticket ends, and how a call about one does |
 //! | `withdrawals` | how an addressed ticket ends that its maker never got |
@@ -60,7 +59,6 @@ pub use holder::{Holder, LocalHold};
 pub use host::{Host, HostEvent, SentMail, Traffic};
 pub use keeper::Store;
 pub use mail::deputy::Relay;
-pub use mail::direct::{DoorKey, DoorNews};
 pub use membership::Mismatch;
 pub use membership::reach::Health;
 pub use membership::silence::Silence;

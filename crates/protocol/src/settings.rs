@@ -42,8 +42,6 @@ pub struct Settings {
     pub mesh_limit: usize,
     /// How long a put waits on a backup that makes no progress before it tries another too.
     pub hedge_after: Duration,
-    /// After this many parcels from a peer, the two nodes' workers may send straight to each other.
-    pub direct_after: u32,
     // Off by default: `flaw` in crates/cli/src/node.rs says why, from journal/checking.md.
     /// Does not exist in a release build.
     #[cfg(debug_assertions)]
@@ -68,7 +66,6 @@ impl Default for Settings {
             page_limit: 16_384,
             slice_limit: 2048,
             mesh_limit: 64,
-            direct_after: 256,
             hedge_after: Duration::from_millis(100),
             #[cfg(debug_assertions)]
             flaw: None,
@@ -125,8 +122,6 @@ pub enum Flaw {
     NoHoldInTransit,
     /// Listing rule 3: a handoff is covered when it arrives.
     CoverOnArrival,
-    /// A handoff that its receiver took from a datagram is covered as soon as its copy arrives.
-    CoverWhatWasTaken,
     /// Listing rule 4: a handle from an expelled node is still accepted.
     NoCutOff,
     /// Listing rule 4: a message from a newer view is handled without catching up.

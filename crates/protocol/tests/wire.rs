@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use moorings_protocol::{
-    CallId, Content, DoorKey, DoorNews, GroupId, Handle, Holder, ListUpdate, Message, NodeId,
-    Opening, Parcel, Profile, Relay, Sequel, Term, TicketId, TicketOp, TicketPage, ValueId,
-    ValuePage, WorkerId,
+    CallId, Content, GroupId, Handle, Holder, ListUpdate, Message, NodeId, Opening, Parcel,
+    Profile, Relay, Sequel, Term, TicketId, TicketOp, TicketPage, ValueId, ValuePage, WorkerId,
     wire::{self, Frame, MAX_BODY_LEN, Malformed, Short},
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
@@ -88,9 +87,6 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
     let messages = [
         parcel(Content::Body(list.iter().map(|n| *n as u8).collect::<Vec<_>>().into())),
         parcel(Content::Probe(call)),
-        parcel(Content::Copy { body: vec![n as u8].into(), number: n, may_wait: true }),
-        Message::Doors(DoorNews::Key(DoorKey([n as u8; 32]))),
-        Message::Doors(DoorNews::Doors(vec![(small, Some(n as u16)), (1, None)])),
         parcel(Content::Ticket { call, ticket, ttl }),
         parcel(Content::Cancel { call, ticket }),
         parcel(Content::Withdraw(ticket)),

@@ -104,8 +104,8 @@ const F_GETSIG: c_int = 11;
 /// The C library keeps this signal for itself, so no program chooses it for a file of its own.
 const BRAND: c_int = 32;
 
-/// Makes an eventfd or a socket one that can be told from all of a program's files.
-/// This chooses the signal that would announce input, and neither is asked to send one.
+/// Makes an eventfd one that can be told from all of a program's files, its eventfds included.
+/// This chooses the signal that would announce input, and an eventfd never sends one.
 pub(crate) fn brand(event: BorrowedFd) -> io::Result<()> {
     // SAFETY: it takes an integer, and touches no memory.
     let failed = unsafe { libc::fcntl(event.as_raw_fd(), F_SETSIG, BRAND) } == -1;

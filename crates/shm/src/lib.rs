@@ -9,8 +9,6 @@ mod arena_lock;
 mod awake;
 mod connection;
 mod descriptors;
-mod directory;
-mod door;
 mod doorbell;
 pub mod fork;
 #[cfg(test)]
@@ -38,8 +36,6 @@ pub use arena::{Arena, Piece, Readable, Window, Writable, page_bytes};
 pub use awake::{READ_AWAKE_TIME_EVERY, awake_time};
 pub use connection::Connection;
 pub use descriptors::clear_of_streams;
-pub use directory::{Directory, DirectoryWriter};
-pub use door::{DATAGRAM_BYTES, Door};
 pub use doorbell::{Bellpull, Doorbell, Wake};
 pub use mapping::Anchor;
 pub use marks::{Mark, Marks};

@@ -42,10 +42,6 @@ impl Signal {
         let _ = futex::wait(&self.0, futex::Flags::empty(), key, timeout.as_ref());
     }
 
-    pub(crate) fn has_changed(&self, key: u32) -> bool {
-        self.0.load(SeqCst) != key
-    }
-
     /// How often listeners have been woken, modulo 2³¹.
     pub fn wake_count(&self) -> u32 {
         self.0.load(SeqCst) >> 1
@@ -104,8 +100,6 @@ pub(crate) struct ReaderLine {
     read: AtomicU64,
     /// Where the worker sleeps, whichever end it has.
     pub signal: Signal,
-    /// Which rings the thread that sleeps at the worker's door wants a knock for, a bit for each.
-    pub dozing: AtomicU32,
 }
 
 #[cfg_attr(test, derive(Default))]

@@ -2,11 +2,10 @@
 
 use std::{
     io,
-    net::IpAddr,
     ops::Range,
-    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    os::fd::{BorrowedFd, OwnedFd},
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::Ordering::{Acquire, Relaxed, Release, SeqCst},
     },
     time::Duration,
@@ -14,7 +13,6 @@ use std::{
 
 use crate::{
     Bellpull, Corrupt, RING_BYTES, Shelf, Signal, Wake, boottime, boottime_offset_ns,
-    door::{self, Door},
     mapping::{READ_WRITE, Shareable, Shared},
     pins::PinsTaken,
     ring::Ring,
@@ -73,12 +71,6 @@ impl Layout {
         [&self.to_worker[which].reader.signal, &self.standing.news]
     }
 
-    /// Call it after notifying that ring's signals.
-    fn wants_knock(&self, which: usize) -> bool {
-        let dozing = &self.to_worker[DELIVERIES].reader.dozing;
-        dozing.load(SeqCst) & 1 << which != 0 && dozing.swap(0, SeqCst) != 0
-    }
-
     fn wake_worker(&self) {
         self.requests.reader.signal.notify();
         self.to_worker.iter().for_each(|ring| ring.reader.signal.notify());
@@ -95,7 +87,6 @@ pub struct NodeSession {
     written: [u64; 2],
     stalled: [bool; 2],
     corrupt: bool,
-    knocks: Option<Arc<OwnedFd>>,
     clock_offset_ns: i64,
 }
 
@@ -103,15 +94,11 @@ pub struct NodeSession {
 pub struct Sleeper {
     shared: Arc<Shared<Layout>>,
     which: usize,
-    knocks: Option<Arc<OwnedFd>>,
 }
 
 impl Drop for Sleeper {
     fn drop(&mut self) {
         Signal::notify_all(self.shared.signals_of(self.which));
-        if let Some(knocks) = self.knocks.as_ref().filter(|_| self.shared.wants_knock(self.which)) {
-            door::knock(knocks.as_fd());
-        }
     }
 }
 
@@ -128,27 +115,10 @@ impl NodeSession {
                 written: [0; 2],
                 stalled: [false; 2],
                 corrupt: false,
-                knocks: None,
                 clock_offset_ns: boottime_offset_ns()?,
             },
             file,
         ))
-    }
-
-    /// Gives the descriptors for [`WorkerSession::open_door`].
-    pub fn make_door(&mut self, ip: IpAddr) -> io::Result<[OwnedFd; 3]> {
-        let descriptors = door::make(ip)?;
-        self.knocks = Some(Arc::new(descriptors[2].try_clone()?));
-        Ok(descriptors)
-    }
-
-    fn sleeper(&self, which: usize) -> Sleeper {
-        Sleeper { shared: self.shared.clone(), which, knocks: self.knocks.clone() }
-    }
-
-    fn wake_worker(&self) {
-        self.shared.wake_worker();
-        drop(self.sleeper(DELIVERIES));
     }
 
     /// Appends what the worker has written, which may end in the middle of a frame.
@@ -178,7 +148,7 @@ impl NodeSession {
     fn write_for_sleeper(&mut self, which: usize, bytes: &[u8]) -> (usize, Option<Sleeper>) {
         let len = self.write(which, bytes);
         let is_asleep = len > 0 && Signal::any_has_listeners(self.shared.signals_of(which));
-        (len, is_asleep.then(|| self.sleeper(which)))
+        (len, is_asleep.then(|| Sleeper { shared: self.shared.clone(), which }))
     }
 
     fn write(&mut self, which: usize, bytes: &[u8]) -> usize {
@@ -273,13 +243,13 @@ impl NodeSession {
         fence(SeqCst);
         let written = self.shared.requests.writer.written.load(Acquire);
         self.last_look = Some(self.shared.standing.decide(written).saturating_sub(1));
-        self.wake_worker();
+        self.shared.wake_worker();
     }
 
     /// The same for a node that will heed no more of its requests.
     pub fn expel_unheard(&self) {
         self.shared.standing.expelled.store(self.read + 1, SeqCst);
-        self.wake_worker();
+        self.shared.wake_worker();
     }
 
     #[inline]
@@ -297,7 +267,6 @@ impl NodeSession {
 pub struct WorkerSession {
     shared: Shared<Layout>,
     bell: Bellpull,
-    door: OnceLock<Door>,
     clock_offset_ns: i64,
 }
 
@@ -314,7 +283,6 @@ impl WorkerSession {
         let session = Arc::new(Self {
             shared: Shared::open(file, READ_WRITE)?,
             bell,
-            door: OnceLock::new(),
             clock_offset_ns: boottime_offset_ns()?,
         });
         let inlet = |which| Inlet { session: session.clone(), which, read: 0 };
@@ -324,27 +292,6 @@ impl WorkerSession {
             notices: inlet(NOTICES),
             session,
         })
-    }
-
-    pub fn open_door(&self, descriptors: [OwnedFd; 3]) -> io::Result<()> {
-        Door::open(descriptors).map(|door| _ = self.door.set(door))
-    }
-
-    pub fn door(&self) -> &Door {
-        self.door.get().expect("it has been opened")
-    }
-
-    /// Like [`Signal::wait`] on the signal for deliveries or for news, but a datagram ends it too. Says
-    /// whether one has come, or nothing if the door is broken. Only one thread at a time may do this.
-    pub fn doze(&self, signal: &Signal, key: u32, timeout: Duration) -> Option<bool> {
-        let wants_notices = std::ptr::eq(signal, self.news_signal());
-        let dozing = &self.shared.to_worker[DELIVERIES].reader.dozing;
-        // Each side writes before it reads, so either we see the signal, or its notifier knocks.
-        dozing.store(1 << DELIVERIES | u32::from(wants_notices) << NOTICES, SeqCst);
-        let outcome =
-            if signal.has_changed(key) { Some(false) } else { self.door().sleep(timeout) };
-        dozing.store(0, Relaxed);
-        outcome
     }
 
     /// Says whether this ends a long pause, which the node has to judge. Only one thread may beat.
@@ -432,10 +379,6 @@ impl WorkerSession {
     /// Wakes every thread that waits on one of the signals.
     pub fn wake_all(&self) {
         self.shared.wake_worker();
-        self.door
-            .get()
-            .filter(|_| self.shared.wants_knock(DELIVERIES))
-            .inspect(|door| door.knock());
     }
 }
 
@@ -492,11 +435,6 @@ impl Inlet {
     pub fn has_more(&self) -> bool {
         let writer = &self.session.shared.to_worker[self.which].writer;
         writer.stalled.load(Acquire) != 0 || writer.written.load(Acquire) != self.read
-    }
-
-    /// Whether the node has more that did not fit.
-    pub fn is_stalled(&self) -> bool {
-        self.session.shared.to_worker[self.which].writer.stalled.load(Acquire) != 0
     }
 
     /// Appends what the node has written, which may end in the middle of a frame.

@@ -22,7 +22,7 @@ use rustix::{
 
 use crate::clear_of_streams;
 
-const MAX_DESCRIPTORS: usize = 9;
+const MAX_DESCRIPTORS: usize = 5;
 
 /// Sends some of `bytes`, and says how many. The descriptors go with the first byte.
 pub fn send(socket: impl AsFd, bytes: &[u8], descriptors: &[BorrowedFd]) -> io::Result<usize> {

@@ -12,15 +12,6 @@ pub type Handles = SmallVec<[Handle; 1]>;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Body(SmallVec<[u8; 40]>);
 
-/// In a body's first byte, this is the node's: the message has also been sent in a datagram.
-pub const COPY: u8 = 0x40;
-
-impl Body {
-    pub fn mark_as_copy(&mut self) {
-        self.0.first_mut().into_iter().for_each(|flags| *flags |= COPY);
-    }
-}
-
 impl From<&[u8]> for Body {
     fn from(bytes: &[u8]) -> Self {
         Self(SmallVec::from_slice(bytes))

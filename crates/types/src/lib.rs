@@ -13,7 +13,7 @@ mod sum;
 mod table;
 mod unsaved;
 
-pub use body::{Body, COPY, Handles};
+pub use body::{Body, Handles};
 pub use encoding::append;
 pub use ids::*;
 pub use room::{Budget, Room};

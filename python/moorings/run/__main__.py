@@ -67,7 +67,6 @@ def node_settings(options: argparse.Namespace, hosts: int) -> dict[str, Any]:
         "spill_directory",
         "encrypt_values",
         "poll",
-        "no_direct",
         "expel_after",
         "carry_limit",
         "ticket_ttl",

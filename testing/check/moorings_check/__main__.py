@@ -99,9 +99,6 @@ def parser() -> argparse.ArgumentParser:
     # Gains proof that the check can fail; there is nothing to measure. Off, since it breaks a
     # safety rule. Turn it on only to test the check. See journal/checking.md.
     add("--flaw", help="a deliberate fault for a debug build of the node, to test the check")
-    # Gains a check of clusters that are run so; there is nothing to measure. Off, like the nodes'
-    # own. Turn it on if yours have it. See journal/direct-delivery.md.
-    add("--no-direct", action="store_true", help="the nodes' own: no datagrams between workers")
     add = command(load_one_host, load, binary, one)
     add("--seed", type=int, default=0, help="the same on every machine (0)")
     add("--faults", default="none", help=f"some of {','.join(plan.WORKER_FAULTS)} (none)")
@@ -174,7 +171,7 @@ def run_here(options: argparse.Namespace) -> int:
     new.probes = options.probes
     if options.hosts > FEW_HOSTS:
         proxies = any(fault.kind in proxy.KINDS for fault in new.faults)
-    settings = options.binary, options.memory, proxies, options.flaw, options.no_direct
+    settings = options.binary, options.memory, proxies, options.flaw
     Cluster(new, folder, Clock.of(folder), *settings).run()
     status = report([folder], [], options.json)
     if status == 0 and not options.record:

@@ -22,7 +22,7 @@ from . import disk, machine
 from .aims import Aims
 from .host import Host, drain_host
 from .plan import SLOW_DISK_S, Plan
-from .proxy import ARBITER, LISTEN_PORT, PROXY_PORT, Proxy, behind
+from .proxy import ARBITER, LISTEN_PORT, PROXY_PORT, Proxy
 from .record import Clock, Fault, Log
 
 MOST_HOSTS = 1000
@@ -47,7 +47,6 @@ class Cluster:
     memory_bytes: int
     proxies: bool
     flaw: str | None
-    no_direct: bool = False
 
     def run(self) -> None:
         with self.running():
@@ -154,9 +153,8 @@ class Cluster:
             former.wait()
         few = self.plan.hosts if self.plan.hosts <= FEW_HOSTS else SEEDS_AMONG_MANY
         seeds = range(few) if self.plan.voters else [ARBITER]
-        ip = behind(self.ip(host)) if self.proxies else self.ip(host)
         settings = {
-            "listen": f"{ip}:{LISTEN_PORT}",
+            "listen": f"{self.ip(host)}:{LISTEN_PORT}",
             "advertise": self.reached_at(host),
             "socket": self.address(host),
             "copies": self.plan.copies,
@@ -171,7 +169,6 @@ class Cluster:
             settings |= {"memory": self.memory_bytes, "spill-directory": self.plan.spill_directory}
             settings["rack"] = self.plan.racks and f"rack{host % self.plan.racks}"
         command = [self.command, "node", *(f"--{k}={v}" for k, v in settings.items() if v)]
-        command += ["--no-direct"] * self.no_direct
         command += ["--found"] * founds + ["--arbiter"] * (host == ARBITER)
         # Any other fault must not wait for the last one's repairs.
         command += ["--print-joined"] * (not in_turn)

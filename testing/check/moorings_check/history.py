@@ -205,7 +205,6 @@ class History:
         self.open_tickets: list[tuple[float, int, list[str]]] = []  # the values that they held
         self.capacity: dict[int, int] = {}
         self.counts: Counter[str] = Counter()
-        self.direct_messages = 0
         self.hosts, self.copies, self.begin, self.stop = 0, 0, inf, -inf
         self.racks: dict[int, int] = {}  # by host, if the nodes were given any
         self.crowd_held: Counter[int] = Counter()  # for each second
@@ -359,10 +358,6 @@ class Reader:
     def on_process(self, at: float, clock: str, host: int, slot: int) -> None:
         self.host, self.slot = host, slot
         self.history.begin = min(self.history.begin, at)
-
-    def on_direct(self, at: float, messages: int) -> None:
-        """Each host reports the count of all the nodes that are left at the end."""
-        self.history.direct_messages = max(self.history.direct_messages, messages)
 
     def on_host(self, at: float, hosts: int, memory_bytes: int, stop: float, copies: int) -> None:
         self.history.hosts, self.history.copies = hosts, copies

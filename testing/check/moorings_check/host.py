@@ -19,7 +19,6 @@ RESPAWN_AFTER_S = 2.0
 HUNG_AFTER_S = 20
 OBJECT_SITE = "the object published as "
 DRAIN_WITHIN_S = 60
-STATUS_ASKERS = 8
 
 Keepers = dict[str, list[str]]  # values' ids, by their owner and backups
 
@@ -62,9 +61,6 @@ class Host:
             os.kill(pid, signal.SIGABRT)  # it prints where it was
         for pid in watchers:
             os.kill(pid, signal.SIGKILL)
-        # Its node asks every other, so among many hosts only a few do.
-        if self.index < STATUS_ASKERS and (status := self.ask("status")):
-            self.log("direct", status["direct_messages"])
         self.log("done")
 
     def work(self, slot: int) -> None:
@@ -137,7 +133,7 @@ class Host:
         while True:
             self.clock.sleep_until(moment)
             began = log.stamp()
-            if listing := self.ask("ls", "--limit", "10000000"):
+            if listing := self.list_values():
                 log("listed", began, *summarise(listing["values"]))
                 log("open", began, held_by_open_tickets(listing["values"]))
                 if listing["published"]:
@@ -146,8 +142,8 @@ class Host:
             while moment < self.clock.now():
                 moment += self.plan.hosts * gap_s
 
-    def ask(self, *question: str) -> Any:
-        command = [self.command, *question, "--json", "--node", self.address]
+    def list_values(self) -> Any:
+        command = [self.command, "ls", "--json", "--limit", "10000000", "--node", self.address]
         try:
             output = subprocess.check_output(command, timeout=10, stderr=subprocess.DEVNULL)
         except subprocess.SubprocessError:

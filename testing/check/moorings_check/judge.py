@@ -295,8 +295,6 @@ class Judge:
             for one, next in pairwise(listed)
         )
         verdict.counts["messages"] = sum(sum(w.heard.values()) for w in history.workers.values())
-        if history.direct_messages:
-            verdict.counts["messages straight from their senders"] = history.direct_messages
         for name, seconds in [
             ("handles", history.crowd_held),
             ("forwards", history.crowd_handoffs),

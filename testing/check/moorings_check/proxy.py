@@ -7,7 +7,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import cast
 
-from . import datagrams, loss
+from . import loss
 from .aims import Aims
 from .plan import Plan
 from .record import Clock, Fault, Log
@@ -22,12 +22,6 @@ QUEUE_LIMIT_BYTES = 16 << 20
 ARBITER = -1  # in place of a host's number
 AIM_POLL_S = 0.005
 KINDS = ("cut", "cut-direct", "cut-arbiter", "delay", "corrupt", "slow", "lossy")
-
-
-def behind(ip: str) -> str:
-    """Where a node and its workers listen, if their proxy has this address."""
-    first, second, rest = ip.split(".", 2)
-    return f"{first}.{(int(second) + 100) % 254 + 1}.{rest}"
 
 
 def blocks(fault: Fault, source: int, target: int) -> bool:
@@ -52,7 +46,10 @@ class End(asyncio.Protocol):
         self.weather()
 
     def weather(self) -> None:
-        cuts, kinds = self.proxy.faults_between(self.source, self.target)
+        faults = self.proxy.active
+        cuts = [fault for fault in faults if blocks(fault, self.source, self.target)]
+        ends = {self.source, self.target}
+        kinds = {f.kind for f in faults if ends & set(f.hosts) and ARBITER not in ends}
         self.blocked, self.doomed = bool(cuts), any(fault.reset for fault in cuts)
         self.delay_s = DELAY_S if "delay" in kinds else 0
         self.corrupting, self.slow = "corrupt" in kinds, "slow" in kinds
@@ -159,24 +156,6 @@ class Proxy:
         self.busy_until: dict[tuple[int, int], float] = {}
         self.loop = asyncio.new_event_loop()
 
-    def faults_between(self, source: int, target: int) -> tuple[list[Fault], set[str]]:
-        """The cuts on that path, and the kinds of all its faults."""
-        cuts = [fault for fault in self.active if blocks(fault, source, target)]
-        ends = {source, target}
-        return cuts, {f.kind for f in self.active if ends & set(f.hosts) and ARBITER not in ends}
-
-    def carry(self, datagram: bytes, sender: str, deliver: Callable[[bytes], None]) -> None:
-        source = self.hosts_at.get(sender, self.host)
-        cuts, kinds = self.faults_between(source, self.host) if source != self.host else ([], set())
-        if cuts or ("lossy" in kinds and self.rng.random() < LOST_SHARE):
-            return
-        wait_s = DELAY_S if "delay" in kinds else 0
-        if "slow" in kinds:
-            wait_s += self.take_turn(source, self.host, len(datagram)) - self.clock.now()
-        if "corrupt" in kinds and self.rng.random() < LOST_SHARE:
-            datagram = self.flip_a_bit(datagram)
-        self.loop.call_later(wait_s, deliver, datagram)
-
     def take_turn(self, source: int, target: int, nbytes: int) -> float:
         """When these bytes have crossed a slow link, which this proxy's connections share."""
         begins = max(self.clock.now(), self.busy_until.get((source, target), 0))
@@ -190,9 +169,6 @@ class Proxy:
             return data
         self.corrupted_at = now
         self.log("corrupted", len(data))
-        return self.flip_a_bit(data)
-
-    def flip_a_bit(self, data: bytes) -> bytes:
         changed = bytearray(data)
         changed[self.rng.randrange(len(data))] ^= 1 << self.rng.randrange(8)
         return bytes(changed)
@@ -217,14 +193,14 @@ class Proxy:
         self.loop.call_later(self.clock.seconds_until(fault.end), self.change, fault, False)
 
     async def serve(self, ip: str, aims: Aims) -> None:
-        node = (behind(ip), LISTEN_PORT)
+        node = (ip, LISTEN_PORT)
         await self.loop.create_server(lambda: Accepted(self, node), ip, PROXY_PORT, backlog=1024)
         for fault in self.plan.faults:
             if fault.kind in KINDS:
                 wait_s = self.clock.seconds_until(fault.start)
                 self.loop.call_later(wait_s, self.begin, fault, partial(aims.host_of, fault))
-        await datagrams.relay(ip, behind(ip), self.carry)
+        await asyncio.Event().wait()
 
     def run(self, ips: dict[int, str], aims: Aims) -> None:
-        self.hosts_at = {behind(ip): host for host, ip in ips.items()}
+        self.hosts_at = {ip: host for host, ip in ips.items()}
         self.loop.run_until_complete(self.serve(ips[self.host], aims))

@@ -31,7 +31,6 @@ caught! {
     deletes_before_adds: SplitBatch breaks NotFreedEarly;
     no_hold_in_transit: NoHoldInTransit breaks NotFreedEarly;
     cover_on_arrival: CoverOnArrival breaks NotFreedEarly;
-    cover_what_was_taken: CoverWhatWasTaken breaks NotFreedEarly with direct;
     no_cut_off: NoCutOff breaks NotFreedEarly;
     no_catch_up: NoCatchUp breaks NotFreedEarly;
     no_stand_in: NoStandIn breaks NotFreedEarly;
@@ -89,10 +88,4 @@ fn no_nest_in_a_parcel() {
 fn no_nest_in_a_ticket() {
     let client_flaw = Some(ClientFlaw::NoNestInTicket);
     is_caught(Options { client_flaw, ..Options::default() }, Promise::NotFreedEarly);
-}
-
-#[test]
-fn a_view_installed_before_the_rings_are_read() {
-    let client_flaw = Some(ClientFlaw::RingsUnread);
-    is_caught(Options { client_flaw, direct: true, ..Options::default() }, Promise::NotFreedEarly);
 }

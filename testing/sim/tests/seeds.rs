@@ -124,18 +124,6 @@ fn puts_that_are_sent_before_they_end_keep_the_promises() {
 }
 
 #[test]
-fn faults_between_a_datagram_and_its_copy_break_no_promise() {
-    let direct = Options { actions: 2_000, direct: true, ambush: true, ..Options::default() };
-    let options = |seed: u64| match seed % 4 {
-        0 => Options { fused: true, aimed: true, ..direct },
-        1 => Options { gathered: true, laggards: true, ..direct },
-        _ => direct,
-    };
-    let total = all_pass((0..400).map(|seed| (seed, options(seed))).collect());
-    assert!(total.taken_directly > 40_000 && total.nodes_expelled > 400, "{total:?}");
-}
-
-#[test]
 fn faults_between_the_slices_of_a_pass_harm_nobody() {
     let sliced = Options { actions: 1_000, slices: true, ambush: true, ..Options::default() };
     let options = |seed: u64| Options { damage: seed % 2 == 1, plots: seed % 4 < 2, ..sliced };

@@ -53,7 +53,6 @@ const FOR_HOSTS_THAT_ANSWERED: &[Metric] = &[
     ("silent_workers", "Workers that are missing heartbeats.", |h| h.silent_workers.len() as u64),
     ("expelled_workers_total", "Workers that the node has expelled.", |h| h.counts.expelled),
     ("handoffs_total", "Handles that the host's workers have sent.", |h| h.counts.handoffs),
-    ("direct_messages_total", "Taken straight from their senders.", |h| h.counts.direct_messages),
     ("bookkeeping_messages_total", "Sent to keep holder lists.", |h| h.counts.bookkeeping_messages),
     ("bookkeeping_bytes_total", "Sent to keep holder lists.", |h| h.counts.bookkeeping_bytes),
 ];

@@ -73,8 +73,7 @@ impl Vandal {
         let len = socket::receive(&stream, &mut answer, &mut descriptors).unwrap();
         let (welcome, _): (Result<Welcome, Failure>, _) =
             frame::decode(&answer[..len]).unwrap().expect("the node has died");
-        let [session, _marks, _door, _sender, _knocks, _arena, bell, sleep, _directory] =
-            descriptors.try_into().unwrap();
+        let [session, _marks, _arena, bell, sleep] = descriptors.try_into().unwrap();
         let id = welcome.unwrap().worker;
         Self {
             id,

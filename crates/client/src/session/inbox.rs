@@ -13,7 +13,6 @@ use rustc_hash::FxHashSet;
 
 use super::{
     Aside, Content, Filter, Letter, Place, Session, Undo,
-    arrivals::{Arrivals, Numbers},
     teams::{NEWS, Teams},
 };
 use crate::{Error, Tag};
@@ -27,8 +26,6 @@ const LEAST_ALLOWANCE_BYTES: u64 = 16 << 20;
 pub(crate) struct Inbox {
     pub inlet: Inlet,
     pub reader: frame::Reader,
-    pub arrivals: Arrivals,
-    pub numbers: Numbers,
     pub aside: Aside,
     /// Long bodies to be copied out of the store, where they would take the room of the next.
     pub to_copy_out: VecDeque<Place>,
@@ -45,12 +42,9 @@ pub(crate) struct Inbox {
 impl Inbox {
     pub fn new(inlet: Inlet) -> Self {
         let (reader, aside, to_copy_out, deferred, followed, exhausted) = Default::default();
-        let (arrivals, numbers) = Default::default();
         Self {
             inlet,
             reader,
-            arrivals,
-            numbers,
             aside,
             to_copy_out,
             failure: None,

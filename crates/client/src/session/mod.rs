@@ -6,13 +6,9 @@
 //! None is held while waiting.
 
 pub(crate) mod allowance;
-mod arrivals;
 mod aside;
 mod background;
 mod call;
-mod datagram;
-mod departures;
-mod doorway;
 mod heartbeat;
 mod inbox;
 mod lingering;
@@ -37,18 +33,16 @@ use std::{
             Ordering::{Relaxed, SeqCst},
         },
     },
-    time::Duration,
 };
 
 use moorings_ipc::{Call, Request, Welcome};
 use moorings_shm::{
-    Anchor, Arena, Bellpull, Connection, Directory, Mark, Signal, WorkerSession, boottime, fork,
+    Anchor, Arena, Bellpull, Connection, Mark, Signal, WorkerSession, boottime, fork,
 };
 use moorings_types::{self as protocol, CallId};
 
 pub(crate) use self::pins::Loan;
 pub(crate) use self::{
-    arrivals::Taking,
     aside::{Aside, Content, Filter, Letter, Place},
     background::Completer,
     call::{Pending, Undo},
@@ -75,8 +69,6 @@ pub(crate) enum End {
 pub(crate) struct Session {
     pub welcome: Welcome,
     pub shared: Arc<WorkerSession>,
-    directory: Directory,
-    doorway: doorway::Doorway,
     connection: Arc<Connection>,
     pub next_serial: AtomicU64,
     pub allowance: allowance::Allowance,
@@ -116,21 +108,16 @@ impl Session {
     pub fn open(
         welcome: Welcome,
         connection: Arc<Connection>,
-        [session, marks, door, sender, knocks, arena, bell_event, bell_state, directory]: [OwnedFd;
-            9],
+        [session, marks, arena, bell_event, bell_state]: [OwnedFd; 5],
     ) -> io::Result<Arc<Self>> {
         let bell = Bellpull::open([bell_event, bell_state])?;
         let ends = WorkerSession::open(session.as_fd(), bell)?;
-        ends.session.open_door([door, sender, knocks])?;
-        let directory = Directory::open(directory.as_fd())?;
         let arena = Arena::open(arena)?;
         let session = fork::watched(|| {
             let mark = Mark::first(marks, welcome.marks.clone())?;
             Ok(Self {
                 welcome,
                 shared: ends.session,
-                directory,
-                doorway: Default::default(),
                 connection,
                 next_serial: AtomicU64::new(1),
                 allowance: Default::default(),
@@ -357,18 +344,6 @@ impl Session {
         &'a self,
         what: &str,
         wait: Wait,
-        is_due: impl FnMut() -> bool,
-        look: impl FnMut() -> Result<Step<'a, T>>,
-    ) -> Result<T> {
-        self.wait_with(what, wait, Signal::wait, is_due, look)
-    }
-
-    /// The same, with another way for a thread to sleep.
-    pub fn wait_with<'a, T>(
-        &'a self,
-        what: &str,
-        wait: Wait,
-        mut sleep: impl FnMut(&Signal, u32, Duration),
         mut is_due: impl FnMut() -> bool,
         mut look: impl FnMut() -> Result<Step<'a, T>>,
     ) -> Result<T> {
@@ -397,7 +372,7 @@ impl Session {
             }
             match listening.take() {
                 Some((heard, key)) if std::ptr::eq(heard, signal) => {
-                    sleep(signal, key, timer.next_sleep(what)?)
+                    signal.wait(key, timer.next_sleep(what)?)
                 }
                 // A poll must not listen.
                 _ if wait.has_run_out() => _ = timer.next_sleep(what)?,

@@ -98,7 +98,6 @@ impl Notices {
 
     pub(super) fn note_gone(&mut self, peer: WorkerId, session: &Session) {
         self.peers.forget(peer);
-        session.with_outbox(|outbox| outbox.departures.forget(peer));
         self.withdraw_again(peer, session);
         for call in self.watches.remove(&peer).unwrap_or_default() {
             self.note_answer(call, Ok(Outcome::Nothing), session);

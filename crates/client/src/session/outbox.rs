@@ -5,7 +5,7 @@ use moorings_shm::{Outlet, RING_BYTES};
 use moorings_types::{Handle, Ticket, TicketId};
 use rustc_hash::FxHashMap;
 
-use super::{departures::Departures, pins::LARGE_BYTES, unflushed::Unflushed};
+use super::{pins::LARGE_BYTES, unflushed::Unflushed};
 use crate::{Result, carried::Carried, error::refused, nest::Nests};
 
 /// A handle's state is read and changed only under this object's lock. That is what keeps one
@@ -16,7 +16,6 @@ pub(crate) struct Outbox {
     queue: Vec<u8>,
     sent: usize,
     pub unflushed: Unflushed,
-    pub departures: Departures,
     /// Reused by each send, so that it allocates nothing.
     pub spare_body: Vec<u8>,
     pub nests: Nests,
@@ -32,7 +31,6 @@ impl Outbox {
             queue: Vec::new(),
             sent: 0,
             unflushed: Unflushed::default(),
-            departures: Departures::default(),
             spare_body: Vec::new(),
             nests: Nests::default(),
             carried: Carried::default(),
@@ -64,10 +62,6 @@ impl Outbox {
 
     /// Takes the request only if it goes straight into the ring, where it survives this process.
     pub fn offer(&mut self, request: &Request) -> Result<bool> {
-        self.offer_as(request, true)
-    }
-
-    pub fn offer_as(&mut self, request: &Request, urgent: bool) -> Result<bool> {
         if !self.drain() {
             return Ok(false);
         }
@@ -77,13 +71,8 @@ impl Outbox {
             self.outlet.hurry();
             return Ok(false);
         }
-        self.write(urgent);
+        self.write(true);
         Ok(true)
-    }
-
-    /// Makes all that is in the ring urgent.
-    pub fn hurry(&self) {
-        self.outlet.hurry();
     }
 
     pub fn is_empty(&self) -> bool {

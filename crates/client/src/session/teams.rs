@@ -239,12 +239,10 @@ impl Session {
                     outbox.push(&Request::Call(call, Call::Flush(vec![to])), true)?;
                     notices.confirming.insert(call, (to, outbox.unflushed.now()));
                 }
-                let (number, mut body) = (outbox.departures.next_number(to), Vec::new());
+                let mut body = Vec::new();
                 let (layout, tag) = (Layout::default(), Some(tag));
-                Envelope { is_wrapped: false, layout, number: Some(number), tag, name: None }
-                    .write(&mut body);
+                Envelope { is_wrapped: false, layout, tag, name: None }.write(&mut body);
                 body.extend_from_slice(news);
-                outbox.departures.note_sent(to, number);
                 let handles = Handles::new();
                 outbox.push(&Request::Send { to, handles, body: &body, staged_as: None }, true)
             });

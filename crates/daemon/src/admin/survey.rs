@@ -200,7 +200,6 @@ impl Survey<'_> {
             workers: census.workers as u64,
             expelled: self.workers.tally.expelled,
             handoffs: self.workers.tally.handoffs,
-            direct_messages: self.workers.tally.direct_messages,
             bookkeeping_messages: traffic.messages,
             bookkeeping_bytes: traffic.bytes,
             memory_bytes: usage.capacity,

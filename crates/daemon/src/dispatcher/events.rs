@@ -126,11 +126,9 @@ impl Dispatcher {
                 self.on_gone(receiver);
             }
             Event::Gone(worker) => {
-                self.workers.doors.on_gone(worker);
                 self.on_gone(worker);
                 self.names.watches.note_left(worker);
             }
-            Event::Doors(peer, news) => self.on_door_news(peer, news),
         }
     }
 
@@ -155,7 +153,6 @@ impl Dispatcher {
         if old.is_none() {
             info!("joined cluster {} as {me}", view.cluster);
             self.transport.set_identity(Some((view.cluster, me)));
-            self.host.node_mut().into_iter().for_each(|it| self.workers.doors.begin_membership(it));
             self.host.node_mut().into_iter().for_each(|node| self.copies.declare_files(node));
         }
         self.transport.set_view(view.number);
@@ -192,8 +189,6 @@ impl Dispatcher {
 
     pub(super) fn end_membership(&mut self) {
         self.view = None;
-        self.workers.doors.shut();
-        self.workers.doors.reopen(None);
         self.transport.set_identity(None);
         self.links.forget_all();
         self.copies.stop_pulling();

@@ -2,7 +2,7 @@
 
 use std::{io, sync::mpsc};
 
-use moorings_protocol::{Content, Message, Node, NodeId, Parcel, wire::Frame};
+use moorings_protocol::{Node, NodeId};
 use moorings_transport as transport;
 
 use super::{Dispatcher, steps::Step};
@@ -18,19 +18,10 @@ use crate::{
     report::Answer,
 };
 
-fn is_copy(frame: &Frame) -> bool {
-    matches!(frame.message, Some(Message::Parcel(Parcel { content: Content::Copy { .. }, .. })))
-}
-
 impl Dispatcher {
     pub(super) fn read_link(&mut self, id: u32, is_closed: bool, is_writable: bool) {
         let Some(mut reading) = self.links.begin_reading(id) else { return };
         let outcome = reading.read_frames(is_closed, |peer, run| {
-            // Or their receivers would be woken for what they have.
-            if !self.knows_what_was_taken && run.iter().any(is_copy) {
-                self.knows_what_was_taken = true;
-                self.serve_some_workers();
-            }
             self.host.expect(run);
             run.drain(..)
                 .try_for_each(|frame| self.try_step(Step::Frame(peer, frame)))

@@ -3,7 +3,6 @@
 //!
 //! A turn ends however much is waiting: see [`crate::pacing`].
 
-mod direct;
 mod events;
 mod inputs;
 mod log;
@@ -41,8 +40,7 @@ use crate::{
     store::copies::Copies,
     vigil::Vigil,
     workers::{
-        Workers, call_handler::CallHandler, calls::Calls, doors::Doors, inherited_pins::Heirs,
-        names::Names,
+        Workers, call_handler::CallHandler, calls::Calls, inherited_pins::Heirs, names::Names,
     },
 };
 
@@ -93,8 +91,6 @@ pub struct Dispatcher {
     hang_ups: VecDeque<WorkerId>,
     /// The workers with work that have yet to be served in this round.
     ready: VecDeque<WorkerId>,
-    /// The workers have been served in this turn, for what they have taken from datagrams.
-    knows_what_was_taken: bool,
     is_outnumbered: bool,
     start: start::Start,
     handover: Option<stop::Handover>,
@@ -114,11 +110,10 @@ impl Dispatcher {
         transport: Arc<Transport>,
         log: Log,
         poller: Poller,
-        doors: Doors,
     ) -> io::Result<Self> {
         Ok(Self {
             links: Links::new(transport.clone(), poller.clone()),
-            workers: Workers::new(&config.settings, config.memory_bytes, poller, doors)?,
+            workers: Workers::new(&config.settings, config.memory_bytes, poller)?,
             calls: Calls::new(config.settings.expel_after),
             steering: Steering::new(transport.clone()),
             short_values: ShortValues::default(),
@@ -139,7 +134,6 @@ impl Dispatcher {
             ready: VecDeque::new(),
             questions: Questions::default(),
             scribes: Scribes::new(config),
-            knows_what_was_taken: false,
             is_outnumbered: false,
             start: start::Start::default(),
             handover: None,
@@ -209,7 +203,6 @@ impl Dispatcher {
 
     pub fn take_turn(&mut self, events: &Events, inputs: &mpsc::Receiver<Input>) {
         self.tick();
-        self.knows_what_was_taken = false;
         if self.upkeep.is_due(self.now) {
             self.step(Step::Steer);
         }
@@ -287,16 +280,12 @@ impl Dispatcher {
         if matches!(input, Input::Stop { .. }) {
             self.end_workers();
         }
-        if !matches!(&input, Input::Log(message) if self.host.may_change_view(message)) {
-            return self.step(Step::Input(input));
+        if matches!(&input, Input::Log(message) if self.host.may_change_view(message)) {
+            // It may expel this node. Each ticket must by then be with its maker, or withdrawn.
+            self.serve_workers();
+            self.write_to_workers();
         }
-        // It may expel a peer, and the report must then have every direct handoff to or from that. It may
-        // expel this node, and each ticket must by then be with its maker, or withdrawn.
-        self.workers.doors.shut();
-        self.serve_workers();
-        self.write_to_workers();
         self.step(Step::Input(input));
-        self.workers.doors.reopen(self.host.node());
     }
 
     /// When to let go of the handles of the workers that have gone, if any have.

@@ -125,7 +125,6 @@ impl Dispatcher {
             (Request::FetchParts(parts), _) => self.call_handler().on_parts(worker, parts)?,
             (Request::CancelShare(ticket), Some(node)) => node.cancel_share(worker, ticket),
             (Request::Pledge(put), Some(node)) => node.pledge(worker, put)?,
-            (Request::Direct(request), _) => self.on_direct(worker, request)?,
             (Request::Overslept, _) => self.workers.look_at_once(),
             (Request::Abandon(id), _) => self.call_handler().abandon((worker, id)),
         }
@@ -133,7 +132,6 @@ impl Dispatcher {
     }
 
     pub(super) fn write_to_workers(&mut self) {
-        self.workers.doors.follow(self.host.node());
         while let Some((worker, is_full)) = self.workers.write() {
             self.step(Step::MailboxFull(worker, is_full));
         }

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use moorings_ipc::{Direct, Request};
+use moorings_ipc::Request;
 use moorings_protocol::{Content, Event, Handle, HostEvent, Message, Parcel, Settings, Time};
 
 use super::steps::Step;
@@ -72,19 +72,14 @@ impl Upkeep {
         match step {
             Step::Tick | Step::WriteLinks | Step::EndReading { outcome: Ok(()), .. } => true,
             Step::Frame(_, frame) if frame.view <= self.view => match &frame.message {
-                Some(Message::Parcel(Parcel {
-                    handles,
-                    content: Content::Body(_) | Content::Copy { .. },
-                    ..
-                })) => handles.iter().all(is_small),
+                Some(Message::Parcel(Parcel { handles, content: Content::Body(_), .. })) => {
+                    handles.iter().all(is_small)
+                }
                 _ => false,
             },
-            Step::Request {
-                request:
-                    Request::Send { handles, .. }
-                    | Request::Direct(Direct::Copy { handles, .. } | Direct::Took { handles, .. }),
-                ..
-            } => handles.iter().all(is_small),
+            Step::Request { request: Request::Send { handles, .. }, .. } => {
+                handles.iter().all(is_small)
+            }
             Step::Request { request: Request::Drop(handle), .. } => is_small(handle),
             _ => false,
         }

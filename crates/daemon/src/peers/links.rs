@@ -87,8 +87,6 @@ struct Route {
     /// How many connections have replaced a stalled one since the last acknowledgement.
     vain_connections: u32,
     blocked: bool,
-    /// Of the latest connection. On a detour that is the third's.
-    far_end: Option<std::net::SocketAddr>,
 }
 
 impl Route {
@@ -144,10 +142,6 @@ impl Links {
         take(&mut self.unread)
     }
 
-    pub fn far_end(&self, peer: NodeId) -> Option<std::net::SocketAddr> {
-        self.routes.get(&peer)?.far_end
-    }
-
     pub fn forget(&mut self, peer: NodeId) {
         self.routes.remove(&peer);
         self.connections.retain(|_, connection| connection.peer != peer);
@@ -171,7 +165,6 @@ impl Links {
         }
         let route = self.routes.entry(peer).or_default();
         route.dialing &= !dialed;
-        route.far_end = stream.socket().peer_addr().ok();
         self.next_id = self.next_id.wrapping_add(1);
         let id = self.next_id;
         if self.poller.watch(stream.socket(), Source::Link(id)).is_err() {

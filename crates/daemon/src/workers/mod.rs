@@ -2,7 +2,6 @@
 
 pub mod call_handler;
 pub mod calls;
-pub mod doors;
 pub mod inherited_pins;
 pub mod name_calls;
 pub mod names;
@@ -35,7 +34,6 @@ use crate::{
     },
     poller::{Poller, Source},
     workers::{
-        doors::Doors,
         inherited_pins::Heirs,
         session::{PinUse, Session, Staged},
         shelves::Shelves,
@@ -66,15 +64,14 @@ pub struct Newcomer {
     pub cluster: ClusterId,
     pub worker: WorkerId,
     pub marks: Range<u64>,
-    /// Its session, the file of marks, and its door.
-    pub descriptors: [OwnedFd; 5],
+    /// Its session, and the file of marks.
+    pub descriptors: [OwnedFd; 2],
 }
 
 pub struct Workers {
     pub tally: Tally,
     pub heirs: Heirs,
     pub stops: Stops,
-    pub doors: Doors,
     settings: Settings,
     poller: Poller,
     pub waker: Waker,
@@ -95,23 +92,16 @@ pub struct Workers {
 #[derive(Default)]
 pub struct Tally {
     pub handoffs: u64,
-    pub direct_messages: u64,
     pub expelled: u64,
     pub lately_expelled: VecDeque<String>,
 }
 
 impl Workers {
-    pub fn new(
-        settings: &Settings,
-        memory_bytes: u64,
-        poller: Poller,
-        doors: Doors,
-    ) -> io::Result<Self> {
+    pub fn new(settings: &Settings, memory_bytes: u64, poller: Poller) -> io::Result<Self> {
         Ok(Self {
             tally: Tally::default(),
             settings: settings.clone(),
             poller,
-            doors,
             waker: Waker::start()?,
             mailbox_body_bytes: mailbox_body_bytes(memory_bytes),
             sessions: FxHashMap::default(),
@@ -133,8 +123,7 @@ impl Workers {
         name: Option<String>,
         node: &mut Node,
     ) -> Attached {
-        let (mut shared, file) = NodeSession::create()?;
-        let [door, sender, knocks] = shared.make_door(self.doors.ip)?;
+        let (shared, file) = NodeSession::create()?;
         shared.set_lease(self.lease);
         shared.set_name_lease(self.name_lease);
         shared.set_long_pause(self.settings.expel_after);
@@ -147,8 +136,7 @@ impl Workers {
         if self.log_trouble.is_some() {
             self.notify(worker, &Notice::LogTrouble(self.log_trouble.clone()));
         }
-        let (cluster, descriptors) =
-            (node.view().cluster, [file, marks_file, door, sender, knocks]);
+        let (cluster, descriptors) = (node.view().cluster, [file, marks_file]);
         Ok(Some(Newcomer { cluster, worker, marks, descriptors }))
     }
 
@@ -403,13 +391,6 @@ impl Workers {
 
     pub fn staged(&mut self, worker: WorkerId) -> Result<&mut FxHashMap<CallId, Staged>, Misuse> {
         self.member(worker).map(|session| &mut session.staged).ok_or(Misuse)
-    }
-
-    pub fn last_refused(
-        &mut self,
-        worker: WorkerId,
-    ) -> Result<&mut Option<(WorkerId, u64)>, Misuse> {
-        self.member(worker).map(|session| &mut session.last_refused).ok_or(Misuse)
     }
 
     pub fn allow_in_clear(&mut self, worker: WorkerId, pin: u64) -> Result<(), Misuse> {

@@ -69,8 +69,6 @@ pub struct Session {
     /// Absent once the worker has written garbage, and while its requests are being served.
     pub requests: Option<frame::Reader>,
     pub staged: FxHashMap<CallId, Staged>,
-    /// The sender and number of the last datagram that it took too late.
-    pub last_refused: Option<(WorkerId, u64)>,
     is_member: bool,
     pin_ids: PinIds,
     socket: UnixStream,
@@ -128,7 +126,6 @@ impl Session {
             writing: FxHashMap::default(),
             requests: Some(frame::Reader::of_requests()),
             staged: FxHashMap::default(),
-            last_refused: None,
             is_member: true,
             pin_ids: PinIds::default(),
             socket,

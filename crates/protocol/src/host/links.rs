@@ -230,24 +230,11 @@ impl Host {
         if let (true, Some(node)) = (link.is_full(), &mut self.node) {
             node.set_link_full(to, true);
         }
-        if !link.may_wait(&self.settings) {
-            link.release();
-            self.note_written(to);
-        }
+        self.written_to.insert(to);
+        self.next_look.get_or_insert(self.now + LOOK_EVERY);
         // A peer that is well answers at once, so the senders don't wait for its next window.
         if must_hail {
             self.transmit(to, view, Some(Message::Hail));
-        }
-    }
-
-    fn note_written(&mut self, to: NodeId) {
-        self.written_to.insert(to);
-        self.next_look.get_or_insert(self.now + LOOK_EVERY);
-    }
-
-    pub(super) fn release_copies(&mut self, to: NodeId) {
-        if self.links.get_mut(&to).is_some_and(Link::release) {
-            self.note_written(to);
         }
     }
 
@@ -307,7 +294,6 @@ impl Host {
         // The last turn before a rest leaves no peer waiting.
         let due = self.links.keys().copied().filter(|peer| is_last || has_turn(*peer));
         for peer in Vec::from_iter(due) {
-            self.release_copies(peer);
             if self.links.get(&peer).is_some_and(Link::owes_acknowledgement) {
                 self.acknowledge(peer);
             }

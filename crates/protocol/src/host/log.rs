@@ -70,9 +70,6 @@ impl Host {
 
     /// Says that this process is ending, so that its store is struck at once.
     pub fn leave(&mut self) {
-        Vec::from_iter(self.links.keys().copied())
-            .into_iter()
-            .for_each(|to| self.release_copies(to));
         self.membership.leave();
     }
 

@@ -58,7 +58,7 @@ impl Parcel {
     /// Absent unless it is a message between workers. No other parcel is relayed.
     pub(crate) fn body(&self) -> Option<&Body> {
         match &self.content {
-            Content::Body(body) | Content::Copy { body, .. } => Some(body),
+            Content::Body(body) => Some(body),
             _ => None,
         }
     }

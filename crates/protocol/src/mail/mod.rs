@@ -7,7 +7,6 @@
 //! that it is exhausted only after the last of its parcels, and as soon as that is so.
 
 pub(crate) mod deputy;
-pub(crate) mod direct;
 pub(crate) mod pledges;
 
 use std::{
@@ -536,7 +535,7 @@ fn lacking(cx: &Context, parcel: &Parcel, is_here: impl Fn(ValueId) -> bool) -> 
 
 fn open(cx: &mut Context, sender: WorkerId, Parcel { receiver, handles, content, .. }: Parcel) {
     let call = match content {
-        Content::Body(body) | Content::Copy { body, .. } => {
+        Content::Body(body) => {
             return cx.emit(Event::Deliver {
                 receiver: cx.worker(receiver),
                 sender,
@@ -565,7 +564,7 @@ fn open(cx: &mut Context, sender: WorkerId, Parcel { receiver, handles, content,
 fn return_parcel(cx: &mut Context, from: NodeId, parcel: &Parcel) {
     let &Parcel { sender, receiver, .. } = parcel;
     let answer = match parcel.content {
-        Content::Body(_) | Content::Copy { .. } => Message::Bounced { sender, receiver },
+        Content::Body(_) => Message::Bounced { sender, receiver },
         Content::Probe(call) | Content::Ticket { call, .. } | Content::Cancel { call, .. } => {
             Message::Receipt { sender, call }
         }

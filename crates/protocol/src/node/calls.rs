@@ -42,7 +42,6 @@ impl Node {
             self.withdrawals.withdraw(cx, index, share);
         }
         self.mail.remove_worker(cx, index);
-        self.direct.remove_worker(index);
         self.puts.abandon_all_of(cx, index, |key| self.pledges.is_awaited(key));
         self.copies.abandon_all_of(cx, index);
         self.ticket_calls.remove_worker(cx, index);
@@ -161,17 +160,7 @@ impl Node {
         handles: impl Into<Handles>,
         body: impl Into<Body>,
     ) -> Result<(), Misuse> {
-        self.send_content(sender, receiver, handles.into(), Content::Body(body.into()))
-    }
-
-    #[inline]
-    pub(super) fn send_content(
-        &mut self,
-        sender: WorkerId,
-        receiver: WorkerId,
-        handles: Handles,
-        content: Content,
-    ) -> Result<(), Misuse> {
+        let handles = handles.into();
         if self.check_holds(sender, &handles).is_err() {
             self.check_holds(sender, &[])?;
             handles.iter().try_for_each(|&handle| match handle.has_value() {
@@ -183,7 +172,7 @@ impl Node {
             return Err(Misuse);
         }
         if self.mail.admit(&mut self.cx, sender, receiver) {
-            self.post(sender.index, receiver, handles, content);
+            self.post(sender.index, receiver, handles, Content::Body(body.into()));
             self.route_signals();
         }
         Ok(())
@@ -282,9 +271,7 @@ impl Node {
     fn post(&mut self, sender: u32, to: WorkerId, handles: Handles, content: Content) {
         let must_wait = self.pledges.has_queue((sender, to))
             || handles.iter().any(|handle| handle.value.pledged_put().is_some());
-        match must_wait
-            && matches!(content, Content::Body(_) | Content::Copy { .. } | Content::Probe(_))
-        {
+        match must_wait && matches!(content, Content::Body(_) | Content::Probe(_)) {
             true => self.post_in_turn((sender, to), handles, content),
             false => self.post_now(sender, to, handles, content),
         }

@@ -169,7 +169,6 @@ impl Node {
     pub(super) fn entries(&self) -> usize {
         let tickets = self.held_tickets.len() + self.ticket_calls.len() + self.withdrawals.len();
         self.mail.len()
-            + self.direct.len()
             + self.deputy.len()
             + self.pledges.len()
             + self.holdings.len()

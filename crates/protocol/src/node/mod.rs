@@ -5,7 +5,6 @@
 
 mod calls;
 mod description;
-mod direct;
 mod fused;
 mod inspect;
 mod openings;
@@ -25,7 +24,7 @@ use crate::{
     context::{Context, Signal},
     holder::{HoldKind, Holdings},
     keeper::Keeper,
-    mail::{Mail, deputy::Deputy, direct::Direct, pledges::Pledges},
+    mail::{Mail, deputy::Deputy, pledges::Pledges},
     puts::Puts,
     replication::barrier::Gathering,
     replication::companions::Companions,
@@ -39,7 +38,6 @@ use crate::{
 pub struct Node {
     cx: Context,
     mail: Mail,
-    direct: Direct,
     deputy: Deputy,
     pledges: Pledges,
     holdings: Holdings,
@@ -73,7 +71,6 @@ impl Node {
         Self {
             cx,
             mail: Mail::default(),
-            direct: Direct::default(),
             deputy: Deputy::default(),
             pledges: Pledges::default(),
             holdings: Holdings::default(),
@@ -432,7 +429,6 @@ impl Node {
             Message::Owes { sender, receiver, owes } => {
                 self.mail.on_owes(cx, (receiver, there(sender)), owes)
             }
-            Message::Doors(news) => self.direct.on_news(cx, from, news),
             Message::Inquire { worker } => self.mail.on_inquiry(cx, from, worker),
             Message::AwaitEntry(index) => cx.emit(Event::AwaitsEntry { peer: from, index }),
             Message::Applied(index) => cx.emit(Event::HasApplied { peer: from, index }),
@@ -503,11 +499,8 @@ impl Node {
         }
     }
 
-    fn route_parcel(&mut self, from: NodeId, mut parcel: Parcel) {
+    fn route_parcel(&mut self, from: NodeId, parcel: Parcel) {
         self.count_message(from, &parcel);
-        if self.settle_copy(from, &mut parcel) {
-            return;
-        }
         let has_receiver = self.mail.has_worker(parcel.receiver);
         for &handle in &parcel.handles {
             let handoff = self.holdings.receive_handoff(from);

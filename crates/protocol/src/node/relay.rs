@@ -178,9 +178,7 @@ impl Node {
         if is_next {
             self.deputy.received.insert(from, number);
         }
-        let is_new = is_next
-            && !self.was_taken_directly(from, &parcel)
-            && self.mail.has_worker(parcel.receiver);
+        let is_new = is_next && self.mail.has_worker(parcel.receiver);
         self.take_handoffs(deputy, &parcel, is_new.then(|| (parcel.holder(), HoldKind::Handle)));
         if is_new {
             if let Some(body) = parcel.long_body() {
@@ -218,7 +216,6 @@ impl Node {
         for node in self.deputy.received.keys_where(|node, _| !cx.is_member(node)) {
             self.deputy.received.remove(&node);
         }
-        self.direct.forget_the_expelled(cx);
         self.mail.on_forwarded(cx, |body| copies.can_have_body(&view, body));
     }
 }

@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 
 use crate::{
-    Content, Flaw, Message, Parcel, Settings,
+    Flaw, Message, Settings,
     wire::{self, Frame, pinned::Pinned, unhandled::Unhandled},
 };
 
@@ -26,9 +26,6 @@ const ACKNOWLEDGE_BODY_BYTES: usize = BACKLOG_LIMIT / 4;
 
 /// After this many messages an acknowledgement goes without waiting for the window.
 const ACKNOWLEDGE_EVERY: u64 = 64;
-
-/// No more copies than this wait, so that no other message is long behind them.
-const MOST_WAITING: u64 = 256;
 
 /// How many messages may wait for this node to catch up with their view.
 const EARLY_LIMIT: usize = 4096;
@@ -71,18 +68,8 @@ pub(crate) struct Link {
     last_parcel: Place,
     /// The latest view that the peer is known to have.
     peers_view: u64,
-    waiting: Waiting,
     pub pinned: Pinned,
     pub unhandled: Unhandled,
-}
-
-/// The last frames, if they are copies of direct messages that are not to be written yet.
-#[derive(Clone, Copy, Debug, Default, Hash)]
-struct Waiting {
-    frames: u64,
-    bytes: usize,
-    /// Of the values in them, which can't be freed meanwhile.
-    value_bytes: u64,
 }
 
 /// A message's number on its link, and the view that the peer needs to handle it.
@@ -103,14 +90,7 @@ impl Link {
         {
             self.last_parcel = (self.sent, view);
         }
-        let lazy_bytes = match &message {
-            Some(Message::Parcel(Parcel {
-                handles,
-                content: Content::Copy { may_wait: true, .. },
-                ..
-            })) => Some(handles.iter().fold(0, |sum, handle| handle.size.saturating_add(sum))),
-            _ => None,
-        };
+        (self.received_told, self.body_bytes_untold) = (self.received, 0);
         let body_bytes = message.as_ref().map_or(0, body_bytes_of);
         self.body_bytes += body_bytes;
         let start = self.outgoing.len();
@@ -123,26 +103,7 @@ impl Link {
         {
             self.unhandled.push((self.sent, view), parcel);
         }
-        if let Some(value_bytes) = lazy_bytes {
-            self.waiting.frames += 1;
-            self.waiting.bytes += length;
-            self.waiting.value_bytes = self.waiting.value_bytes.saturating_add(value_bytes);
-        } else {
-            (self.received_told, self.body_bytes_untold) = (self.received, 0);
-            self.release();
-        }
         length
-    }
-
-    /// Whether the last frame is a copy, and those that wait with it are few and small.
-    pub fn may_wait(&self, settings: &Settings) -> bool {
-        (1..MOST_WAITING).contains(&self.waiting.frames)
-            && self.waiting.value_bytes < settings.large_size.min(settings.store_bytes / 64)
-    }
-
-    /// Lets every frame be written. Returns whether any was waiting.
-    pub fn release(&mut self) -> bool {
-        std::mem::take(&mut self.waiting).frames > 0
     }
 
     pub fn receive(&mut self, frame: Frame, settings: &Settings) -> Result<(), LinkError> {
@@ -171,7 +132,7 @@ impl Link {
     }
 
     pub fn unwritten(&self) -> &[u8] {
-        &self.outgoing[self.written..self.outgoing.len() - self.waiting.bytes]
+        &self.outgoing[self.written..]
     }
 
     pub fn wrote(&mut self, length: usize, settings: &Settings) {
@@ -196,7 +157,7 @@ impl Link {
     }
 
     pub fn awaits_acknowledgement(&self) -> bool {
-        self.acknowledged < self.sent - self.waiting.frames
+        self.acknowledged < self.sent
     }
 
     /// How many messages the peer has acknowledged, if it has yet to acknowledge others.

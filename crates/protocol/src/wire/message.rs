@@ -178,8 +178,6 @@ pub enum Message {
         receiver: u32,
         owes: bool,
     },
-    /// For the node too.
-    Doors(crate::DoorNews),
 
     /// A group that no view of the sender's has had. It goes ahead of any handle or message of that group.
     Opened(Arc<Opening>),
@@ -404,12 +402,6 @@ pub enum Content {
     },
     /// The same for a ticket whose call has no worker any more.
     Withdraw(TicketId),
-    /// A body that has also gone straight to the receiver, with its number between the two workers.
-    Copy {
-        body: Body,
-        number: u64,
-        may_wait: bool,
-    },
 }
 
 /// All the bookkeeping that one node has for another, in one message a window.

@@ -5,7 +5,6 @@
 mod admission;
 mod agenda;
 mod bytes;
-mod direct;
 mod log;
 mod network;
 mod word_of_damage;
@@ -18,8 +17,8 @@ use std::{
 
 use fastrand::Rng;
 use moorings_protocol::{
-    CallId, Change, DoorKey, Event, Host, HostEvent, Mismatch, Node, NodeId, Outcome, Profile,
-    Settings, Silence, TicketId, Time, ValueId, View, WorkerId, table::FromLog,
+    CallId, Change, Event, Host, HostEvent, Mismatch, Node, NodeId, Outcome, Profile, Settings,
+    Silence, TicketId, Time, ValueId, View, WorkerId, table::FromLog,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -120,11 +119,6 @@ pub struct Cluster {
     pub has_admission: bool,
     /// How often that has had a pull wait.
     pub waits_for_room: u64,
-    /// Whether workers send datagrams, and how many they have taken.
-    pub is_direct: bool,
-    pub taken_directly: u64,
-    /// A flaw of the driver's: it installs a view without reading the rings first.
-    pub leaves_rings_unread: bool,
     /// Whether a node is told of a repair that gets no bytes.
     pub reports_stalls: bool,
     /// How often a driver has said that it has no room. Unlike the daemon, it does at every try.
@@ -182,7 +176,6 @@ pub struct Process {
     pulls: FxHashMap<ValueId, bytes::Pull>,
     peers: FxHashMap<NodeId, network::Peer>,
     rooms: Option<admission::Rooms>,
-    doors: direct::Doors,
 }
 
 #[derive(Default)]
@@ -208,8 +201,6 @@ enum Input {
     Pull(bytes::Request, bytes::Answer),
     LookAtPull(ValueId, u64),
     SeekRoom,
-    Datagram(direct::Datagram),
-    ReadRings,
 }
 
 impl Cluster {
@@ -225,9 +216,6 @@ impl Cluster {
             has_disks: false,
             has_admission: false,
             waits_for_room: 0,
-            is_direct: false,
-            taken_directly: 0,
-            leaves_rings_unread: false,
             reports_stalls: false,
             refusals: 0,
             refusals_heard: FxHashMap::default(),
@@ -368,7 +356,6 @@ impl Cluster {
     /// Makes a worker's call on a machine that is serving.
     pub fn call<R>(&mut self, machine: usize, call: impl FnOnce(&mut Node) -> R) -> R {
         self.tick(machine);
-        self.read_rings(machine);
         let result = call(self.process(machine).host.node_mut().expect("the machine is serving"));
         self.settle(machine);
         result
@@ -402,14 +389,10 @@ impl Cluster {
     pub fn add_worker(&mut self, machine: usize) -> WorkerId {
         let worker = self.call(machine, Node::add_worker);
         self.process(machine).hearts.insert(worker, Heart::default());
-        if self.is_direct {
-            self.call(machine, |node| node.set_door(worker, Some(1)));
-        }
         worker
     }
 
     pub fn remove_worker(&mut self, machine: usize, worker: WorkerId) {
-        self.read_rings(machine);
         let process = self.process(machine);
         process.hearts.remove(&worker);
         process.host.node_mut().into_iter().for_each(|node| node.remove_worker(worker));
@@ -475,7 +458,6 @@ impl Cluster {
             pulls: FxHashMap::default(),
             peers: FxHashMap::default(),
             rooms: self.has_admission.then(admission::Rooms::new),
-            doors: Default::default(),
         });
         self.plan(machine, Duration::ZERO, Input::Tick);
         self.plan(machine, self.settings.beat(), Input::Beat);
@@ -500,12 +482,7 @@ impl Cluster {
             }
             Input::Segment(connection, bytes) => self.read_segment(machine, &connection, &bytes),
             Input::Reset(connection) => self.on_reset(machine, &connection),
-            Input::Datagram(datagram) => self.on_datagram(machine, datagram),
-            Input::ReadRings => self.read_rings(machine),
             Input::Log => {
-                if !self.leaves_rings_unread {
-                    self.read_rings(machine);
-                }
                 let Process { host, from_log, .. } = self.process(machine);
                 host.on_log(from_log.pop_front().expect("each is planned once"));
             }
@@ -559,14 +536,11 @@ impl Cluster {
 
     fn take_events(&mut self, machine: usize) {
         while let Some(event) = self.process(machine).host.poll_event() {
-            let (is_direct, process) = (self.is_direct, self.process(machine));
+            let process = self.process(machine);
             match event {
                 HostEvent::Node(event) => self.on_node_event(machine, event),
                 HostEvent::View(view) => {
                     process.node = process.host.node().map(Node::id);
-                    if is_direct && let Some(node) = process.host.node_mut() {
-                        node.allow_direct(DoorKey([0; 32]));
-                    }
                     process.peers.retain(|peer, _| !view.has_expelled(*peer));
                 }
                 HostEvent::LeaseUntil(at) => {
@@ -578,7 +552,6 @@ impl Cluster {
                 HostEvent::Expelled => {
                     process.lease_until = Time::ZERO;
                     process.hearts.clear();
-                    process.doors = Default::default();
                     process.drafts.clear();
                     process.pulls.clear();
                     process.rooms.iter_mut().for_each(admission::Rooms::stop_pulling);
@@ -600,10 +573,7 @@ impl Cluster {
         }
     }
 
-    fn on_node_event(&mut self, machine: usize, mut event: Event) {
-        if self.is_repeat(machine, &mut event) {
-            return;
-        }
+    fn on_node_event(&mut self, machine: usize, event: Event) {
         match event {
             Event::Adopt { worker, call, value } => self.adopt(machine, worker, call, value),
             Event::Pull { value, size, sources, purpose } if self.has_admission => {
@@ -645,7 +615,6 @@ impl Cluster {
             }
             Event::Opened(opening) => self.note_opening(opening),
             Event::Gone(_) => {}
-            Event::Doors(peer, news) => self.process(machine).doors.note(peer, news),
             event => self.notices.push_back(Notice::ForWorker(event, None)),
         }
     }

@@ -231,13 +231,8 @@ impl Trial {
         actor: Actor,
         call: impl FnOnce(&mut Node) -> Result<(), Misuse>,
     ) -> Verdict {
-        let outcome = self.cluster.call(actor.1, call);
-        self.check_was_taken(actor, outcome)
-    }
-
-    fn check_was_taken(&self, actor: Actor, outcome: Result<(), Misuse>) -> Verdict {
         // A flawed client does use handles that it lacks, and it is the oracle that should notice.
-        let is_proper = outcome.is_ok() || self.client_flaw.is_some();
+        let is_proper = self.cluster.call(actor.1, call).is_ok() || self.client_flaw.is_some();
         ensure!(is_proper, Cause, "{} made a proper call, and was refused", actor.0);
         Ok(())
     }
@@ -284,7 +279,6 @@ impl Trial {
         let (id, number) = (actor.0, self.next_serial());
         self.log(format_args!("{id} sends {number} to {}: that put", to.0));
         self.oracle.note_fused((id, call), to, number);
-        self.cluster.next_number(actor.1, (id, to.0));
         let pledge = Handle { value: ValueId::pledge(call), size, is_body: false };
         self.call(actor, |node| {
             node.pledge(id, call)?;
@@ -308,8 +302,7 @@ impl Trial {
     pub(super) fn drop(&mut self, actor @ (id, _): Actor, handle: Handle) -> Verdict {
         self.log(format_args!("{id} drops {handle:?}"));
         self.forget(id, handle);
-        let outcome = self.cluster.drop_handle(actor.1, id, handle);
-        self.check_was_taken(actor, outcome)?;
+        self.call_without_judging(actor, |node| node.drop_handle(id, handle))?;
         if !self.oracle.contents(handle.value).1.is_empty() {
             self.hold_nests(actor, Unpacking::default())?;
         }
@@ -354,9 +347,7 @@ impl Trial {
         self.log(format_args!("{id} sends {number} to {}: {handles:?}", to.0));
         self.report.handoffs += handles.len() as u64;
         self.oracle.note_sent(id, to, number, bundle);
-        let outcome = self.cluster.send(actor.1, (id, to.0), handles.into(), body);
-        self.check_was_taken(actor, outcome)?;
-        self.judge()
+        self.call(actor, |node| node.send(id, to.0, handles, body))
     }
 
     fn make_ticket(

@@ -18,8 +18,6 @@ use crate::{
 pub enum ClientFlaw {
     NoNestInParcel,
     NoNestInTicket,
-    /// The driver's, strictly: word of datagrams stays in the rings while a view is installed.
-    RingsUnread,
 }
 
 /// What the client has to do now that a call has ended.

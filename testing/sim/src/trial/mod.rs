@@ -101,11 +101,6 @@ pub struct Options {
     /// Send half of the puts before they have ended.
     #[arg(long, conflicts_with = "steady")]
     pub fused: bool,
-    // Gains faults between a datagram and its copy. Off, since older seeds would run differently. Turn it
-    // on after a change to mail, holders or views. See journal/direct-delivery.md.
-    /// Send short messages straight between workers too.
-    #[arg(long)]
-    pub direct: bool,
     // Gains an exact replay of those seeds; there is nothing to measure. Off, since it checks less.
     // Turn it on only for them. See journal/test-changes.md.
     /// End without loading open tickets first, as trials did when the older failed seeds were found.
@@ -143,7 +138,6 @@ impl Default for Options {
             slices: false,
             gathered: false,
             fused: false,
-            direct: false,
             plain_ending: false,
             flaw: None,
             client_flaw: None,
@@ -158,7 +152,6 @@ pub struct Report {
     pub handoffs: u64,
     /// Handoffs of the only handle to a value, which its sender dropped at once.
     pub sole_handoffs: u64,
-    pub taken_directly: u64,
     pub faults: u64,
     /// Those that got as far as their faults.
     pub plots: u64,
@@ -184,7 +177,6 @@ impl std::ops::AddAssign for Report {
         self.puts += other.puts;
         self.handoffs += other.handoffs;
         self.sole_handoffs += other.sole_handoffs;
-        self.taken_directly += other.taken_directly;
         self.faults += other.faults;
         self.plots += other.plots;
         self.nodes_expelled += other.nodes_expelled;
@@ -210,7 +202,6 @@ pub fn run(seed: u64, options: Options) -> Result<Report, Violation> {
             verdict = Ok(());
         }
         trial.report.waits_for_room = trial.cluster.waits_for_room;
-        trial.report.taken_directly = trial.cluster.taken_directly;
         trial.report.own_groups = trial.cluster.log.openings.len() as u64;
         let simulated = trial.cluster.now;
         verdict.map(|()| Report { simulated, ..trial.report }).map_err(|violation| Violation {
@@ -279,9 +270,6 @@ impl Trial {
             shape.faults.extend(faults::Fault::OF_LAGGARDS);
         }
         shape.is_fused = options.fused;
-        if options.direct {
-            shape.settings.direct_after = rng.u32(1..=8);
-        }
         if options.slices {
             shape.settings.slice_limit = rng.usize(1..=8);
         }
@@ -302,8 +290,6 @@ impl Trial {
         let mut cluster = Cluster::new(rng.u64(..), shape.machines, shape.settings.clone(), voters);
         cluster.has_disks = options.damage || options.slow;
         cluster.has_admission = options.crowded;
-        cluster.is_direct = options.direct;
-        cluster.leaves_rings_unread = options.client_flaw == Some(ClientFlaw::RingsUnread);
         cluster.reports_stalls = options.slow;
         #[cfg(debug_assertions)]
         {

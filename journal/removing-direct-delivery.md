@@ -1,0 +1,3 @@
+# Removing direct delivery
+
+This removes [direct delivery](direct-delivery.md), which had come to cost the full load its rate.

@@ -38,13 +38,13 @@ def test_each_run_goes_on_from_the_last_that_succeeded(folder):
 
 @pytest.mark.parametrize("number", [signal.SIGUSR1, signal.SIGTERM])
 @pytest.mark.parametrize("send", [os.kill, os.killpg])
-def test_a_command_that_a_signal_ends_is_saved_only_after_sigusr1(folder, number, send):
+def test_a_command_that_a_signal_ends_is_saved(folder, number, send):
     words = [MOORINGS, "run", "--hosts=2", f"--checkpoint={folder}", *COUNT, "wait"]
     with subprocess.Popen(words, stdout=subprocess.PIPE, process_group=0) as process:
         assert process.stdout.readline() == b"run 1\n"
         send(process.pid, number)
         assert process.wait(60) == 128 + number
-    assert run(folder, *COUNT, "0").stdout == f"run {1 + (number == signal.SIGUSR1)}\n"
+    assert run(folder, *COUNT, "0").stdout == "run 2\n"
 
 
 def test_removed_names_stay_removed_and_the_last_save_that_had_any_is_kept(folder, a):

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import pty
 import shutil
 import signal
 import sys
@@ -12,7 +13,7 @@ import pytest
 
 import moorings
 from support import MOORINGS, command, eventually
-from support.checkpointed_jobs import Job, saved_day
+from support.checkpointed_jobs import Job, at_terminal, saved_day
 from support.network import isolated, shell
 
 
@@ -165,7 +166,8 @@ def test_many_small_values_are_saved_and_loaded_with_few_open_files(job, folder)
 
 @pytest.mark.parametrize("remedy", ["mend", "save elsewhere"])
 def test_the_nodes_stay_up_after_every_try_has_failed(job, folder, tmp_path, remedy):
-    running = job(before=["env", "--default-signal=INT"])
+    keyboard, terminal = pty.openpty()
+    running = job(before=at_terminal(terminal))
     folder.rename(tmp_path / "moved")
     folder.touch()
     running.end_until_it_says("OTHER_DIR")
@@ -175,6 +177,8 @@ def test_the_nodes_stay_up_after_every_try_has_failed(job, folder, tmp_path, rem
     else:
         node = running.said().partition("`moorings save ")[2].split()[0]
         command("save", node, folder := tmp_path / "elsewhere")
-        running.send_signal(signal.SIGINT)
+        os.write(keyboard, b"\x03")
         running.end(128 + signal.SIGINT)
+    os.close(keyboard)
+    os.close(terminal)
     assert saved_day(folder) == 1

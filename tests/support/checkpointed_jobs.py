@@ -1,5 +1,6 @@
 """Jobs of `moorings run --checkpoint`, each of which adds a day to a run."""
 
+import os
 import subprocess
 import sys
 
@@ -41,6 +42,12 @@ class Job(subprocess.Popen):
     def end_until_it_says(self, text):
         self.stdin.close()
         eventually(lambda: text in self.said() or self.poll() is not None, 60, self.said)
+
+
+def at_terminal(descriptor):
+    """Words before a command, by which Ctrl-C at that terminal reaches it."""
+    takes_it = f'exec 9<{os.ttyname(descriptor)}; exec "$@"'
+    return ["env", "--default-signal=INT", "setsid", "sh", "-c", takes_it, "sh"]
 
 
 def saved_day(folder):

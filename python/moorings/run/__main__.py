@@ -15,13 +15,10 @@ from . import checkpoints, launchers
 from .channel import say
 from .job import Job
 from .lookout import listening_for_warning
+from .signals import WARNINGS, is_warning_on_its_way, run_command
 
-PASSED_ON = {
-    getattr(signal, f"SIG{name}") for name in ("HUP", "INT", "QUIT", "TERM", "USR1", "USR2")
-}
-SENT_BY_KERNEL = 0x80
-# As for `env` and `timeout`, so that these can be told from the command's own failures.
-NO_CLUSTER, CANNOT_RUN, NOT_FOUND = 125, 126, 127
+# As for `env` and `timeout`, so that it can be told from the command's own failures.
+NO_CLUSTER = 125
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -47,7 +44,7 @@ def parse_arguments() -> argparse.Namespace:
         "--checkpoint",
         metavar="DIR",
         help="load the published names from here at the start, if they are there, and save them "
-        "when COMMAND exits with 0 or ends after a SIGUSR1",
+        "when COMMAND exits with 0 or is ended by a batch system's signal",
     )
     parser.add_argument("command", nargs=argparse.REMAINDER, help=argparse.SUPPRESS)
     options = parser.parse_args()
@@ -92,8 +89,10 @@ def cluster(options: argparse.Namespace) -> Iterator[Nodes]:
     if launcher := launchers.choose(options):
         settings = node_settings(options, launcher.hosts)
         by_srun = options.host_list is None and options.hostfile is None
-        outlasts_sigterm = options.checkpoint is not None
-        with Job(launcher, options.directory, options.interface, settings, outlasts_sigterm) as job:
+        outlasts_warnings = options.checkpoint is not None
+        with Job(
+            launcher, options.directory, options.interface, settings, outlasts_warnings
+        ) as job:
             variables = launchers.variables_for_ranks(job.node, options.command)
             variables |= launcher.for_command
             yield Nodes(variables, job.page, job.arbiter, job.savers, by_srun)
@@ -115,36 +114,6 @@ def cluster(options: argparse.Namespace) -> Iterator[Nodes]:
             )
 
 
-def run_command(command: list[str], variables: dict[str, str]) -> tuple[int, bool]:
-    """Passes signals on until the command ends.
-
-    Gives its exit code as a shell would, and whether a SIGUSR1 has come.
-    """
-    awaited = {*PASSED_ON, signal.SIGCHLD}
-    mask = signal.pthread_sigmask(signal.SIG_BLOCK, awaited)
-    python_ignores = (signal.SIGPIPE, signal.SIGXFSZ)
-    try:
-        child = os.posix_spawnp(
-            command[0], command, os.environ | variables, setsigmask=mask, setsigdef=python_ignores
-        )
-    except OSError as error:
-        say(f"{command[0]}: {error.strerror}")
-        return NOT_FOUND if isinstance(error, FileNotFoundError) else CANNOT_RUN, False
-    seen = set()
-    while not (ended := os.waitpid(child, os.WNOHANG))[0]:
-        arrived = signal.sigwaitinfo(awaited)
-        seen.add(arrived.si_signo)
-        # The terminal has sent its Ctrl-C to all of our group, and two often mean "abort".
-        is_typed = arrived.si_code == SENT_BY_KERNEL and arrived.si_signo != signal.SIGHUP
-        if arrived.si_signo in PASSED_ON and not is_typed:
-            os.kill(child, arrived.si_signo)
-        elif arrived.si_signo in PASSED_ON and os.getpgid(child) == child:
-            os.killpg(child, arrived.si_signo)
-    code = os.waitstatus_to_exitcode(ended[1])
-    # One that went to the whole job may have ended the command before it was taken here.
-    return code if code >= 0 else 128 - code, signal.SIGUSR1 in seen | signal.sigpending()
-
-
 def give_up(number: int, _: object) -> NoReturn:
     sys.exit(128 + number)
 
@@ -152,22 +121,22 @@ def give_up(number: int, _: object) -> NoReturn:
 def run(options: argparse.Namespace) -> int:
     checkpoint = None if options.checkpoint is None else checkpoints.Checkpoint(options.checkpoint)
     own_release()
-    # The nodes inherit the mask, and so outlast a SIGTERM to the whole job until they are saved.
-    outlasted = checkpoints.signals_to_outlast() if checkpoint else set()
-    mask = signal.pthread_sigmask(signal.SIG_BLOCK, outlasted)
+    # The nodes inherit the mask, and so outlast a signal to the whole job until they are saved.
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, WARNINGS if checkpoint else ())
     with cluster(options) as nodes:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         if nodes.page:
             say(f"watch it at {nodes.page}")
         if not checkpoint:
-            return run_command(options.command, nodes.variables)[0]
+            return run_command(options.command, nodes.variables).code
         checkpoint.load(node := nodes.variables["MOORINGS_NODE"])
         with contextlib.nullcontext() if nodes.are_a_step else listening_for_warning(node):
             code, was_warned = run_command(options.command, nodes.variables)
-        if code in (0, 128 + signal.SIGUSR1) or was_warned or checkpoints.was_node_warned(node):
+            was_warned = was_warned or (code != 0 and is_warning_on_its_way())
+        if code == 0 or was_warned or checkpoints.was_node_warned(node):
             checkpoint.save(nodes.savers, nodes.arbiter)
         else:
-            say(f"the command ended with {code} and no SIGUSR1 had come, so nothing is saved")
+            say(f"the command ended with {code} and no warning had come, so nothing is saved")
         return code
 
 
@@ -175,7 +144,7 @@ def main() -> int:
     options = parse_arguments()
     # While it is ignored, the kernel reaps every child and reports nothing.
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-    for number in PASSED_ON:
+    for number in WARNINGS:
         # What `nohup` has set aside stays so, for the command too.
         if signal.getsignal(number) != signal.SIG_IGN:
             signal.signal(number, give_up)

@@ -6,7 +6,6 @@ The values end with the nodes, so those are not stopped while a try at saving co
 import contextlib
 import json
 import os
-import signal
 import subprocess
 import sys
 import threading
@@ -18,15 +17,16 @@ from .. import _native
 from .._node_command import announce_death, in_background, own_release
 from ..errors import Error, NotSaved, Refused
 from .channel import say
+from .signals import pause
 
 WARNED = "warned"
-STOP_SIGNALS = signal.SIGHUP, signal.SIGINT, signal.SIGTERM
 # The command's exit code for a save that is whole, but beside a rival's.
 SET_ASIDE = 3
 PATIENCE_VARIABLE = "MOORINGS_SAVE_PATIENCE"
 PATIENCE_SECONDS = 300
 LONGEST_PAUSE_SECONDS = 30
 LOOK_FOR_ABSENT_SECONDS = 2
+POLL_SECONDS = 0.02
 
 # A live node's socket, and what tries a save to a folder through it and gives the exit code.
 Saver = tuple[str, Callable[[str], int]]
@@ -40,12 +40,6 @@ def note_warning(beside_node: Path) -> None:
 
 def was_node_warned(node: str) -> bool:
     return Path(node).with_name(WARNED).exists()
-
-
-def signals_to_outlast() -> set[signal.Signals]:
-    """In a Slurm job with no terminal, a SIGINT is the warning of `--signal=INT`, and no Ctrl-C."""
-    is_batch = "SLURM_JOB_ID" in os.environ and not any(map(os.isatty, range(3)))
-    return set(STOP_SIGNALS) if is_batch else {signal.SIGTERM}
 
 
 class Checkpoint:
@@ -73,8 +67,7 @@ class Checkpoint:
             )
 
     def save(self, savers: Callable[[], Iterable[Saver]], arbiter: str) -> None:
-        # Only Ctrl-C stops it. After a SIGTERM, a batch system leaves time in which it may finish.
-        signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGINT} - signals_to_outlast())
+        """Only Ctrl-C stops it. A batch system's signals leave time in which it may finish."""
         with doing_without_absent_hosts(arbiter):
             codes = (save(self._folder) for save in self._tries(savers))
             code = next((code for code in codes if code in (0, SET_ASIDE)), None)
@@ -100,7 +93,7 @@ class Checkpoint:
                     f"`moorings save --node={node} OTHER_DIR` "
                     "on one of the job's hosts. Ctrl-C gives up"
                 )
-            time.sleep(max(0, min(pause_seconds, deadline - time.monotonic())))
+            pause(max(0, min(pause_seconds, deadline - time.monotonic())))
             pause_seconds = min(2 * pause_seconds, LONGEST_PAUSE_SECONDS)
 
 
@@ -128,18 +121,23 @@ def doing_without_absent_hosts(arbiter: str) -> Iterator[None]:
 
 
 def saver_here(node: str) -> Saver:
-    return node, lambda folder: run_native("save", node, folder)
+    return node, lambda folder: run_native("save", node, folder, pause)
 
 
-def run_native(verb: str, node: str, folder: str) -> int:
+def run_native(
+    verb: str, node: str, folder: str, wait: Callable[[float], None] = time.sleep
+) -> int:
     try:
         words = ["moorings", verb, "--as-checkpoint", f"--node={node}", "--", folder]
-        return subprocess.run(
-            words,
-            stdin=subprocess.DEVNULL,
-            stdout=sys.stderr,
-            **own_release(),
-        ).returncode
+        process = subprocess.Popen(
+            words, stdin=subprocess.DEVNULL, stdout=sys.stderr, **own_release()
+        )
     except (Error, OSError) as error:
         say(f"can't start `moorings {verb}`: {error}")
         return 1
+    try:
+        while process.poll() is None:
+            wait(POLL_SECONDS)
+    finally:
+        process.kill()
+    return process.returncode

@@ -38,6 +38,7 @@ from ..errors import Refused, Unavailable
 from .channel import LEAVE, PING, STOP, STOP_SECONDS, Channel, address_of, say
 from .checkpoints import Saver, saver_here
 from .launchers import TOKEN_VARIABLE, Launcher
+from .signals import WARNINGS, masked, pause
 
 # Callers that have yet to ask for the job by its name in TLS. Beyond this the oldest is cut off.
 MOST_STRANGERS = 128
@@ -60,9 +61,9 @@ class Job:
         parent: str,
         interface: str | None,
         settings: dict[str, Any],
-        outlasts_sigterm: bool = False,
+        outlasts_warnings: bool = False,
     ) -> None:
-        self._outlasts_sigterm = outlasts_sigterm
+        self._outlasts_warnings = outlasts_warnings
         self._launcher, self._interface, self._settings = launcher, interface, settings
         # The same on every host, so that one MOORINGS_NODE is right everywhere.
         self._directory = path_as_typed(parent).absolute() / f"moorings-{secrets.token_hex(6)}"
@@ -130,6 +131,7 @@ class Job:
         with contextlib.suppress(OSError):
             channel.send({"save": folder, "from": socket.gethostname()})
         while self._is_heard(channel):
+            pause(0)
             with contextlib.suppress(queue.Empty):
                 sender, news = self._news.get(timeout=WATCH_SECONDS)
                 if sender is channel and "saved" in news:
@@ -164,7 +166,7 @@ class Job:
             memory = shares.get(host, shares.get(hellos[channel]["slurm_name"]))
             words = flags(settings | {"listen": listen, "job_memory": memory})
             order = {"secret": self._secret, "flags": words, "logs": logs}
-            channel.send(order | {"outlasts_sigterm": self._outlasts_sigterm})
+            channel.send(order | {"outlasts_warnings": self._outlasts_warnings})
             settings["http"] = None
         self.page = self._hear_from_all("joined", deadline)[in_order[0]]["page"]
         self._callers_key = self._secret
@@ -217,8 +219,7 @@ class Job:
         port = self._listener.fileno()
         words = [sys.executable, "-P", "-m", "moorings.run.undertaker"]
         # It inherits the mask, and so outlasts a signal to the whole job, even as it starts.
-        mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-        try:
+        with masked(signal.SIG_BLOCK, signal.valid_signals()):
             self._undertaker = subprocess.Popen(
                 [*words, str(port), str(self._supervisors.pid)],
                 stdin=subprocess.PIPE,
@@ -226,8 +227,6 @@ class Job:
                 pass_fds=[port],
                 start_new_session=True,
             )
-        finally:
-            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         self._tell_undertaker(self._token)
 
     def _tell_undertaker(self, key: str) -> None:
@@ -240,7 +239,9 @@ class Job:
         while len(heard) < self._launcher.hosts:
             progress = f"{len(heard)} of {self._launcher.hosts} hosts have {what}"
             try:
-                channel, news = self._news.get(timeout=0.1)
+                # The start may hang, and there is nothing to save yet.
+                with masked(signal.SIG_UNBLOCK, WARNINGS):
+                    channel, news = self._news.get(timeout=0.1)
             except queue.Empty:
                 if (code := self._supervisors.poll()) is not None:
                     program = self._launcher.program[0]

@@ -160,12 +160,12 @@ def memory_of(jobs: list[str]) -> dict[str, int]:
     return memory
 
 
-def mpirun(program: str | None, lines: Iterable[str], outlasts_sigterm: bool) -> Launcher:
+def mpirun(program: str | None, lines: Iterable[str], outlasts_warnings: bool) -> Launcher:
     words, names = words_of(program or "mpirun"), host_names(lines)
     version, environment = output(words[0], "--version"), dict(os.environ)
     if "Open MPI" in version or "OpenRTE" in version:
         options = ["--host", ",".join(names), "--map-by", "node", "--bind-to", "none"]
-        if outlasts_sigterm and "SLURM_JOB_ID" in os.environ:
+        if outlasts_warnings:
             environment |= shielded_agents()
     else:  # Hydra, of MPICH and its relatives, passes on all variables, and outlasts SIGTERM.
         options = ["-hosts", ",".join(names), "-ppn", "1"]
@@ -180,6 +180,8 @@ def mpirun(program: str | None, lines: Iterable[str], outlasts_sigterm: bool) ->
 
 def shielded_agents() -> dict[str, str]:
     if " " in sys.executable:  # Open MPI splits its agent at blanks.
+        if "SLURM_JOB_ID" not in os.environ:  # Nothing else can start the nodes.
+            return {}
         raise Refused(
             f"the blank in {sys.executable!r} would make Open MPI end the nodes at the job's "
             "SIGTERM, before the last save; leave out the list of hosts, so that srun starts them"

@@ -14,9 +14,10 @@ from .._node_command import START_SECONDS
 from . import launchers
 from .channel import STOP_SECONDS, say
 from .checkpoints import WARNED
+from .signals import WARNINGS
 
 # It ends with its input, and so with the launcher.
-SCRIPT = """trap '' HUP INT USR2; trap ': >"$0"' USR1; echo; read _; exit 0"""
+SCRIPT = f"""trap ': >"$0"' {" ".join(map(str, sorted(WARNINGS)))}; echo; read _; exit 0"""
 
 
 @contextlib.contextmanager

@@ -1,7 +1,6 @@
-"""Starts one of Open MPI's daemons with SIGTERM blocked, since it ends every node if it loses one.
+"""Starts one of Open MPI's daemons with warnings blocked, since it ends every node if it loses one.
 
-Slurm sends that signal to all of a job's processes at its time limit, when a save may be under way.
-SIGHUP, SIGINT, SIGUSR1 and SIGUSR2 are blocked too, since they may be its warning.
+A batch system sends those to all of a job's processes, when a save has yet to be made.
 Started by mpirun as `python -m moorings.run.shield DAEMON ...`.
 """
 
@@ -9,9 +8,10 @@ import os
 import signal
 import sys
 
+from .signals import WARNINGS
+
 if __name__ == "__main__":
     for ignored_by_python in signal.SIGPIPE, signal.SIGXFSZ:
         signal.signal(ignored_by_python, signal.SIG_DFL)
-    warnings = signal.SIGHUP, signal.SIGINT, signal.SIGUSR1, signal.SIGUSR2
-    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM, *warnings})
+    signal.pthread_sigmask(signal.SIG_BLOCK, WARNINGS)
     os.execvp(sys.argv[1], sys.argv[1:])

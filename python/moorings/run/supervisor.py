@@ -24,8 +24,9 @@ from typing import IO, Any, NoReturn
 from .._node_command import executable, in_background, make_log_directory
 from ..errors import Error, Refused
 from .channel import LEAVE, PING, STOP, Channel, address_of, say
-from .checkpoints import STOP_SIGNALS, note_warning, own_release, run_native
+from .checkpoints import note_warning, own_release, run_native
 from .launchers import TOKEN_VARIABLE
+from .signals import WARNINGS, masked
 
 # For the mourner. No launcher forwards it.
 SECRET_VARIABLE = "MOORINGS_JOB_SECRET"
@@ -39,6 +40,7 @@ PING_SECONDS = 1
 # How long the launcher's port must refuse, or its host be out of reach, for an orphan to stop.
 REFUSED_SECONDS = 5
 UNREACHABLE_SECONDS = 900
+STOP_SIGNALS = signal.SIGHUP, signal.SIGINT, signal.SIGTERM
 HOST = socket.gethostname()
 PARENT = os.getppid()
 
@@ -97,8 +99,7 @@ class Launcher:
         """It outlives this process, unless the job is over."""
         words = [sys.executable, "-P", "-m", "moorings.run.mourner", *map(str, self._address)]
         # It inherits the mask, and so outlasts a signal to all of this host's processes.
-        mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-        try:
+        with masked(signal.SIG_BLOCK, signal.valid_signals()):
             self._mourner = subprocess.Popen(
                 [*words, listen, str(os.getpid()), os.path.dirname(self._node)],
                 env=os.environ | {SECRET_VARIABLE: self._secret},
@@ -107,8 +108,6 @@ class Launcher:
                 stderr=subprocess.DEVNULL,
                 start_new_session=True,
             )
-        finally:
-            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
     def stop_mourner(self) -> None:
         if self._mourner:
@@ -173,7 +172,7 @@ def node(
             process.kill()
 
 
-def serve(launcher: Launcher, output: IO[bytes]) -> None:
+def serve(launcher: Launcher, output: IO[bytes], heard: set[int]) -> None:
     def wait(seconds: float | None, *others: IO[bytes]) -> list[Any]:
         """Says what is ready, once it has seen to an order from the launcher."""
         stream, has_unread = launcher.channel.stream, launcher.channel.has_unread
@@ -194,8 +193,7 @@ def serve(launcher: Launcher, output: IO[bytes]) -> None:
     while True:
         launcher.channel.stream.settimeout(ANSWER_SECONDS)
         try:
-            # It is blocked under --checkpoint.
-            ping = {**PING, "host": HOST, "sigterm": signal.SIGTERM in signal.sigpending()}
+            ping = {**PING, "host": HOST, "sigterm": signal.SIGTERM in heard}
             launcher.channel.send(ping if watched else {"dead": joined["listen"]})
             launcher.receive()
             if output in wait(PING_SECONDS, *watched) and not output.readline():
@@ -229,6 +227,20 @@ def hand_over(launcher: Launcher, pid: int, output: IO[bytes]) -> None:
             watched = [output]
 
 
+def hear_warnings(numbers: set[int], directory: Path) -> set[int]:
+    """Gives a set of those that have come, which grows."""
+    heard: set[int] = set()
+
+    def note(number: int, _: object) -> None:
+        heard.add(number)
+        note_warning(directory)
+
+    for number in numbers:
+        signal.signal(number, note)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, numbers)
+    return heard
+
+
 def keep_node(launcher: Launcher, directory: Path, interface: str | None) -> None:
     address = address_of(interface) if interface else launcher.channel.stream.getsockname()[0]
     try:
@@ -242,14 +254,13 @@ def keep_node(launcher: Launcher, directory: Path, interface: str | None) -> Non
         hello = {"host": HOST, "address": address, "slurm_name": slurm_name}
         settings = launcher.introduce(hello)
         own_release()
-        if settings.pop("outlasts_sigterm"):
-            # The node inherits this. A batch system may send any of them to all of a job.
-            signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
+        # A batch system may send any of them to all of a job. The node inherits the mask.
+        outlasted = WARNINGS if settings.pop("outlasts_warnings") else set()
+        signal.pthread_sigmask(signal.SIG_BLOCK, outlasted)
         pid, output = stack.enter_context(node(directory, **settings))
-        # Only now, so that the node has begun by ignoring it.
-        signal.signal(signal.SIGUSR1, lambda *_: note_warning(directory))
+        heard = hear_warnings(outlasted, directory)
         try:
-            serve(launcher, output)
+            serve(launcher, output, heard)
         except Stopped:
             launcher.stop_mourner()
             raise

@@ -1,0 +1,90 @@
+"""The signals that end a job, and how the launcher and its command take them.
+
+Batch systems differ in which they send, and to which of a job's processes. So all count alike.
+"""
+
+import contextlib
+import os
+import signal
+import sys
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from .channel import say
+
+# Each is some batch system's warning, or its last word before SIGKILL, or can be chosen as one.
+NAMED = "HUP", "INT", "QUIT", "TERM", "USR1", "USR2", "ALRM", "XCPU", "URG"
+WARNINGS: set[int] = {signal.Signals[f"SIG{name}"] for name in NAMED}
+WARNINGS |= set(range(signal.SIGRTMIN, signal.SIGRTMAX + 1))
+KEYS = {signal.SIGINT, signal.SIGQUIT}
+# A shell's or srun's code for a death by one of these. They also end the other ranks of one that
+# has crashed, but never by these.
+CODES_OF_WARNINGS = {128 + it for it in (signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU)}
+SENT_BY_KERNEL = 0x80
+# A batch system that signals each process in turn may come to the command first.
+SPREAD_SECONDS = 1
+# As for `env` and `timeout`, so that these can be told from the command's own failures.
+CANNOT_RUN, NOT_FOUND = 126, 127
+
+
+class Ending(NamedTuple):
+    code: int
+    """As a shell would give it."""
+    was_warned: bool
+
+
+@contextlib.contextmanager
+def masked(how: int, numbers: Iterable[int]) -> Iterator[None]:
+    """Whatever is started meanwhile inherits the mask."""
+    before = signal.pthread_sigmask(how, numbers)
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, before)
+
+
+def is_typed(arrived: signal.struct_siginfo) -> bool:
+    return arrived.si_signo in KEYS and arrived.si_code == SENT_BY_KERNEL
+
+
+def is_warning(arrived: signal.struct_siginfo) -> bool:
+    number = arrived.si_signo
+    is_under_nohup = number == signal.SIGHUP and signal.getsignal(number) == signal.SIG_IGN
+    return number in WARNINGS and not (is_typed(arrived) or is_under_nohup)
+
+
+def is_warning_on_its_way() -> bool:
+    arrived = signal.sigtimedwait(WARNINGS, SPREAD_SECONDS)
+    return arrived is not None and is_warning(arrived)
+
+
+def pause(seconds: float) -> None:
+    """Sleeps for up to so long. Ctrl-C ends the launcher, but a batch system's SIGINT does not."""
+    if (arrived := signal.sigtimedwait(KEYS, seconds)) and is_typed(arrived):
+        sys.exit(128 + arrived.si_signo)
+
+
+def run_command(command: list[str], variables: dict[str, str]) -> Ending:
+    """Passes signals on until the command ends. They stay blocked afterwards."""
+    awaited = {*WARNINGS, signal.SIGCHLD}
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, awaited)
+    python_ignores = (signal.SIGPIPE, signal.SIGXFSZ)
+    try:
+        child = os.posix_spawnp(
+            command[0], command, os.environ | variables, setsigmask=mask, setsigdef=python_ignores
+        )
+    except OSError as error:
+        say(f"{command[0]}: {error.strerror}")
+        return Ending(NOT_FOUND if isinstance(error, FileNotFoundError) else CANNOT_RUN, False)
+    was_warned = False
+    while not (ended := os.waitpid(child, os.WNOHANG))[0]:
+        arrived = signal.sigwaitinfo(awaited)
+        was_warned |= is_warning(arrived)
+        # The terminal has sent its Ctrl-C to all of our group, and two often mean "abort".
+        if arrived.si_signo in WARNINGS and not is_typed(arrived):
+            os.kill(child, arrived.si_signo)
+        elif is_typed(arrived) and os.getpgid(child) == child:
+            os.killpg(child, arrived.si_signo)
+    code = os.waitstatus_to_exitcode(ended[1])
+    was_warned |= -code in WARNINGS - KEYS or code in CODES_OF_WARNINGS
+    return Ending(code if code >= 0 else 128 - code, was_warned)

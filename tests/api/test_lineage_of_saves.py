@@ -1,13 +1,12 @@
 """Several clusters and prefixes in one directory: what a save removes, and what a load takes."""
 
 import shutil
-import zlib
 
 import numpy as np
 import pytest
 
 import moorings
-from support import WrongAnswer, await_stats, demand, sample_save
+from support import await_stats, sample_save
 
 
 @pytest.fixture
@@ -147,19 +146,21 @@ def test_a_directory_of_an_old_version_carries_on(job, folder, sample):
     sample_save.check(second)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3290")
-def test_a_load_takes_every_prefix_that_was_saved_in_version_1(job, folder, capfd):
+def test_a_load_leaves_out_no_prefix_that_was_saved_in_version_1(job, folder):
     save(first := job(), folder, {"ocean/day": 100}, "ocean/")
     save(first, folder, {"air/day": 100}, "air/")
-    for manifest in folder.glob("*/manifest.json"):
-        _first, _lineage, rest = manifest.read_bytes().split(b"\n", 2)
-        line = b'{"format": "moorings-save", "version": 1, "crc32": %d,\n' % zlib.crc32(rest)
-        manifest.write_bytes(line + rest)
-    names = (second := job()).load(folder)
-    assert "ocean/day" in names or "NOT loaded" in capfd.readouterr().err
+    for path in (paths := sorted(folder.glob("save-*"))):
+        sample_save.turn_into_version_1(path)
+    with pytest.raises(moorings.Refused, match="save-000001.*ocean/day.*save-000002"):
+        (second := job()).load(folder)
+    assert second.published() == []
+    second.load(paths[1])
     second.save(folder)
-    assert "ocean/day" in names or "save-000001" in entries(folder)
-    demand("ocean/day" in names, names)
+    with pytest.raises(moorings.Refused, match="save-000001.*ocean/day.*save-000003"):
+        job().load(folder)
+    second.load(paths[0])
+    second.save(folder)
+    assert loaded(job(), folder) == {"ocean/day": 100, "air/day": 100}
 
 
 def test_a_link_to_nothing_does_not_pass_for_having_no_save(a, folder):

@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support.sample_save import edit_manifest
 
 from .test_lineage_of_saves import folder as folder
 from .test_lineage_of_saves import job as job
@@ -105,6 +105,9 @@ def test_an_archive_that_missed_a_save_does_not_bring_back_a_removed_name(job, f
     save(first, tmp_path / "scratch", {"day-20": 2})
     (second := job()).load(tmp_path / "scratch")
     save(second, folder, {"day-30": 3})
+    with pytest.raises(moorings.Refused, match="save-000001.*day-10"):
+        job().load(folder)
+    shutil.rmtree(folder / "save-000001")
     assert job().load(folder) == ["day-20", "day-30"]
 
 
@@ -120,12 +123,28 @@ def results(job, folder, tmp_path):
 
 
 def test_loading_one_dataset_gives_no_right_to_remove_its_makers_other(job, results, capfd):
-    (later := job()).load(results)
+    (later := job()).load(results / "save-000002")
     later.save(results)
     assert "save-000001" in capfd.readouterr().err
     assert loaded(job(), results / "save-000001") == {"observations": 1}
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3684")
-def test_loading_one_dataset_does_not_hide_its_makers_other(job, results):
-    demand("observations" in (names := job().load(results)), names)
+@pytest.mark.parametrize("lists_its_doubts", [True, False])
+def test_loading_one_dataset_does_not_hide_its_makers_other(job, results, lists_its_doubts):
+    if not lists_its_doubts:
+        manifest = results / "save-000002" / "manifest.json"
+        assert edit_manifest(manifest, rb'"doubted":\[\[.*?\]\],', b"") == 1
+    with pytest.raises(moorings.Refused, match="save-000001.*observations.*save-000002"):
+        (later := job()).load(results)
+    assert later.published() == []
+    for path in sorted(results.glob("save-*")):
+        later.load(path)
+    later.save(results)
+    assert job().load(results) == ["forecast", "mesh", "observations"]
+
+
+def test_a_run_that_starts_afresh_ends_no_doubt(job, results):
+    save(job(), results, {"forecast": 4})
+    shutil.rmtree(results / "save-000002")
+    with pytest.raises(moorings.Refused, match="save-000001.*observations"):
+        job().load(results)

@@ -1,29 +1,41 @@
 """A job that starts while a save stands still on a disk that has no locks."""
 
+import contextlib
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import psutil
 import pytest
 
-from support import MOORINGS, WrongAnswer, demand, eventually
+from support import MOORINGS, eventually
 from support.checkpointed_jobs import Job
 from support.toolchain import need
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3406")
-def test_with_no_locks_a_job_does_not_start_from_before_a_stalled_save(tmp_path):
+@pytest.mark.parametrize("fate, day", [("resume", 2), ("kill", 1), ("suspend", 0)])
+def test_with_no_locks_a_job_does_not_start_from_before_a_stalled_save(tmp_path, fate, day):
     need("strace")
-    disk = ["strace", "-f", "--seccomp-bpf", "-o/dev/null", "-etrace=flock"]
-    disk.append("-einject=flock:error=ENOSYS")
-    with Job(folder := tmp_path / "saves", tmp_path / "first") as first:
-        first.end()
-    unfinished = (folder / "save-000001").rename(folder / f"partial-{0:016}")
-    with ThreadPoolExecutor() as pool:
-        wait([starting := pool.submit(Job, folder, tmp_path / "second", before=disk)], 80)
-        unfinished.rename(folder / "save-000001")
-    with starting.result() as second:
-        demand(second.day != 1, second.said())
+    trace = ["strace", "-f", "-o/dev/null", "-etrace=flock,fsync", "-einject=flock:error=ENOSYS"]
+    disk = [*trace, "--seccomp-bpf"]
+    # The sync of its folder, which is all that comes before the rename.
+    stalling = [*trace, "-einject=fsync:signal=STOP:when=4"]
+    (folder := tmp_path / "saves").mkdir()
+    with Job(tmp_path / "other", tmp_path / "first") as first, ThreadPoolExecutor() as pool:
+        node = next(it for it in first.node(0).cmdline() if it.endswith(".sock"))
+        with psutil.Popen([*stalling, MOORINGS, "save", f"--node={node}", folder]) as tracer:
+            eventually(lambda: any(folder.glob("partial-*/manifest.json")), 60)
+            (saver,) = tracer.children()
+            try:
+                starting = pool.submit(Job, folder, tmp_path / "second", before=disk)
+                assert wait([starting], 30).not_done
+                getattr(saver, fate)()
+                with starting.result() as second:
+                    assert second.day == day, second.said()
+                    assert day or "end its process" in second.said()
+            finally:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    saver.kill()
 
 
 @pytest.mark.slow

@@ -2,11 +2,9 @@
 
 import subprocess
 import sys
-import zlib
 
-import pytest
-
-from support import MOORINGS, WrongAnswer, demand
+from support import MOORINGS
+from support.sample_save import turn_into_version_1
 
 MODEL = """
 import moorings
@@ -17,18 +15,17 @@ with moorings.connect() as worker:
 """
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3567")
-def test_an_upgraded_run_keeps_only_two_saves(tmp_path):
+def test_an_upgraded_run_keeps_only_two_saves(tmp_path, a):
+    folder = tmp_path / "saves"
+
     def run_two_jobs():
-        words = [MOORINGS, "run", "--hosts=1", "--memory=64MiB", f"--checkpoint={tmp_path}"]
+        words = [MOORINGS, "run", "--hosts=1", "--memory=64MiB", f"--checkpoint={folder}"]
         for _ in range(2):
             subprocess.run([*words, sys.executable, "-c", MODEL], check=True)
 
     run_two_jobs()
-    for manifest in tmp_path.glob("*/manifest.json"):
-        _first, _lineage, rest = manifest.read_bytes().split(b"\n", 2)
-        line = b'{"format": "moorings-save", "version": 1, "crc32": %d,\n' % zlib.crc32(rest)
-        manifest.write_bytes(line + rest)
+    for save in folder.glob("save-*"):
+        turn_into_version_1(save)
     run_two_jobs()
-    saves = sorted(tmp_path.glob("save-*"))
-    demand(len(saves) == 2, saves)
+    assert len(list(folder.glob("save-*"))) == 2
+    assert a.load(folder) == ["4"] and a.load(folder / "aside-000001") == ["1"]

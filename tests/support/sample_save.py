@@ -6,10 +6,12 @@ If no form is new, load the last one and save it twice, as was done for version 
 """
 
 import datetime
+import re
 import shutil
 import subprocess
 import sys
 import tempfile
+import zlib
 from pathlib import Path
 
 import numpy as np
@@ -21,6 +23,20 @@ VERSION_2 = VERSION_1.with_name("version-2")
 VERSION_3 = VERSION_1.with_name("version-3")
 PLAIN = {"none": None, "truth": (True, False), 7: [-(2**63), 0.25, "sjø", b"\0\xff"]}
 BEYOND_PLAIN = [np.float32(1.5), datetime.date(1999, 12, 31), {1, 2}, range(3), slice(1, None)]
+
+
+def edit_manifest(file, pattern, replacement):
+    line, rest = file.read_bytes().split(b"\n", 1)
+    rest, count = re.subn(pattern, replacement, rest)
+    file.write_bytes(re.sub(rb"\d+,$", b"%d,\n" % zlib.crc32(rest), line) + rest)
+    return count
+
+
+def turn_into_version_1(save):
+    (save / "outline.json").unlink()
+    rest = (save / "manifest.json").read_bytes().split(b"\n", 2)[2]
+    line = b'{"format": "moorings-save", "version": 1, "crc32": %d,\n' % zlib.crc32(rest)
+    (save / "manifest.json").write_bytes(line + rest)
 
 
 def arrays():

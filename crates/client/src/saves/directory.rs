@@ -9,13 +9,12 @@ use std::{
     io,
     os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
-    sync::mpsc,
     thread,
     time::Duration,
 };
 
 use rustix::{
-    fs::{FlockOperation, Timespec, Timestamps, UTIME_NOW, flock, futimens},
+    fs::{FlockOperation, flock},
     io::Errno,
 };
 
@@ -23,9 +22,10 @@ use super::{
     files::{cannot_write, folder_maker, sync_folder},
     manifest,
     progress::{Standstill, note_step},
+    pulse::{self, Pulse},
     random_id, remark,
 };
-use crate::{Error, ErrorKind, Result, Wait, error::refused};
+use crate::{Error, ErrorKind, Result, Wait, awake_time, error::refused};
 
 const LOCK: &str = "moorings.lock";
 const WHOLE: &str = "save-";
@@ -42,14 +42,11 @@ const WATCH_AT_START_FOR: Duration = Duration::from_secs(20);
 /// A last save may have only 30 s in all.
 const WATCH_AT_END_FOR: Duration = Duration::from_secs(3);
 
-/// On a disk with no locks, a save shows that it lives by touching the lock's file so often.
-const BEAT_EVERY: Duration = Duration::from_millis(500);
-
 #[derive(Default)]
 pub(super) struct Listing {
     /// The newest is last.
     pub saves: Vec<(u64, PathBuf)>,
-    /// Whole too, but a rival was there first.
+    /// Whole too, but loaded only by their own paths.
     pub aside: Vec<(u64, PathBuf)>,
     pub partial: Vec<PathBuf>,
     foreign: Vec<String>,
@@ -125,6 +122,10 @@ fn numbered(kind: &str, number: u64) -> String {
     format!("{kind}{number:06}")
 }
 
+fn next_name(kind: &str, earlier: &[(u64, PathBuf)]) -> String {
+    numbered(kind, earlier.last().map_or(1, |(last, _)| last + 1))
+}
+
 fn partial_name() -> String {
     format!("{PARTIAL}{}", random_id())
 }
@@ -152,19 +153,6 @@ impl Lock {
         (taken != Err(Errno::WOULDBLOCK)).then(|| Self { file, is_real: taken.is_ok() })
     }
 
-    /// If it is not real, its file is touched until the result is dropped.
-    fn beat(&self) -> Option<mpsc::Sender<()>> {
-        let file = (!self.is_real).then(|| self.file.try_clone())?.ok()?;
-        let (alive, ended) = mpsc::channel();
-        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
-        let beat = move || {
-            while ended.recv_timeout(BEAT_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
-                _ = futimens(&file, &Timestamps { last_access: now, last_modification: now });
-            }
-        };
-        thread::Builder::new().spawn(beat).ok().map(|_| alive)
-    }
-
     /// Keeps later saves from removing this one.
     pub fn to_read(save: &Path) -> Option<Self> {
         let manifest = super::files::open(save, manifest::FILE).ok()?;
@@ -189,14 +177,14 @@ pub(super) enum IfBusy {
 pub(super) struct Unfinished {
     pub path: PathBuf,
     pub earlier: Listing,
-    lock: Option<(Lock, Option<mpsc::Sender<()>>)>,
+    lock: Option<(Lock, Option<Pulse>)>,
 }
 
 impl Unfinished {
     pub fn begin(directory: &Path, if_busy: IfBusy) -> Result<Self> {
         make_durably(directory)?;
         let lock = lock(directory, if_busy)?;
-        let beat = lock.beat();
+        let pulse = if lock.is_real { None } else { Pulse::start(&lock.file) };
         let path = directory.join(partial_name());
         let clear = || {
             let partial = Listing::of(directory)?.partial;
@@ -206,7 +194,7 @@ impl Unfinished {
         // Once for the room, and again for whoever has begun meanwhile: any later one will fail this.
         clear()?;
         folder_maker().create(&path).map_err(|why| cannot_write(&path, &why))?;
-        Ok(Self { earlier: clear()?, path, lock: Some((lock, beat)) })
+        Ok(Self { earlier: clear()?, path, lock: Some((lock, pulse)) })
     }
 
     /// Every file and inner folder must have been synced.
@@ -220,8 +208,7 @@ impl Unfinished {
     }
 
     fn rename(&self, kind: &str, earlier: &[(u64, PathBuf)]) -> Result<PathBuf> {
-        let number = earlier.last().map_or(1, |(last, _)| last + 1);
-        let whole = self.path.with_file_name(numbered(kind, number));
+        let whole = self.path.with_file_name(next_name(kind, earlier));
         sync_folder(&self.path)?;
         fs::rename(&self.path, &whole).map_err(|why| cannot_write(&whole, &why))?;
         sync_folder(&whole.with_file_name("")).map(|()| whole)
@@ -240,7 +227,20 @@ pub(super) fn retire(saves: &[PathBuf]) {
     }
 }
 
-/// The same, even if one is being loaded. Whoever can read a save can lock it, and for any time.
+/// Takes these saves out of the directory's loads. One that is being loaded goes next time.
+pub(super) fn set_aside(saves: &[PathBuf]) {
+    let rename = |old: &Path| {
+        let _lock = Lock::take(open_to_write(old)?, FlockOperation::NonBlockingLockExclusive)?;
+        let new = old.with_file_name(next_name(ASIDE, &Listing::of(old.parent()?).ok()?.aside));
+        fs::rename(old, &new).ok().map(|()| new)
+    };
+    for (old, new) in saves.iter().filter_map(|old| Some((old, rename(old)?))) {
+        let (old, new) = (old.display(), new.display());
+        remark(&format!("{old} was not loaded, and is now {new}; remove it if you don't need it"));
+    }
+}
+
+/// Like [`retire`], even if one is being loaded. Whoever can read a save can lock it, and for any time.
 pub(super) fn retire_despite_readers(saves: &[PathBuf]) {
     saves
         .iter()
@@ -359,8 +359,27 @@ fn await_turn(directory: &Path, watch_for: Duration) -> Result<Option<Lock>> {
 /// Makes the directory. A job that loaded it before a save had ended would start from the one before.
 pub(super) fn await_any_save(directory: &Path) -> Result<()> {
     make_durably(directory)?;
-    let turn = await_turn(directory, WATCH_AT_START_FOR)?;
-    turn.map(drop).ok_or_else(|| refused(format!("{}; wait for it, or end it", stuck(directory))))
+    let mut suspended_since = None;
+    loop {
+        let turn = await_turn(directory, WATCH_AT_START_FOR)?;
+        let lock =
+            turn.ok_or_else(|| refused(format!("{}; wait for it, or end it", stuck(directory))))?;
+        let Some(partial) = Listing::of(directory)?.partial.pop().filter(|_| !lock.is_real) else {
+            return Ok(());
+        };
+        let Some(host) = pulse::host_if_alive(&directory.join(LOCK)) else { return Ok(()) };
+        let since = *suspended_since.get_or_insert_with(|| {
+            remark(&format!("waiting, since {} on {host}", busy(directory)));
+            awake_time()
+        });
+        if awake_time() - since + WATCH_AT_START_FOR > STUCK_AFTER {
+            return Err(refused(format!(
+                "{}; wait for it, end its process on {host}, or remove {}",
+                stuck(directory),
+                partial.display()
+            )));
+        }
+    }
 }
 
 /// Lends a new folder that saves pass over, so that neither disturbs the other.

@@ -5,8 +5,9 @@
 //! - A save removes only what it descends from, and only what lies wholly under its prefix.
 //! - It does not become the newest if it clashes with one that was made since its cluster last looked.
 //! - A load leaves a name out in silence only if a descendant of its save has done without it.
+//!   Where that is [in doubt](super::doubt), the load is refused.
 
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf};
 
 use rustc_hash::FxHashSet;
 
@@ -53,6 +54,10 @@ pub(super) struct Succession {
     pub parents: Vec<PathBuf>,
     /// Those that it replaces, and that others have replaced already.
     pub grandparents: Vec<PathBuf>,
+    /// Those that a load of the directory could neither take nor leave out.
+    pub doubted: Vec<PathBuf>,
+    /// Those of version 1 that it neither descends from nor leaves anything of to a load.
+    pub hidden: Vec<PathBuf>,
     /// Whether it takes the place of any name that a load now gives.
     pub covers_names: bool,
     pub remarks: Vec<String>,
@@ -65,12 +70,25 @@ impl Family {
             match Found::read(*number, path) {
                 Ok(mut save) => {
                     family.saves.iter().rev().for_each(|earlier| save.follow(earlier));
+                    if save.lineage.doubted.is_none() {
+                        save.lineage.doubted = Some(family.seemingly_doubted_by(&save));
+                    }
                     family.saves.push(save);
                 }
                 Err(why) => family.unreadable.push((*number, path.clone(), why)),
             }
         }
         family
+    }
+
+    fn seemingly_doubted_by(&self, later: &Found) -> BTreeSet<(String, u64)> {
+        // Its own maker may have replaced it here, and have failed to remove it.
+        let is_outdated = |save: &Found| {
+            let mut own = self.saves.iter().filter(|it| it.lineage.cluster == save.lineage.cluster);
+            own.any(|it| it.number > save.number && it.lineage.replaces(save))
+        };
+        let doubted = self.saves.iter().filter(|it| later.seems_to_doubt(it) && !is_outdated(it));
+        doubted.map(Found::id).collect()
     }
 
     pub fn may_have_names(&self) -> bool {
@@ -154,7 +172,7 @@ impl Family {
             new.clashes_with(save, |name| names.binary_search(&name).is_ok())
                 || memory.is_of_its_run_here(save) && new.overlaps(save)
                 // Version 1 does not say whose ancestor it is.
-                || save.manifest.lineage.is_none()
+                || save.is_of_version_1()
                     && save.names().any(|it| it.starts_with(&new.prefix) && !save.is_covered(it, &new.history))
         };
         let clashing = Vec::from_iter(self.saves.iter().rev().filter(|it| clashes(&new, it)));
@@ -179,8 +197,33 @@ impl Family {
         self.find_replaced(&mut new, &mut next, is_spared);
         next.covers_names = before.names().any(|(save, name)| save.is_covered(name, &new.history));
 
+        let in_doubt = self.in_doubt(&before).into_iter().map(|(save, _)| save.number);
+        let (in_doubt, loaded) =
+            (Vec::from_iter(in_doubt), before.parts.iter().map(|it| it.0.number));
+        let live = FxHashSet::from_iter(loaded.chain(in_doubt.iter().copied()));
+        let is_doubted = |save: &&Found| {
+            let mut lacking = save.names().filter(|it| names.binary_search(it).is_err());
+            let is_hidden = |name| {
+                save.is_covered(name, &new.history)
+                    && (is_spared(save) || !save.is_inherited(name, &new.history))
+            };
+            (is_spared(save) && live.contains(&save.number) || in_doubt.contains(&save.number))
+                && lacking.any(is_hidden)
+                || live.contains(&save.number) && save.may_be_apart_from(&new, names)
+        };
+        let doubted = Vec::from_iter(self.saves.iter().filter(is_doubted));
+        new.doubted = Some(doubted.iter().map(|it| it.id()).collect());
+        next.doubted = doubted.iter().map(|it| it.path.clone()).collect();
+
         let after = self.select_after(new.history.clone());
+        let is_hidden = |save: &&Found| {
+            save.is_of_version_1()
+                && !new.replaces(save)
+                && save.names().all(|name| save.is_covered(name, &new.history))
+        };
+        next.hidden = self.saves.iter().filter(is_hidden).map(|it| it.path.clone()).collect();
         new.unneeded.extend(self.saves.iter().map(|it| it.number));
+        doubted.iter().for_each(|save| _ = new.unneeded.remove(&save.number));
         after.parts.iter().for_each(|(save, _)| _ = new.unneeded.remove(&save.number));
         let is_unneeded = |number: &u64| self.does_without(*number) || memory.had.contains(number);
         new.unneeded.extend(self.unreadable.iter().map(|it| it.0).filter(is_unneeded));

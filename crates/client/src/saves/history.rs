@@ -107,6 +107,11 @@ impl History {
         self.ancestors.0.contains_key(cluster)
     }
 
+    /// Whether it descends from a later save of that cluster's.
+    pub fn comes_from_after(&self, cluster: &str, time_us: u64) -> bool {
+        self.ancestors.prefixes(cluster, time_us.saturating_add(1)).next().is_some()
+    }
+
     pub fn is_related_to(&self, other: &Self) -> bool {
         self.ancestors.0.keys().any(|cluster| other.comes_from(cluster))
     }

@@ -30,11 +30,19 @@ pub(super) struct Lineage {
     pub directory: String,
     /// The numbers of the saves there of which a load then needed nothing.
     pub unneeded: BTreeSet<u64>,
+    /// The cluster and time of each save there that it leaves [in doubt](super::doubt). Early ones have no list.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubted: Option<BTreeSet<(String, u64)>>,
     #[serde(flatten)]
     pub history: History,
 }
 
 impl Lineage {
+    pub fn doubts(&self, save: &Found) -> bool {
+        let id = (&save.lineage.cluster, &save.lineage.time_us);
+        self.doubted.iter().flatten().any(|(cluster, time_us)| (cluster, time_us) == id)
+    }
+
     /// Whether it and a save that it knows nothing of hold two states of one thing, and must not be mixed.
     pub fn clashes_with(&self, other: &Found, has: impl Fn(&str) -> bool) -> bool {
         let (ours, theirs) = (&self.history, &other.lineage.history);
@@ -95,6 +103,14 @@ impl Found {
         self.manifest.names.iter().map(|it| &*it.name)
     }
 
+    pub fn id(&self) -> (String, u64) {
+        (self.lineage.cluster.clone(), self.lineage.time_us)
+    }
+
+    pub fn is_of_version_1(&self) -> bool {
+        self.manifest.lineage.is_none()
+    }
+
     pub fn has(&self, name: &str) -> bool {
         self.manifest.names.binary_search_by(|it| (*it.name).cmp(name)).is_ok()
     }
@@ -108,8 +124,7 @@ impl Found {
     }
 
     pub fn does_without(&self, number: u64) -> bool {
-        number < self.number
-            && (self.manifest.lineage.is_none() || self.lineage.unneeded.contains(&number))
+        number < self.number && (self.is_of_version_1() || self.lineage.unneeded.contains(&number))
     }
 
     /// Adds what its manifest can't say of an earlier save: it is of an old version, or was copied here.

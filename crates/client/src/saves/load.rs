@@ -8,6 +8,7 @@ use super::{
     Saved, UNTIL_CLOSED,
     crew::{Crew, Done, Item},
     directory::{Listing, Lock},
+    doubt,
     family::Family,
     files,
     lineage::Found,
@@ -31,6 +32,12 @@ pub(super) enum Readers {
 pub(super) fn load(employer: &Worker, directory: &Path, readers: Readers) -> Result<Saved> {
     let Source { family, home, beside, _locks } = open(employer, directory)?;
     let selection = family.select()?;
+    let mut doubts = family.in_doubt(&selection);
+    // A job goes on from the newest save, as the release that wrote version 1 did.
+    doubts.retain(|(save, _)| readers != Readers::NoneYet || !save.is_of_version_1());
+    if !doubts.is_empty() {
+        return Err(doubt::refusal(directory, &doubts, &selection));
+    }
     let parts = &selection.parts;
     if parts.iter().flat_map(|(_, taken)| taken).filter(|it| **it).count() > MOST_NAMES
         && readers != Readers::NoneYet
@@ -105,7 +112,7 @@ fn open(employer: &Worker, directory: &Path) -> Result<Source> {
         let family = Family::read(&listing.saves);
         if Listing::of(directory)?.saves == listing.saves {
             for (_, path) in &listing.aside {
-                remark(&format!("{} is not loaded, since a rival was saved first", path.display()));
+                remark(&format!("{} is not loaded, since it was set aside", path.display()));
             }
             return Ok(Source { family, home: directory.into(), beside: None, _locks });
         }

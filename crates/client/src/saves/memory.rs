@@ -72,9 +72,9 @@ impl Memory {
         let mut history = History::default();
         history.inherit(&whole, prefix);
 
-        let (prefix, unneeded) = (prefix.into(), Default::default());
+        let prefix = prefix.into();
         let lineage =
-            Lineage { cluster, time_us, repeated_us: None, prefix, directory, unneeded, history };
+            Lineage { cluster, time_us, prefix, directory, history, ..Lineage::default() };
         let had = folders.iter().filter(|it| marks.contains_key(&it.1)).map(|it| it.0).collect();
         let mut memory = Self { lineage, had, sources, marks };
         if !memory.marks.contains_key(&visited) {
@@ -116,13 +116,7 @@ impl Memory {
         let Lineage { cluster, time_us, .. } = &save.lineage;
         *cluster != self.lineage.cluster
             && !self.sources.contains(cluster)
-            && self
-                .lineage
-                .history
-                .ancestors
-                .prefixes(cluster, time_us.saturating_add(1))
-                .next()
-                .is_some()
+            && self.lineage.history.comes_from_after(cluster, *time_us)
     }
 
     /// Whether it and the cluster both come from a save of this directory.

@@ -6,6 +6,7 @@
 
 mod crew;
 mod directory;
+mod doubt;
 mod family;
 mod files;
 mod history;
@@ -16,6 +17,7 @@ mod marks;
 mod memory;
 mod npy;
 mod progress;
+mod pulse;
 mod save;
 mod scribe;
 

@@ -10,7 +10,7 @@ use super::{
     crew::{Crew, IfStuck, Item},
     directory::{
         IfBusy, Listing, Unfinished, bytes_in, check_is_for_saves, is_removable, retire,
-        retire_despite_readers, with_scratch,
+        retire_despite_readers, set_aside, with_scratch,
     },
     family::{Family, Succession},
     files, in_parallel,
@@ -82,8 +82,16 @@ pub(super) fn save(
     let (saved, objects) = hold_names(employer, prefix, is_checkpoint)?;
     memory.date(employer, &saved)?;
     let names = Vec::from_iter(objects.iter().map(|(name, _)| &**name));
-    let Succession { lineage, rival, parents, grandparents, covers_names, remarks } =
-        family.succession(&memory, &names);
+    let Succession {
+        lineage,
+        rival,
+        parents,
+        grandparents,
+        mut doubted,
+        hidden,
+        covers_names,
+        remarks,
+    } = family.succession(&memory, &names);
     // A copy of what it loaded would be the rival of a job that has done some work.
     let is_unchanged = || -> Result<bool> {
         let now = Mark::began_with_these_names(employer)?;
@@ -127,10 +135,21 @@ pub(super) fn save(
             }
         })?;
     let path = unfinished.commit()?;
-    if !is_checkpoint {
+    if is_checkpoint {
+        set_aside(&hidden);
+        doubted.retain(|it| it.exists());
+    } else {
         retire(&parents);
     }
     drop(unfinished);
+    for save in doubted {
+        remark(&format!(
+            "nothing says whether the names that only {} has are outdated, so a load of {} will be refused; \
+             load that save by its path and save again, or remove it if none of its names is needed",
+            save.display(),
+            directory.display()
+        ));
+    }
     remarks.iter().for_each(|it| remark(it));
     Ok(Checkpoint::Saved(manifest.summary(&path)))
 }

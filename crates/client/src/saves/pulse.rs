@@ -1,0 +1,65 @@
+//! How a save shows that it lives, on a disk that has no locks.
+//!
+//! It touches the lock's file, and writes there a port on which it listens. Nothing is ever said on that
+//! port. But the kernel accepts for a process that is suspended, and refuses for one that has been killed.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs},
+    path::Path,
+    sync::mpsc,
+    thread,
+    time::Duration,
+};
+
+use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
+
+const BEAT_EVERY: Duration = Duration::from_millis(500);
+const CONNECT_WITHIN: Duration = Duration::from_secs(5);
+
+/// It goes on until it is dropped.
+pub(super) struct Pulse {
+    _alive: mpsc::Sender<()>,
+    /// A save does not fail for want of it.
+    _port: Option<TcpListener>,
+}
+
+impl Pulse {
+    pub fn start(lock: &File) -> Option<Self> {
+        let file = lock.try_clone().ok()?;
+        let (_alive, ended) = mpsc::channel();
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        let beat = move || {
+            while ended.recv_timeout(BEAT_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
+                _ = futimens(&file, &Timestamps { last_access: now, last_modification: now });
+            }
+        };
+        thread::Builder::new().spawn(beat).ok()?;
+        Some(Self { _alive, _port: listen(lock).ok() })
+    }
+}
+
+fn listen(mut lock: &File) -> io::Result<TcpListener> {
+    let anywhere: [SocketAddr; 2] =
+        [(Ipv6Addr::UNSPECIFIED, 0).into(), (Ipv4Addr::UNSPECIFIED, 0).into()];
+    let port = TcpListener::bind(&anywhere[..])?;
+    // Every caller stays in its queue.
+    rustix::net::listen(&port, i32::MAX)?;
+    lock.set_len(0)?;
+    lock.write_all(format!("{} {}\n", host_name(), port.local_addr()?.port()).as_bytes())?;
+    lock.sync_data().map(|()| port)
+}
+
+/// The host of the save that last had this lock, if its process is still there.
+pub(super) fn host_if_alive(lock: &Path) -> Option<String> {
+    let text = fs::read_to_string(lock).ok()?;
+    let (host, port) = text.lines().last()?.split_once(' ')?;
+    let route = if host == host_name() { "localhost" } else { host };
+    let mut addresses = (route, port.parse::<u16>().ok()?).to_socket_addrs().ok()?;
+    addresses.any(|it| TcpStream::connect_timeout(&it, CONNECT_WITHIN).is_ok()).then(|| host.into())
+}
+
+fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into()
+}

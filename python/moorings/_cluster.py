@@ -15,7 +15,14 @@ from pathlib import Path
 from typing import Any, Self
 
 from . import _native, _notebook
-from ._local_node import WATCH_SECONDS, Founder, LocalNode, Supervisor, found_on_arbiter, last_words
+from ._local_node import (
+    WATCH_SECONDS,
+    Founder,
+    KeptArbiter,
+    LocalNode,
+    Supervisor,
+    found_on_arbiter,
+)
 from ._node_command import (
     START_SECONDS,
     executable,
@@ -46,9 +53,11 @@ class LocalCluster:
     use only what their values need. Logs are kept only if `log_directory` is given. The secret is
     `secret_file`, or a new one.
 
-    The cluster's log is kept by one `arbiter`, so any of the hosts may be lost. With `voters=5`
-    there is no arbiter, and up to that many of the hosts vote. With `join`, the nodes join a
-    cluster that is already running, and the secret defaults to `~/.config/moorings/secret`.
+    The cluster's log is kept by one `arbiter`, so any of the hosts may be lost. If the arbiter
+    ends, another is started and recovers the log, unless you rehearse that yourself with
+    `restart_arbiter=False`. With `voters=5` there is no arbiter, and up to that many of the hosts
+    vote. With `join`, the nodes join a cluster that is already running, and the secret defaults to
+    `~/.config/moorings/secret`.
 
     The other settings are the flags of `moorings node`, such as `expel_after=30` (seconds),
     `carry_limit` (bytes), `window` and `ticket_ttl` (seconds), `encrypt_values=True`, `copies=3`
@@ -59,6 +68,7 @@ class LocalCluster:
     The cluster stops at the end of a `with` block, on `close`, or when this process ends in any
     way. It leaves no process, socket or shared memory behind. A newer cluster also stops it, if
     that comes from running the same notebook cell again, or once nothing refers to it or its nodes.
+    While this process is suspended, as by Ctrl-Z, so are the nodes.
     """
 
     nodes: list[LocalNode]
@@ -81,6 +91,7 @@ class LocalCluster:
         voters: int | None = None,
         join: str | None = None,
         log_directory: str | os.PathLike[str] | None = None,
+        restart_arbiter: bool = True,
         **settings: Any,
     ) -> None:
         global _newest
@@ -111,9 +122,10 @@ class LocalCluster:
                 self._settings["secret_file"] = self._supervisor.keep_secret(os.urandom(32).hex())
             self._log_directory = make_log_directory(log_directory or self.directory)
             if not join and voters is None:
-                self.arbiter = found_on_arbiter(
+                first = found_on_arbiter(
                     self._supervisor, ARBITER_HOST, self._log_directory, self._settings
                 )
+                self.arbiter = KeptArbiter(first) if restart_arbiter else first
                 self.join = self.arbiter.listen
             page = {"http": self._settings.pop("http", None)}
             self._add_nodes([self._settings | page] + [self._settings] * (hosts - 1))
@@ -218,14 +230,19 @@ def is_any_running() -> bool:
 def announcing_deaths(
     cluster: LocalCluster, say: Callable[[str], object]
 ) -> Iterator[threading.Event]:
-    """For a launcher that restarts nothing: tells the cluster whenever a node's process ends.
+    """For a launcher that restarts no host: tells the cluster whenever a node's process ends.
 
-    If the arbiter's ends, it stops the cluster, and sets the event that it gives.
+    Once the arbiter's and all of theirs have, it stops the cluster and sets the given event.
     """
     stopping, arbiter = threading.Event(), cluster.arbiter
     alive = list(cluster.nodes)
 
+    def is_log_lost() -> bool:
+        return isinstance(arbiter, KeptArbiter) and arbiter._is_recovering
+
     def listeners() -> list[str]:
+        if is_log_lost():  # A recovery takes nobody's word, so only a successor will do.
+            return []
         return [node.address for node in ([arbiter] if arbiter else alive)]
 
     def announce(node: LocalNode) -> None:
@@ -241,8 +258,8 @@ def announcing_deaths(
 
     def watch() -> None:
         while not stopping.wait(WATCH_SECONDS):
-            if arbiter and not arbiter.running:
-                say(last_words(arbiter))
+            if not alive and is_log_lost():
+                say("the arbiter and every host have stopped, so nothing is left of the cluster")
                 cluster.close()
                 return stopping.set()
             for node in [node for node in alive if not node.running]:

@@ -35,6 +35,7 @@ SHARED_SETTINGS = {
     "encrypt_values",
 }
 WATCH_SECONDS = 0.1
+STOPPED = "this cluster has been stopped; start a new one"
 NOT_HANDED_OVER = (
     "these hosts have stopped with what may be the last copies of some values, since no host that "
     "stays, answers and has room took them"
@@ -54,7 +55,8 @@ class Founder(NamedTuple):
         """
         for address in [] if self.stop.alive else members.glob("*.sock"):
             with contextlib.suppress(Error):
-                voters = json.loads(_native.status(str(address), 5))["voters"]
+                status = json.loads(_native.status(str(address), 5))
+                voters = [status["arbiters"].get(it, it) for it in status["voters"]]
                 return len(self.ids.intersection(voters)) * 2 > len(voters)
         return False
 
@@ -87,7 +89,7 @@ class Supervisor:
         self.stop: weakref.finalize[Any, Any] = weakref.finalize(self, _stop, *ending)
         """Returns whether it stopped the nodes."""
         self.ids: set[str] = set()
-        """Those with which its nodes and its arbiter have joined."""
+        """Those with which its nodes have joined, and where its arbiter listens."""
 
     @property
     def has_lost_values(self) -> bool:
@@ -99,10 +101,10 @@ class Supervisor:
         path.write_text(secret)
         return path
 
-    def spawn(self, command: list[str], stdout: int, stderr: int) -> None:
+    def order(self, order: object, *files: int) -> None:
         if self._requests.fileno() < 0:
-            raise Refused("this cluster has been stopped; start a new one")
-        socket.send_fds(self._requests, [json.dumps(command).encode()], [stdout, stderr])
+            raise Refused(STOPPED)
+        socket.send_fds(self._requests, [json.dumps(order).encode()], files)
 
 
 def _stop(
@@ -116,7 +118,7 @@ def _stop(
         return False
     if has_ended := founder is not None and founder.has_ended_cluster(directory):
         with contextlib.suppress(OSError):
-            requests.send(b"ended")
+            requests.send(b'"ended"')
     # Unlike closing, this is felt even while forked children have the socket too.
     requests.shutdown(socket.SHUT_WR)
     requests.close()
@@ -173,11 +175,7 @@ class LocalNode:
     def kill(self) -> None:
         """Ends the node at once, like a power cut: nobody is told. Its workers are expelled."""
         if self.running:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(self.pid, signal.SIGKILL)
-            deadline = time.monotonic() + START_SECONDS
-            while os.path.exists(f"/proc/{self.pid}") and time.monotonic() < deadline:
-                time.sleep(0.002)
+            end_at_once(self.pid)
         self._forget()
 
     def restart(self, *, repaired: bool = True) -> None:
@@ -208,13 +206,15 @@ class LocalNode:
         self._await_joined(time.monotonic() + START_SECONDS)
         self._join = self.listen
 
+    def _words(self, *founding: str) -> list[str]:
+        words = [executable(), "node", "--listen", self.listen, "--socket", self.address]
+        words += [*(founding or ["--join", self._join]), "--exit-with-stdin", "--print-joined"]
+        return words + self._flags
+
     def _launch(self, *founding: str) -> None:
-        command = [executable(), "node", "--listen", self.listen, "--socket", self.address]
-        command += [*(founding or ["--join", self._join]), "--exit-with-stdin", "--print-joined"]
-        command += self._flags
         self._stdout, theirs = socket.socketpair()
         with theirs, open(self.log, "ab") as log:
-            self._supervisor.spawn(command, theirs.fileno(), log.fileno())
+            self._supervisor.order({"start": self._words(*founding)}, theirs.fileno(), log.fileno())
 
     def _read_line(self, timeout: float | None) -> Any:
         assert self._stdout
@@ -262,6 +262,64 @@ class LocalNode:
         self._stdout = None
 
 
+class KeptArbiter(LocalNode):
+    """An arbiter that its supervisor replaces whenever it ends. This stands for the latest."""
+
+    def __init__(self, first: LocalNode) -> None:
+        vars(self).update(vars(first))
+        self._record = first._supervisor.directory / "arbiter.json"
+        self._latest: dict[str, Any] = {"node": first.id, "pid": first.pid}
+        files = {"address": self.address, "log": str(self.log), "record": str(self._record)}
+        self._supervisor.order({"keep": {"words": self._words(), **files}})
+        self._forget()
+
+    @property
+    def id(self) -> str:  # type: ignore[override]
+        """A successor has the last one's until it has joined."""
+        return str(self._look()["node"])
+
+    @property
+    def pid(self) -> int:  # type: ignore[override]
+        return int(self._look()["pid"])
+
+    @property
+    def running(self) -> bool:
+        return self._supervisor.stop.alive and os.path.exists(f"/proc/{self.pid}")
+
+    @property
+    def _is_recovering(self) -> bool:
+        return not self.running or self._look().get("has_joined") is False
+
+    def kill(self) -> None:
+        if self.running:
+            end_at_once(self.pid)
+
+    def restart(self, *, repaired: bool = True) -> None:
+        self.kill()
+        deadline = time.monotonic() + START_SECONDS
+        while self._is_recovering:
+            if not self._supervisor.stop.alive:
+                raise Refused(STOPPED)
+            if time.monotonic() > deadline:
+                raise Unavailable(self._explain(f"did not join within {START_SECONDS} s"))
+            time.sleep(0.02)
+
+    def _look(self) -> dict[str, Any]:
+        with contextlib.suppress(FileNotFoundError):
+            lines = [json.loads(line) for line in self._record.read_bytes().split(b"\n")[:-1]]
+            told = {name: value for line in lines for name, value in line.items()}
+            self._latest |= told | {"has_joined": "node" in told}
+        return self._latest
+
+
+def end_at_once(pid: int) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(pid, signal.SIGKILL)
+    deadline = time.monotonic() + START_SECONDS
+    while os.path.exists(f"/proc/{pid}") and time.monotonic() < deadline:
+        time.sleep(0.002)
+
+
 def found_on_arbiter(
     supervisor: Supervisor, host: str, logs: Path, settings: dict[str, Any]
 ) -> LocalNode:
@@ -269,8 +327,5 @@ def found_on_arbiter(
     shared = {name: value for name, value in settings.items() if name in SHARED_SETTINGS}
     arbiter = LocalNode(supervisor, "arbiter", host, logs, ["--arbiter", *flags(shared)])
     arbiter._found(voters=1)
+    supervisor.ids.add(arbiter.listen)
     return arbiter
-
-
-def last_words(arbiter: LocalNode) -> str:
-    return f"the arbiter has stopped, and so must the cluster. It said:\n{arbiter._log_tail()}"

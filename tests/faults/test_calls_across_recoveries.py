@@ -21,7 +21,7 @@ def recover(node, *without):
 
 
 def test_a_recovery_keeps_a_take_overs_fence_and_brings_back_no_name(start, connect):
-    cluster = start(3)
+    cluster = start(3, restart_arbiter=False)
     first = connect(cluster.nodes[0], "a")
     first.publish("removed", 0)
     with moorings.connect(cluster.nodes[1].address, name="a", replace=True) as second:
@@ -38,7 +38,7 @@ def test_a_recovery_keeps_a_take_overs_fence_and_brings_back_no_name(start, conn
 
 
 def test_calls_that_straddle_a_recovery_are_right_or_say_that_they_failed(start, connect):
-    cluster = start(3)
+    cluster = start(3, restart_arbiter=False)
     home, node, _ = cluster.nodes
     worker, holder = connect(node), connect(home, "member")
     for name in "kept", "removed", "replaced":
@@ -71,7 +71,7 @@ def test_calls_that_straddle_a_recovery_are_right_or_say_that_they_failed(start,
 
 
 def test_a_recovery_under_publishers_takes_back_nothing_that_they_were_told(start, connect):
-    cluster = start(3)
+    cluster = start(3, restart_arbiter=False)
     publishers, stopping = list(map(connect, cluster.nodes)), threading.Event()
     told = {publisher: [] for publisher in publishers}
 
@@ -105,7 +105,7 @@ def test_a_recovery_under_publishers_takes_back_nothing_that_they_were_told(star
 def test_a_name_whose_keeper_misses_a_recovery_is_whole_when_that_returns(
     start, connect, expel_after
 ):
-    cluster = start(2, copies=1, expel_after=expel_after)
+    cluster = start(2, copies=1, expel_after=expel_after, restart_arbiter=False)
     home, keeper = cluster.nodes
     reader, publisher = connect(home), connect(keeper)
     publisher.publish("state", 1)

@@ -28,7 +28,6 @@ def test_a_recv_by_tag_behind_many_other_messages_finishes_or_raises(a, b):
     demand_soon(begin(lambda: b.recv(tag="last")).done, 5, "the recv still waits")
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3275")
 def test_a_default_cluster_outlives_its_arbiter(start, connect):
     cluster = start(3, expel_after=6)
     handle = connect(cluster.nodes[0]).put(bytes(MB))

@@ -127,7 +127,7 @@ def test_recover_brings_back_what_has_a_live_keeper_after_most_voters_are_lost(s
 
 
 def test_a_cluster_whose_only_arbiter_is_lost_is_recovered_with_its_values(start, connect):
-    cluster = start(3)
+    cluster = start(3, restart_arbiter=False)
     worker = connect(cluster.nodes[0])
     saved = Saved.put(worker, MB)
     worker.publish("kept", 7, timeout=10)

@@ -80,14 +80,15 @@ def test_up_prints_its_nodes_and_stops_them_all(stop):
     await_nothing_left(processes, Path(nodes[0]["address"]).parent)
 
 
-def test_up_ends_the_cluster_when_its_arbiter_ends():
+def test_up_ends_when_its_arbiter_and_every_host_have():
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
     with subprocess.Popen([MOORINGS, "up", "--json"], text=True, **pipes) as up:
         try:
             nodes = json.loads(up.stdout.readline())["nodes"]
             processes = descendants(up.pid)
-            arbiter_of(up).kill()
-            assert up.wait(10) == 1 and "the arbiter has stopped" in up.stderr.read()
+            for pid in arbiter_of(up).pid, *(node["pid"] for node in nodes):
+                os.kill(pid, signal.SIGKILL)
+            assert up.wait(10) == 1 and "nothing is left" in up.stderr.read()
         finally:
             up.kill()
     await_nothing_left(processes, Path(nodes[0]["address"]).parent)

@@ -303,18 +303,6 @@ def test_a_job_lists_more_names_than_fit_in_a_page():
     assert run("--no-backups", "--", *python(program)) == (0, "", "")
 
 
-def test_the_cluster_ends_when_its_arbiter_does_and_the_command_runs_on(where):
-    with launched(*where, "--", *python(WAITER)) as launcher:
-        launcher.stdout.readline()
-        arbiter_of(launcher).kill()
-        assert any("the arbiter has stopped" in line for line in launcher.stderr)
-        eventually(lambda: "moorings" not in living(launcher))
-        if "--host-list" in where:
-            eventually(lambda: not list(where[-1].parent.glob("*/moorings-*")))
-        launcher.communicate("3\n", timeout=60)
-    assert launcher.returncode == 3
-
-
 def test_the_secret_is_on_no_command_line_and_hidden_from_the_command(hosts):
     with launched(*hosts, "--", *python(WAITER)) as launcher:
         _, command = launcher.stdout.readline().split()

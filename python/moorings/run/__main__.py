@@ -82,6 +82,8 @@ class Nodes(NamedTuple):
     savers: Callable[[], Iterable[checkpoints.Saver]]
     are_a_step: bool
     """Of Slurm's, so that they hear its warning."""
+    set_suspended: Callable[[bool], None] = lambda _: None
+    """The nodes of a LocalCluster need not be told."""
 
 
 @contextlib.contextmanager
@@ -95,7 +97,7 @@ def cluster(options: argparse.Namespace) -> Iterator[Nodes]:
         ) as job:
             variables = launchers.variables_for_ranks(job.node, options.command)
             variables |= launcher.for_command
-            yield Nodes(variables, job.page, job.arbiter, job.savers, by_srun)
+            yield Nodes(variables, job.page, job.arbiter, job.savers, by_srun, job.set_suspended)
     else:
         hosts = 1 if options.hosts is None else options.hosts
         settings = node_settings(options, hosts)
@@ -128,10 +130,10 @@ def run(options: argparse.Namespace) -> int:
         if nodes.page:
             say(f"watch it at {nodes.page}")
         if not checkpoint:
-            return run_command(options.command, nodes.variables).code
+            return run_command(options.command, nodes.variables, nodes.set_suspended).code
         checkpoint.load(node := nodes.variables["MOORINGS_NODE"])
         with contextlib.nullcontext() if nodes.are_a_step else listening_for_warning(node):
-            code, was_warned = run_command(options.command, nodes.variables)
+            code, was_warned = run_command(options.command, nodes.variables, nodes.set_suspended)
             was_warned = was_warned or (code != 0 and is_warning_on_its_way())
         if code == 0 or was_warned or checkpoints.was_node_warned(node):
             checkpoint.save(nodes.savers, nodes.arbiter)

@@ -16,8 +16,12 @@ SIOCGIFADDR = 0x8915
 HANDSHAKE_SECONDS = 10
 # A supervisor's question and the launcher's answer, by which a broken connection shows.
 PING = {"ping": True}
+# The answer while the job is suspended. The next plain one wakes the node.
+SUSPEND = {"suspend": True}
 # The answer to a supervisor whose SIGTERM was for its host, and not for the whole job.
 LEAVE = {"leave": True}
+# The answer to news of a node's death while the log has to be recovered, which takes nobody's word.
+PROVE = {"prove": True}
 # The launcher's last word. Unlike a connection's end, it can't be forged.
 STOP = {"stop": True}
 # How long the supervisors then have, before srun or mpirun gets a signal.

@@ -68,13 +68,18 @@ class Checkpoint:
 
     def save(self, savers: Callable[[], Iterable[Saver]], arbiter: str) -> None:
         """Only Ctrl-C stops it. A batch system's signals leave time in which it may finish."""
-        with doing_without_absent_hosts(arbiter):
+        with making_do(arbiter) as had_doubt:
             codes = (save(self._folder) for save in self._tries(savers))
             code = next((code for code in codes if code in (0, SET_ASIDE)), None)
         if code == SET_ASIDE:
             raise Refused("the command's names were set aside, and the next job will not have them")
         if code is None:
             raise NotSaved(f"the command has ended, but its names were not saved to {self._folder}")
+        if had_doubt.is_set():
+            raise Refused(
+                "the names were saved as a recovery had left them, so their latest changes may be "
+                "missing; check them before the next job"
+            )
 
     def _tries(self, savers: Callable[[], Iterable[Saver]]) -> Iterator[Callable[[str], int]]:
         """Each live node in turn, and then so again until the patience has run out."""
@@ -98,24 +103,30 @@ class Checkpoint:
 
 
 @contextlib.contextmanager
-def doing_without_absent_hosts(arbiter: str) -> Iterator[None]:
-    """Reading a name waits for an expelled keeper that no host can replace, unless that is dead.
+def making_do(arbiter: str) -> Iterator[threading.Event]:
+    """Ends what would hold up the last save, after which there is no cluster left to be wary for.
 
-    It is about to be stopped anyway, so it is declared so, if every name can do without it.
+    Reading a name waits for an expelled keeper that no host can replace, unless that is dead. So it
+    is declared so, if every name can do without it. And names that are in doubt are still later
+    than the last save's, so they are accepted, and the event says so.
     """
-    is_over = threading.Event()
+    is_over, had_doubt = threading.Event(), threading.Event()
 
     def watch() -> None:
         while not is_over.wait(LOOK_FOR_ABSENT_SECONDS):
-            with contextlib.suppress(Error):
+            with contextlib.suppress(Error, OSError):
                 status = json.loads(_native.status(arbiter, 30))
                 doubts = "unavailable_names", "names_unread", "undescribed"
-                if status["absent"] and not any(status[it] for it in doubts):
+                if status["in_doubt"]:
+                    had_doubt.set()
+                    words = ["moorings", "recover", "--accept", f"--node={arbiter}"]
+                    subprocess.run(words, capture_output=True, **own_release())
+                elif status["absent"] and not any(status[it] for it in doubts):
                     announce_death(next(iter(status["absent"].values()))["address"], arbiter)
 
     in_background(watch)
     try:
-        yield
+        yield had_doubt
     finally:
         is_over.set()
 

@@ -25,7 +25,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, Self
 
-from .._local_node import WATCH_SECONDS, LocalNode, Supervisor, found_on_arbiter, last_words
+from .._local_node import WATCH_SECONDS, KeptArbiter, Supervisor, found_on_arbiter
 from .._native import path_as_typed
 from .._node_command import (
     START_SECONDS,
@@ -35,7 +35,7 @@ from .._node_command import (
     make_log_directory,
 )
 from ..errors import Refused, Unavailable
-from .channel import LEAVE, PING, STOP, STOP_SECONDS, Channel, address_of, say
+from .channel import LEAVE, PING, PROVE, STOP, STOP_SECONDS, SUSPEND, Channel, address_of, say
 from .checkpoints import Saver, saver_here
 from .launchers import TOKEN_VARIABLE, Launcher
 from .signals import WARNINGS, masked, pause
@@ -72,7 +72,7 @@ class Job:
         # The token during the start, and then the secret.
         self._callers_key = self._token
         self._token_uses = threading.Semaphore(launcher.hosts)
-        self._arbiter: LocalNode | None = None
+        self._arbiter: KeptArbiter | None = None
         self._listener, self._is_over = socket.socket(), threading.Event()
         self._channels: set[Channel] = set()
         self._news: queue.Queue[tuple[Channel, dict[str, Any]]] = queue.Queue()
@@ -84,6 +84,7 @@ class Job:
         # When each supervisor first told of a SIGTERM, and when this host's last had none.
         self._sigterm_at: dict[Channel, float] = {}
         self._no_sigterm_at = -math.inf
+        self._is_suspended, self._telling = False, threading.Lock()
 
     def __enter__(self) -> Self:
         try:
@@ -113,6 +114,10 @@ class Job:
     def arbiter(self) -> str:
         assert self._arbiter
         return self._arbiter.address
+
+    @property
+    def _is_log_lost(self) -> bool:
+        return self._arbiter is not None and self._arbiter._is_recovering
 
     def savers(self) -> Iterator[Saver]:
         """This host, and then each other whose node runs. There is none once all have ended."""
@@ -173,19 +178,25 @@ class Job:
         if not os.path.exists(self.node):
             say("this host has no node: start the workers on the job's hosts, with srun or mpirun")
 
-    def _start_arbiter(self, address: str, logs: str | None) -> LocalNode:
+    def _start_arbiter(self, address: str, logs: str | None) -> KeptArbiter:
         parent = Supervisor()
+        # A SIGSTOP of this process alone leaves the hosts running, and they need the arbiter.
+        parent.order("run on")
         settings = self._settings | {"secret_file": parent.keep_secret(self._secret)}
         folder = Path(logs or parent.directory)
-        self._arbiter = found_on_arbiter(parent, address, folder, settings)
-        start_thread(self._watch, self._arbiter)
+        self._arbiter = KeptArbiter(found_on_arbiter(parent, address, folder, settings))
         return self._arbiter
 
-    def _watch(self, arbiter: LocalNode) -> None:
-        while not self._is_over.wait(WATCH_SECONDS):
-            if not arbiter.running and not self._is_over.is_set():
-                say(last_words(arbiter))
-                self._stop_nodes()
+    def set_suspended(self, is_suspended: bool) -> None:
+        """Each answer to a ping says so too, since a supervisor may be calling again just now."""
+        self._is_suspended = is_suspended
+        for channel in list(self._channels):
+            with contextlib.suppress(OSError):
+                self._tell_state(channel)
+
+    def _tell_state(self, channel: Channel) -> None:
+        with self._telling:
+            channel.send(SUSPEND if self._is_suspended else PING)
 
     def _stop_nodes(self) -> None:
         self._is_over.set()
@@ -272,14 +283,15 @@ class Job:
             if not in_background(self._serve, channel, key):
                 channel.stream.close()  # A supervisor calls again.
 
-    def _answer_ping(self, channel: Channel, ping: dict[Any, Any]) -> dict[str, bool]:
+    def _answer_ping(self, channel: Channel, ping: dict[Any, Any]) -> None:
         self._pinged_at[channel] = now = time.monotonic()
         if ping.get("sigterm"):
             since = self._sigterm_at.setdefault(channel, now)
-            return LEAVE if self._no_sigterm_at > since + SIGTERM_SPREAD_SECONDS else PING
-        if ping.get("host") == socket.gethostname():
+            if self._no_sigterm_at > since + SIGTERM_SPREAD_SECONDS:
+                return channel.send(LEAVE)
+        elif ping.get("host") == socket.gethostname():
             self._no_sigterm_at = now
-        return PING
+        self._tell_state(channel)
 
     def _serve(self, channel: Channel, key: str) -> None:
         with channel.stream, contextlib.suppress(OSError):
@@ -293,10 +305,10 @@ class Job:
             while True:
                 match channel.receive():
                     case {"ping": True, **more}:
-                        channel.send(self._answer_ping(channel, more))
+                        self._answer_ping(channel, more)
                     case {"dead": listen}:
                         self._announce(listen)
-                        channel.send(PING)
+                        channel.send(PROVE if self._is_log_lost else PING)
                     case {"ended": listen}:  # From a mourner, which has then done its work.
                         self._announce(listen)
                         channel.send(STOP)

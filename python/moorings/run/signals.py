@@ -7,7 +7,7 @@ import contextlib
 import os
 import signal
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 from .channel import say
@@ -44,7 +44,7 @@ def masked(how: int, numbers: Iterable[int]) -> Iterator[None]:
 
 
 def is_typed(arrived: signal.struct_siginfo) -> bool:
-    return arrived.si_signo in KEYS and arrived.si_code == SENT_BY_KERNEL
+    return arrived.si_signo in {*KEYS, signal.SIGTSTP} and arrived.si_code == SENT_BY_KERNEL
 
 
 def is_warning(arrived: signal.struct_siginfo) -> bool:
@@ -64,9 +64,31 @@ def pause(seconds: float) -> None:
         sys.exit(128 + arrived.si_signo)
 
 
-def run_command(command: list[str], variables: dict[str, str]) -> Ending:
+def pass_on(arrived: signal.struct_siginfo, child: int) -> None:
+    # The terminal has sent its Ctrl-C to all of our group, and two often mean "abort".
+    if not is_typed(arrived):
+        os.kill(child, arrived.si_signo)
+    elif os.getpgid(child) == child:
+        os.killpg(child, arrived.si_signo)
+
+
+def suspend(child: int, set_suspended: Callable[[bool], None]) -> None:
+    """Returns once the job goes on."""
+    set_suspended(True)
+    if signal.SIGCONT not in signal.sigpending():
+        # Linux would discard a SIGTSTP for a job with no shell, whose ranks mpirun stops anyway.
+        signal.raise_signal(signal.SIGSTOP)
+    set_suspended(False)
+    (os.killpg if os.getpgid(child) == child else os.kill)(child, signal.SIGCONT)
+
+
+def run_command(
+    command: list[str], variables: dict[str, str], set_suspended: Callable[[bool], None]
+) -> Ending:
     """Passes signals on until the command ends. They stay blocked afterwards."""
-    awaited = {*WARNINGS, signal.SIGCHLD}
+    awaited = {*WARNINGS, signal.SIGCHLD, signal.SIGCONT}
+    if signal.getsignal(signal.SIGTSTP) != signal.SIG_IGN:
+        awaited.add(signal.SIGTSTP)
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, awaited)
     python_ignores = (signal.SIGPIPE, signal.SIGXFSZ)
     try:
@@ -80,11 +102,10 @@ def run_command(command: list[str], variables: dict[str, str]) -> Ending:
     while not (ended := os.waitpid(child, os.WNOHANG))[0]:
         arrived = signal.sigwaitinfo(awaited)
         was_warned |= is_warning(arrived)
-        # The terminal has sent its Ctrl-C to all of our group, and two often mean "abort".
-        if arrived.si_signo in WARNINGS and not is_typed(arrived):
-            os.kill(child, arrived.si_signo)
-        elif is_typed(arrived) and os.getpgid(child) == child:
-            os.killpg(child, arrived.si_signo)
+        if arrived.si_signo not in (signal.SIGCHLD, signal.SIGCONT):
+            pass_on(arrived, child)
+        if arrived.si_signo == signal.SIGTSTP:
+            suspend(child, set_suspended)
     code = os.waitstatus_to_exitcode(ended[1])
     was_warned |= -code in WARNINGS - KEYS or code in CODES_OF_WARNINGS
     return Ending(code if code >= 0 else 128 - code, was_warned)

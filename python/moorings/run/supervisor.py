@@ -17,13 +17,13 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import IO, Any, NoReturn
 
 from .._node_command import executable, in_background, make_log_directory
 from ..errors import Error, Refused
-from .channel import LEAVE, PING, STOP, Channel, address_of, say
+from .channel import LEAVE, PING, PROVE, STOP, SUSPEND, Channel, address_of, say
 from .checkpoints import note_warning, own_release, run_native
 from .launchers import TOKEN_VARIABLE
 from .signals import WARNINGS, masked
@@ -56,6 +56,8 @@ class Launcher:
 
     def __init__(self, host: str, port: int, token: str, node: str) -> None:
         self._address, self._node = (host, port), node
+        self.node: subprocess.Popen[bytes] | None = None
+        self.wants_proof = self._is_suspended = False
         self._mourner: subprocess.Popen[bytes] | None = None
         self.channel = call(self._address, token, 0, CALL_SECONDS)
 
@@ -71,6 +73,10 @@ class Launcher:
             raise Stopped
         if message == LEAVE:
             leave()
+        self.wants_proof |= message == PROVE
+        if self.node and message == (PING if self._is_suspended else SUSPEND):
+            self._is_suspended = not self._is_suspended
+            self.node.send_signal(signal.SIGSTOP if self._is_suspended else signal.SIGCONT)
         if "save" in message and not in_background(self._save, message):
             self.channel.send({"saved": 1})
         return message
@@ -151,8 +157,7 @@ def call(
 @contextlib.contextmanager
 def node(
     directory: Path, secret: str, flags: list[str], logs: str | None
-) -> Iterator[tuple[int, IO[bytes]]]:
-    """Gives the node's process id and its output."""
+) -> Iterator[subprocess.Popen[bytes]]:
     (directory / "secret").touch(0o600)
     (directory / "secret").write_text(secret)
     words = [executable(), "node", "--exit-with-stdin", f"--socket={directory}/node.sock", *flags]
@@ -166,13 +171,24 @@ def node(
         subprocess.Popen(words, stdin=pipe, stdout=pipe, stderr=log, env=environment) as process,
     ):
         try:
-            assert process.stdout
-            yield process.pid, process.stdout
+            yield process
         finally:
             process.kill()
 
 
-def serve(launcher: Launcher, output: IO[bytes], heard: set[int]) -> None:
+def prove_dead(successor: contextlib.AbstractContextManager[subprocess.Popen[bytes]]) -> None:
+    """By a node at the dead one's address, which leaves as soon as it has joined."""
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGPWR])  # The node inherits the mask.
+    with contextlib.suppress(Error, OSError), successor as process:
+        assert process.stdout
+        process.stdout.readline()
+        process.send_signal(signal.SIGPWR)
+        process.wait()
+
+
+def serve(
+    launcher: Launcher, output: IO[bytes], heard: set[int], prove: Callable[[str], bool]
+) -> None:
     def wait(seconds: float | None, *others: IO[bytes]) -> list[Any]:
         """Says what is ready, once it has seen to an order from the launcher."""
         stream, has_unread = launcher.channel.stream, launcher.channel.has_unread
@@ -189,8 +205,10 @@ def serve(launcher: Launcher, output: IO[bytes], heard: set[int]) -> None:
     joined = json.loads(line)
     launcher.start_mourner(output, joined["listen"])
     launcher.channel.send(joined)
-    watched = [output]
+    watched, is_proving = [output], False
     while True:
+        if launcher.wants_proof and not is_proving:
+            is_proving = prove(joined["listen"])
         launcher.channel.stream.settimeout(ANSWER_SECONDS)
         try:
             ping = {**PING, "host": HOST, "sigterm": signal.SIGTERM in heard}
@@ -211,9 +229,10 @@ def leave(*_: object) -> NoReturn:
     sys.exit()
 
 
-def hand_over(launcher: Launcher, pid: int, output: IO[bytes]) -> None:
+def hand_over(launcher: Launcher, process: subprocess.Popen[bytes], output: IO[bytes]) -> None:
     """Has the node give what only it keeps to the hosts that stay, unless the job ends first."""
-    os.kill(pid, signal.SIGPWR)
+    process.send_signal(signal.SIGPWR)
+    process.send_signal(signal.SIGCONT)
     watched: list[socket.socket | IO[bytes]] = [output]
     if (stream := launcher.channel.stream).fileno() >= 0:
         watched.append(stream)
@@ -257,15 +276,25 @@ def keep_node(launcher: Launcher, directory: Path, interface: str | None) -> Non
         # A batch system may send any of them to all of a job. The node inherits the mask.
         outlasted = WARNINGS if settings.pop("outlasts_warnings") else set()
         signal.pthread_sigmask(signal.SIG_BLOCK, outlasted)
-        pid, output = stack.enter_context(node(directory, **settings))
+        launcher.node = process = stack.enter_context(node(directory, **settings))
+        output = process.stdout
+        assert output
+        # Only now, or the node would too. This process has to pass a suspension on.
+        signal.signal(signal.SIGTSTP, signal.SIG_IGN)
         heard = hear_warnings(outlasted, directory)
+
+        def prove(listen: str) -> bool:
+            others = [it for it in settings["flags"] if not it.startswith(("--listen=", "--http"))]
+            flags = [*others, f"--listen={listen}", "--print-joined"]
+            return in_background(prove_dead, node(directory, **settings | {"flags": flags}))
+
         try:
-            serve(launcher, output, heard)
+            serve(launcher, output, heard, prove)
         except Stopped:
             launcher.stop_mourner()
             raise
         except SystemExit:
-            hand_over(launcher, pid, output)
+            hand_over(launcher, process, output)
             raise
 
 

@@ -286,7 +286,8 @@ def keep_node(launcher: Launcher, directory: Path, interface: str | None) -> Non
         def prove(listen: str) -> bool:
             others = [it for it in settings["flags"] if not it.startswith(("--listen=", "--http"))]
             flags = [*others, f"--listen={listen}", "--print-joined"]
-            return in_background(prove_dead, node(directory, **settings | {"flags": flags}))
+            successor = node(directory, settings["secret"], flags, settings["logs"])
+            return in_background(prove_dead, successor)
 
         try:
             serve(launcher, output, heard, prove)

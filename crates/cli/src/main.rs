@@ -3,6 +3,7 @@
 mod inspect;
 mod node;
 mod outlet;
+mod salvage;
 mod saves;
 mod secret;
 mod spelling;
@@ -83,6 +84,11 @@ enum Command {
     Save(saves::Save),
     /// Publish a save's names again, all or none, in a cluster of any size.
     Load(saves::Load),
+    /// Write a save from a cluster that has lost its log's leader, or from a frozen node.
+    ///
+    /// It changes nothing, and takes each value from any host that still has it. It lists the names that it
+    /// can't complete, and then exits with 3. On a frozen node it also writes the other last copies, by id.
+    Salvage(salvage::Salvage),
     /// Write or read this host's share of a save. Each node starts its own.
     #[command(hide = true)]
     Scribe(saves::Scribe),
@@ -155,6 +161,7 @@ fn main() -> ExitCode {
         Command::Unpublish { name, target } => inspect::unpublish(&target, name),
         Command::Save(save) => save.run(),
         Command::Load(load) => load.run(),
+        Command::Salvage(salvage) => salvage.run(),
         Command::Scribe(scribe) => scribe.run(),
         Command::Drain(target) => inspect::drain(&target),
         Command::Expel { host, dead, target } => inspect::expel(&target, host, dead),

@@ -127,7 +127,10 @@ fn as_worker(
     Ok(())
 }
 
-fn contents(Saved { names, values, nbytes, .. }: &Saved) -> String {
-    let count = |n, what| format!("{n} {what}{}", if n == 1 { "" } else { "s" });
+pub fn count(n: usize, what: &str) -> String {
+    format!("{n} {what}{}", if n == 1 { "" } else { "s" })
+}
+
+pub fn contents(Saved { names, values, nbytes, .. }: &Saved) -> String {
     format!("{} and {} ({})", count(names.len(), "name"), count(*values, "value"), size(*nbytes))
 }

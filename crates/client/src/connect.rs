@@ -10,7 +10,7 @@ use std::{
 
 use moorings_ipc::{Hello, Operation, Purpose, VERSION, Welcome, default_socket, frame};
 use moorings_shm::{Connection, socket};
-use serde::de::DeserializeOwned;
+use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     Error, ErrorKind, Result, Wait,
@@ -76,7 +76,11 @@ pub(crate) fn greet_as_worker(
     })
 }
 
-fn greet<T: DeserializeOwned>(address: &Path, purpose: Purpose, wait: Wait) -> Result<Greeted<T>> {
+pub(crate) fn greet<T: DeserializeOwned>(
+    address: &Path,
+    purpose: Purpose,
+    wait: Wait,
+) -> Result<Greeted<T>> {
     let connection = retry(address, wait, || Connection::open(address))?;
     // Anyone can make a socket under /tmp, and what a node delivers gets unpickled.
     let node = socket::peer(&*connection).map_err(|error| unreachable_node(address, &error))?;
@@ -84,23 +88,25 @@ fn greet<T: DeserializeOwned>(address: &Path, purpose: Purpose, wait: Wait) -> R
         let (address, uid) = (address.display(), node.uid);
         return Err(refused(format!("the node at {address} is user {uid}'s; start your own")));
     }
-    let mut hello = Vec::new();
-    frame::encode(&Hello { version: VERSION, purpose }, &mut hello);
-    let mut unsent = &hello[..];
-    while !unsent.is_empty() {
-        unsent = &unsent[retry(address, wait, || socket::send(&*connection, unsent, &[]))?..];
-    }
-    let mut descriptors = Vec::new();
-    let answer = read_answer(&connection, address, &mut descriptors, wait)?;
+    let (hello, mut descriptors) = (Hello { version: VERSION, purpose }, Vec::new());
+    let answer = exchange(&connection, address, &hello, &mut descriptors, wait)?;
     Ok(Greeted { connection, answer, descriptors })
 }
 
-fn read_answer<T: DeserializeOwned>(
+/// Sends one frame, and reads its answer.
+pub(crate) fn exchange<T: DeserializeOwned>(
     connection: &Connection,
     address: &Path,
+    request: &impl Serialize,
     descriptors: &mut Vec<OwnedFd>,
     wait: Wait,
 ) -> Result<T> {
+    let mut framed = Vec::new();
+    frame::encode(request, &mut framed);
+    let mut unsent = &framed[..];
+    while !unsent.is_empty() {
+        unsent = &unsent[retry(address, wait, || socket::send(connection, unsent, &[]))?..];
+    }
     let (mut reader, mut piece, mut timer) =
         (frame::Reader::default(), [0; 16 << 10], wait.start());
     loop {

@@ -26,7 +26,7 @@ pub(crate) struct Layout {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct WithBytes<'a> {
     /// Among all the handles, in rising order.
-    place: usize,
+    pub place: usize,
     pub id: ValueId,
     pub tail: Tail,
     #[serde(with = "serde_bytes")]
@@ -119,15 +119,15 @@ pub(crate) fn write_carried(
 }
 
 /// A body's parts, as far as its labels.
-struct Parts<'a, 'b> {
-    with_bytes: Vec<WithBytes<'b>>,
-    graph: Option<Graph<'a>>,
-    outer: &'a [protocol::Handle],
-    labels: &'b [u8],
+pub(crate) struct Parts<'a, 'b> {
+    pub with_bytes: Vec<WithBytes<'b>>,
+    pub graph: Option<Graph<'a>>,
+    pub outer: &'a [protocol::Handle],
+    pub labels: &'b [u8],
 }
 
 impl<'a, 'b: 'a> Parts<'a, 'b> {
-    fn read(held: &'a [protocol::Handle], bytes: &'b [u8], layout: Layout) -> Option<Self> {
+    pub fn read(held: &'a [protocol::Handle], bytes: &'b [u8], layout: Layout) -> Option<Self> {
         let (with_bytes, bytes) = match layout.has_carried {
             true => postcard::take_from_bytes(bytes).ok()?,
             false => (Vec::new(), bytes),

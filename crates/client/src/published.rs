@@ -38,10 +38,10 @@ pub(crate) type Edition = (TicketId, protocol::Handle);
 
 /// What starts a body. The rest of the [packed](crate::packing) handles follows, then the payload.
 #[derive(Serialize, Deserialize)]
-struct Contents {
+pub(crate) struct Contents {
     /// The publisher's listed ones, and then those in their nests.
-    handles: Vec<protocol::Handle>,
-    layout: Layout,
+    pub handles: Vec<protocol::Handle>,
+    pub layout: Layout,
 }
 
 /// All of a body but its payload, and what the name's ticket is to hold beside it.

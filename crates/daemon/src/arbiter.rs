@@ -39,7 +39,8 @@ impl Arbiter {
     pub fn start(config: Config) -> io::Result<Self> {
         let (inbox, inputs) = Inbox::new(&Poll::new()?)?;
         let (transport, profile, log) = startup::open_port(&config, &inbox)?;
-        let listener = Listener::open(&config, None, log.log.clone(), inbox.clone())?;
+        let listener =
+            Listener::open(&config, None, log.log.clone(), inbox.clone(), transport.clone())?;
         let log = log.start(&config, profile, transport.clone(), inbox.sender())?;
         let (view, readers, last_read, stop) = Default::default();
         Ok(Self { transport, log, listener, inbox, inputs, view, readers, last_read, stop })

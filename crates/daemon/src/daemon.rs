@@ -71,8 +71,13 @@ impl Daemon {
             ..config.settings.clone()
         };
         let host = Host::new(settings, profile.clone());
-        let listener =
-            Listener::open(&config, Some((&store, &doorbell)), log.log.clone(), inbox.clone())?;
+        let listener = Listener::open(
+            &config,
+            Some((&store, &doorbell)),
+            log.log.clone(),
+            inbox.clone(),
+            transport.clone(),
+        )?;
         let log = log.start(&config, profile, transport.clone(), inbox.sender())?;
         let dispatcher = Dispatcher::new(
             &config,

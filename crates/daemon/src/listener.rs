@@ -21,12 +21,13 @@ use std::{
 use moorings_ipc::{Failure, FailureKind, Hello, Purpose, VERSION, Welcome, frame};
 use moorings_protocol::Settings;
 use moorings_shm::{Doorbell, READ_AWAKE_TIME_EVERY, Store, awake_time, socket};
+use moorings_transport::Transport;
 use serde::Serialize;
 use tracing::warn;
 
 use crate::{
     Config,
-    admin::operations,
+    admin::{operations, salvage},
     commander::Commander,
     control::Log,
     failures::{not_a_member, refused},
@@ -53,6 +54,7 @@ pub struct Listener {
 struct Porter {
     inbox: Inbox,
     log: Log,
+    transport: Arc<Transport>,
     settings: Settings,
     carry_limit: u64,
     mailbox_bytes: u64,
@@ -67,6 +69,7 @@ impl Listener {
         for_workers: Option<(&Store, &Doorbell)>,
         log: Log,
         inbox: Inbox,
+        transport: Arc<Transport>,
     ) -> io::Result<Self> {
         let listener = listen(&config.socket).map_err(|error| {
             let path = config.socket.display();
@@ -82,6 +85,7 @@ impl Listener {
         let porter = Arc::new(Porter {
             inbox,
             log,
+            transport,
             settings: config.settings.clone(),
             carry_limit: config.carry_limit,
             polls: config.polls,
@@ -192,6 +196,7 @@ impl Porter {
                 stream,
                 refused("this is an arbiter, which has no workers; connect to a node"),
             ),
+            Purpose::Salvage => salvage::serve(stream, &self.inbox, &self.log, &self.transport),
             Purpose::AwaitLeader => stream.write_all(&framed(&self.await_leader())),
             Purpose::Work { name, replace } => match self.admit(&stream, name, replace) {
                 Ok((attached, claim)) => self.welcome(&stream, attached, claim),
@@ -270,7 +275,7 @@ fn refuse(mut stream: UnixStream, failure: Failure) -> io::Result<()> {
     stream.shutdown(Shutdown::Both).and(written)
 }
 
-fn framed(message: &impl Serialize) -> Vec<u8> {
+pub fn framed(message: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::new();
     frame::encode(message, &mut bytes);
     bytes

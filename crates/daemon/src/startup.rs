@@ -13,6 +13,7 @@ use moorings_transport::{self as transport, Event, Transport};
 
 use crate::{
     Config,
+    admin::salvage,
     control::Unstarted,
     inbox::{Inbox, Input},
 };
@@ -32,6 +33,7 @@ pub fn open_port(
     };
     let transport = Transport::start(own, move |event| match event {
         Event::Control(event) => log.on_wire(event),
+        Event::TableWanted { question, answer } => salvage::answer(&log, &question, answer),
         event => inbox.send(Input::Transport(event)),
     })?;
     let profile = Profile {

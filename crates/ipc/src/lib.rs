@@ -11,6 +11,7 @@
 
 pub mod frame;
 mod paths;
+pub mod salvage;
 
 use std::{ops::Range, time::Duration};
 
@@ -66,6 +67,8 @@ pub enum Purpose {
     AwaitLeader,
     /// Ask one question. The answer is a `Result<String, Failure>` of JSON, and the socket closes.
     Operate(Operation),
+    /// Read what is left of the cluster, as [`salvage`] says.
+    Salvage,
 }
 
 /// What an operator, or `stats`, can ask of the cluster. Ids are given as the user wrote them.

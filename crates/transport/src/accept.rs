@@ -18,7 +18,9 @@ use tokio::{
 use crate::{
     Event, Shared, control, dial_back, forward,
     handshake::{self, Failure, Purpose},
-    path, question, server,
+    path,
+    peers::Lane,
+    question, server,
 };
 
 /// Connections that have not yet proved themselves. Beyond this the oldest is closed, but one that
@@ -94,7 +96,16 @@ async fn admit(
             membership.pool(greeting.from).take_reversed(lane, session.into_channel());
         }
         Purpose::Question => {
-            tokio::spawn(question::answer(shared, session.into_channel()));
+            let event = |question, answer| Event::Question { question, answer };
+            tokio::spawn(question::answer(shared, session.into_channel(), event));
+        }
+        Purpose::SalvageTable => {
+            let event = |question, answer| Event::TableWanted { question, answer };
+            tokio::spawn(question::answer(shared, session.into_channel(), event));
+        }
+        Purpose::SalvageValues => {
+            let pool = membership.pool(greeting.from);
+            server::start(shared, session.into_channel(), greeting.from, Lane::Short, pool);
         }
         Purpose::Control => {
             shared.control_runtime.spawn(control::answer(shared.clone(), session.into_channel()));

@@ -28,7 +28,7 @@ use tokio::{
 use crate::{
     Event, Shared,
     channel::Channel,
-    handshake::{Failure, Greeting, Session, TIME_LIMIT},
+    handshake::{Failure, Greeting, Purpose, Session, TIME_LIMIT},
     lock,
     seal::{Seals, TAG_BYTES, Tag},
     socket::{self, unless_late, within},
@@ -197,7 +197,7 @@ async fn next_packet(route: &Route, queue: &mut Queue) -> Option<Packet> {
 async fn dial(shared: &Shared, address: &str) -> Result<Channel, Failure> {
     let remotes = socket::recall(shared, address, TIME_LIMIT).await?;
     let socket = within(CONNECT_WITHIN, socket::connect_to_any(shared, remotes)).await?;
-    let handshake = Session::open(shared, socket, Greeting::for_control(shared));
+    let handshake = Session::open(shared, socket, Greeting::as_nobody(shared, Purpose::Control));
     Ok(unless_late(TIME_LIMIT, handshake).await.ok_or(Failure::TimedOut)??.into_channel())
 }
 

@@ -65,6 +65,9 @@ pub enum Purpose {
     DialBack,
     /// Like `Bulk`, but it is the acceptor that pulls.
     Reversed(Lane),
+    /// Like `Question` and `Bulk`, for a [salvage](crate::salvage), so whoever the two are.
+    SalvageTable,
+    SalvageValues,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -84,8 +87,8 @@ impl Greeting {
         Self { cluster, from, to, purpose, is_forwarded: false, encrypts_values }
     }
 
-    pub fn for_control(shared: &Shared) -> Self {
-        Self::new(shared, &Membership::new(ClusterId(0), NodeId(0)), NodeId(0), Purpose::Control)
+    pub fn as_nobody(shared: &Shared, purpose: Purpose) -> Self {
+        Self::new(shared, &Membership::new(ClusterId(0), NodeId(0)), NodeId(0), purpose)
     }
 }
 
@@ -267,7 +270,10 @@ pub async fn accept(
         let greeting: Greeting = session.receive().await?;
         let membership = match greeting.purpose {
             Purpose::Seek(store) if store != shared.store => None,
-            Purpose::Control | Purpose::Seek(_) => {
+            Purpose::Control
+            | Purpose::Seek(_)
+            | Purpose::SalvageTable
+            | Purpose::SalvageValues => {
                 Some(Arc::new(Membership::new(greeting.cluster, greeting.to)))
             }
             _ => shared.membership(),

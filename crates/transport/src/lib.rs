@@ -30,6 +30,7 @@ mod peers;
 mod pull;
 mod question;
 mod reversal;
+mod salvage;
 mod seal;
 mod serve;
 mod server;
@@ -69,6 +70,7 @@ pub use crate::{
     pull::bundle::{Bundle, Bundles},
     pull::{Pull, PullId},
     question::Answerer,
+    salvage::OpenStore,
 };
 use crate::{
     crew::Crew,
@@ -149,6 +151,11 @@ pub enum Event {
         view: u64,
     },
     Question {
+        question: Vec<u8>,
+        answer: Answerer,
+    },
+    /// From [`Transport::ask_for_tables`], whether or not this node is a member.
+    TableWanted {
         question: Vec<u8>,
         answer: Answerer,
     },

@@ -55,10 +55,14 @@ pub async fn ask(
     within(limit, exchange).await.ok()
 }
 
-pub async fn answer(shared: Arc<Shared>, mut channel: Channel) -> io::Result<()> {
+pub async fn answer(
+    shared: Arc<Shared>,
+    mut channel: Channel,
+    event: fn(Vec<u8>, Answerer) -> Event,
+) -> io::Result<()> {
     let question = within(TRANSFER_LIMIT, receive(&mut channel)).await?;
     let (answerer, answer) = oneshot::channel();
-    (shared.on_event)(Event::Question { question, answer: Answerer(answerer) });
+    (shared.on_event)(event(question, Answerer(answerer)));
     let answer = tokio::select! {
         answer = answer => answer.map_err(io::Error::other)?,
         _hung_up = channel.receive::<()>() => return Ok(()),
@@ -66,7 +70,7 @@ pub async fn answer(shared: Arc<Shared>, mut channel: Channel) -> io::Result<()>
     within(TRANSFER_LIMIT, send(&mut channel, &answer)).await
 }
 
-async fn send(channel: &mut Channel, message: &[u8]) -> io::Result<()> {
+pub async fn send(channel: &mut Channel, message: &[u8]) -> io::Result<()> {
     let len = message.len() as u64;
     if len > MAX_MESSAGE_BYTES {
         tracing::warn!("a question or answer of {len} bytes is too long to send");
@@ -79,7 +83,7 @@ async fn send(channel: &mut Channel, message: &[u8]) -> io::Result<()> {
     Ok(())
 }
 
-async fn receive(channel: &mut Channel) -> io::Result<Vec<u8>> {
+pub async fn receive(channel: &mut Channel) -> io::Result<Vec<u8>> {
     let len: u64 = channel.receive().await?;
     if len > MAX_MESSAGE_BYTES {
         return Err(wire::garbled("a question or answer was too long"));

@@ -27,7 +27,7 @@ use super::{
 };
 use crate::{Error, ErrorKind, Result, Wait, awake_time, error::refused};
 
-const LOCK: &str = "moorings.lock";
+pub(super) const LOCK: &str = "moorings.lock";
 const WHOLE: &str = "save-";
 const ASIDE: &str = "aside-";
 const PARTIAL: &str = "partial-";
@@ -74,7 +74,6 @@ impl Listing {
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
             let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-            let is_random = |it: &str| it.len() == 16 && u64::from_str_radix(it, 16).is_ok();
             let number_after = |kind| {
                 let number = name.strip_prefix(kind)?.parse::<u32>().ok()?.into();
                 (numbered(kind, number) == name).then_some(number)
@@ -83,7 +82,7 @@ impl Listing {
                 self.saves.push((number, path));
             } else if let Some(number) = number_after(ASIDE) {
                 self.aside.push((number, path));
-            } else if name.strip_prefix(PARTIAL).is_some_and(is_random) {
+            } else if is_partial(&name) {
                 self.partial.push(path);
             } else if name != LOCK && !name.starts_with('.') {
                 // File browsers and NFS leave hidden files about.
@@ -124,6 +123,11 @@ fn numbered(kind: &str, number: u64) -> String {
 
 fn next_name(kind: &str, earlier: &[(u64, PathBuf)]) -> String {
     numbered(kind, earlier.last().map_or(1, |(last, _)| last + 1))
+}
+
+pub(super) fn is_partial(name: &str) -> bool {
+    name.strip_prefix(PARTIAL)
+        .is_some_and(|it| it.len() == 16 && u64::from_str_radix(it, 16).is_ok())
 }
 
 fn partial_name() -> String {

@@ -4,21 +4,25 @@ use std::{
     fs::{self, File},
     io::{self, Read, Write},
     num::NonZeroU64,
+    ops::Deref,
     os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
-    path::Path,
+    path::{Path, PathBuf},
     sync::Mutex,
 };
 
 use crc32fast::Hasher;
 use moorings_ipc::{Call, MAX_INLINE_BODY, Request};
 use moorings_shm::{Piece, stripes};
-use rustix::fs::{Advice, fadvise};
+use rustix::{
+    fs::{Advice, fadvise},
+    process::{Resource, getrlimit},
+};
 
 use super::{
     UNTIL_CLOSED, in_parallel,
     manifest::{FAILS_CHECKSUM, OBJECTS_FILE, Stored, damaged},
     progress::{awaiting_node, note_step, syncing},
-    scribe::Payload,
+    scribe::{Payload, THREADS},
 };
 use crate::{
     Error, ErrorKind, Result, Worker,
@@ -43,38 +47,86 @@ pub(super) fn folder_maker() -> fs::DirBuilder {
     maker
 }
 
-/// Makes a new file, and gives it with its checksum. The caller must [`sync`] it.
-pub(super) fn write(path: &Path, parts: &[&[u8]]) -> Result<(File, u32)> {
-    let write = || {
-        let mut file = File::options().write(true).create_new(true).mode(0o644).open(path)?;
-        let (mut sum, mut written, mut synced) = (Hasher::new(), 0, 0);
-        for run in parts.iter().flat_map(|part| part.chunks(WRITE_BACK_BYTES)) {
+/// Files that are synced together, so that the disk has them all to work on at once.
+#[derive(Default)]
+pub(super) struct Batch(Vec<(File, PathBuf)>);
+
+impl Batch {
+    /// Makes a new file, and gives its checksum. If the source of the runs fails, no file is left.
+    pub fn write(
+        &mut self,
+        path: PathBuf,
+        header: &[u8],
+        runs: impl IntoIterator<Item = Result<impl Deref<Target = [u8]>>>,
+    ) -> Result<u32> {
+        if self.0.len() >= files_at_once() {
+            self.sync()?;
+        }
+        let failed = |why| cannot_write(&path, &why);
+        let mut writing = Writing::create(&path).map_err(failed)?;
+        writing.append(header).map_err(failed)?;
+        for run in runs {
+            let run = run.inspect_err(|_| _ = fs::remove_file(&path))?;
+            writing.append(&run).map_err(failed)?;
+        }
+        let Writing { file, sum, .. } = writing;
+        _ = fadvise(&file, 0, None, Advice::DontNeed);
+        self.0.push((file, path));
+        Ok(sum.finalize())
+    }
+
+    pub fn sync(&mut self) -> Result<()> {
+        self.0.drain(..).try_for_each(|(file, path)| sync(&file, &path))
+    }
+}
+
+/// How many files each of a scribe's threads may have open. Half of the limit is left for all else.
+pub(super) fn files_at_once() -> usize {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
+    (limit / 2 / THREADS).max(1)
+}
+
+struct Writing {
+    file: File,
+    sum: Hasher,
+    written: u64,
+    synced: u64,
+}
+
+impl Writing {
+    fn create(path: &Path) -> io::Result<Self> {
+        let file = File::options().write(true).create_new(true).mode(0o644).open(path)?;
+        Ok(Self { file, sum: Hasher::new(), written: 0, synced: 0 })
+    }
+
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let Self { file, sum, written, synced } = self;
+        for run in bytes.chunks(WRITE_BACK_BYTES) {
             for step in run.chunks(STEP_BYTES) {
                 sum.update(step);
                 file.write_all(step)?;
                 note_step();
             }
             if run.len() == WRITE_BACK_BYTES {
-                _ = fadvise(&file, written, NonZeroU64::new(run.len() as u64), Advice::DontNeed);
+                _ = fadvise(&*file, *written, NonZeroU64::new(run.len() as u64), Advice::DontNeed);
             }
-            written += run.len() as u64;
-            if written - synced > SYNC_BYTES {
+            *written += run.len() as u64;
+            if *written - *synced > SYNC_BYTES {
                 syncing(|| file.sync_data())?;
-                synced = written;
+                *synced = *written;
             }
         }
-        _ = fadvise(&file, 0, None, Advice::DontNeed);
-        Ok((file, sum.finalize()))
-    };
-    write().map_err(|why| cannot_write(path, &why))
+        Ok(())
+    }
 }
 
-pub(super) fn sync(file: &File, path: &Path) -> Result<()> {
+fn sync(file: &File, path: &Path) -> Result<()> {
     syncing(|| file.sync_all()).map_err(|why| cannot_write(path, &why))
 }
 
 pub(super) fn write_synced(path: &Path, bytes: &[u8]) -> Result<u32> {
-    write(path, &[bytes]).and_then(|(file, sum)| sync(&file, path).map(|()| sum))
+    let mut batch = Batch::default();
+    batch.write(path.into(), &[], [Ok(bytes)]).and_then(|sum| batch.sync().map(|()| sum))
 }
 
 pub(super) fn sync_folder(path: &Path) -> Result<()> {

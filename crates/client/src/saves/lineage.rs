@@ -11,7 +11,9 @@ use super::{
     files,
     history::{History, narrower},
     manifest::{self, AnyLineage, Manifest},
-    marks::fingerprint,
+    marks::{fingerprint, fingerprint_of},
+    memory::now_us,
+    random_id,
 };
 use crate::{Error, Result};
 
@@ -38,6 +40,15 @@ pub(super) struct Lineage {
 }
 
 impl Lineage {
+    /// That of a save which descends from nothing, and which no cluster remembers.
+    pub fn of_first_save<'a>(directory: &Path, names: impl Iterator<Item = &'a str>) -> Self {
+        let (cluster, time_us, directory) = (random_id(), now_us(), fingerprint_of(directory));
+        let mut history = History { names: names.map(Into::into).collect(), ..History::default() };
+        history.ancestors.raise(&cluster, "", time_us);
+        history.shorten(|_| true);
+        Self { cluster, time_us, directory, history, doubted: Some([].into()), ..Self::default() }
+    }
+
     pub fn doubts(&self, save: &Found) -> bool {
         let id = (&save.lineage.cluster, &save.lineage.time_us);
         self.doubted.iter().flatten().any(|(cluster, time_us)| (cluster, time_us) == id)

@@ -261,6 +261,6 @@ fn seen_unread(family: &Family, directory: &str) -> impl Iterator<Item = Mark> {
         .map(move |it| Mark::SeenUnread { directory: directory.into(), number: it.0 })
 }
 
-fn now_us() -> u64 {
+pub(super) fn now_us() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
 }

@@ -18,6 +18,7 @@ mod memory;
 mod npy;
 mod progress;
 mod pulse;
+mod salvage;
 mod save;
 mod scribe;
 
@@ -33,6 +34,7 @@ use std::{
     time::Duration,
 };
 
+pub use salvage::{LastCopies, Salvaged, salvage};
 pub use scribe::work_as_scribe;
 
 use self::{load::Readers, progress::Standstill};

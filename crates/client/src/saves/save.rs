@@ -188,12 +188,30 @@ fn write(
         payloads.extend(payload);
     }
     let values = values.write(employer, path, sharing).map_err(for_the_caller)?;
-    let names_crc32 = files::write_synced(&path.join(manifest::OBJECTS_FILE), &payloads)?;
+    let manifest = write_manifest(path, Contents { names, payloads, values }, lineage)?;
+    employer.check().map(|()| manifest)
+}
+
+/// What is left to write once the values' files are synced.
+#[derive(Default)]
+pub(super) struct Contents {
+    pub names: Vec<Name>,
+    /// The names' objects, end to end.
+    pub payloads: Vec<u8>,
+    pub values: Vec<manifest::Value>,
+}
+
+pub(super) fn write_manifest(
+    save: &Path,
+    contents: Contents,
+    lineage: Lineage,
+) -> Result<Manifest> {
+    let Contents { names, payloads, values } = contents;
+    let names_crc32 = files::write_synced(&save.join(manifest::OBJECTS_FILE), &payloads)?;
     let manifest =
         Manifest { lineage: Some(AnyLineage::Version3(lineage)), names_crc32, names, values };
-    files::write_synced(&path.join(manifest::OUTLINE_FILE), &manifest.outline().to_bytes())?;
-    files::write_synced(&path.join(manifest::FILE), &manifest.to_bytes())?;
-    employer.check().map(|()| manifest)
+    files::write_synced(&save.join(manifest::OUTLINE_FILE), &manifest.outline().to_bytes())?;
+    files::write_synced(&save.join(manifest::FILE), &manifest.to_bytes()).map(|_| manifest)
 }
 
 /// Fails as a checkpoint of so many bytes would.

@@ -3,13 +3,12 @@
 use std::{ffi::OsString, fs, io, path::Path, thread, time::Duration};
 
 use moorings_types::WorkerId;
-use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
 use super::{
     UNTIL_CLOSED,
     crew::MOST_TASK_VALUES,
-    files::{self, Opened},
+    files::{self, Batch, Opened, files_at_once},
     manifest::{OBJECTS_FILE, Stored},
     npy, progress,
 };
@@ -138,12 +137,6 @@ fn take_a_task(scribe: &Worker, employer: WorkerId) -> Result<()> {
     )
 }
 
-/// How many files each thread may have open. Half of the limit is left for all else.
-fn files_at_once() -> usize {
-    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
-    (limit / 2 / THREADS).max(1)
-}
-
 fn write(scribe: &Worker, save: &Path, values: &[(usize, u64)], handles: &[Handle]) -> Report {
     // No other scribe writes there, so one that was given up on can spoil nothing.
     let folder = scribe.worker_id().node.to_string();
@@ -154,19 +147,15 @@ fn write(scribe: &Worker, save: &Path, values: &[(usize, u64)], handles: &[Handl
     }
     let fetched =
         progress::awaiting_node(|| scribe.fetch_many(&Vec::from_iter(handles), UNTIL_CLOSED))?;
-    let (mut unsynced, mut stored, most_open) = (Vec::new(), Vec::new(), files_at_once());
+    let (mut batch, mut stored) = (Batch::default(), Vec::new());
     for ((&(place, nbytes), handle), fetched) in values.iter().zip(handles).zip(fetched) {
         let (header, ending) = npy::header_and_ending(handle.meta())?;
         let (file, offset) = (format!("{folder}/{place}.{ending}"), header.len() as u32);
-        let (open, crc32) =
-            files::write(&save.join(&file), &[&header, &fetched.buffer.truncate(nbytes)?])?;
-        unsynced.push((open, save.join(&file)));
+        let bytes = fetched.buffer.truncate(nbytes)?;
+        let crc32 = batch.write(save.join(&file), &header, [Ok(&bytes[..])])?;
         stored.push(Stored { file, offset, nbytes, crc32 });
-        // Only now, so that the disk has them all to work on at once.
-        if unsynced.len() == most_open || stored.len() == values.len() {
-            unsynced.drain(..).try_for_each(|(open, path)| files::sync(&open, &path))?;
-        }
     }
+    batch.sync()?;
     files::sync_folder(&save.join(folder)).map(|()| stored)
 }
 

@@ -4,5 +4,6 @@ pub mod asking;
 pub mod operations;
 pub mod out_of_reach;
 pub mod questions;
+pub mod salvage;
 pub mod scribes;
 pub mod survey;

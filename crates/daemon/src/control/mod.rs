@@ -141,8 +141,13 @@ impl Log {
         look: impl FnOnce(&Table) -> T + Send + 'static,
     ) -> Option<T> {
         let (reply, seen) = mpsc::channel();
-        self.order(Order::Look(Box::new(move |table| _ = reply.send(look(table)))));
+        self.look_later(move |table| _ = reply.send(look(table)));
         seen.recv().ok()
+    }
+
+    /// The same without waiting. With no table, `look` is dropped.
+    pub fn look_later(&self, look: impl FnOnce(&Table) + Send + 'static) {
+        self.order(Order::Look(Box::new(look)));
     }
 
     pub fn standing(&self) -> Standing {

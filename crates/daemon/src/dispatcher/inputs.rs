@@ -100,7 +100,9 @@ impl Dispatcher {
                 peers::ask_to_dial(&mut self.host, peer, lane);
             }
             transport::Event::Reached { peer } => self.host.on_reached(peer),
-            transport::Event::Control(_) => unreachable!("it goes straight to the log's thread"),
+            transport::Event::Control(_) | transport::Event::TableWanted { .. } => {
+                unreachable!("it goes straight to the log's thread")
+            }
             transport::Event::Pulled { pull, blob } => {
                 self.vigil.note_end(self.now);
                 if let Some(value) = self.copies.value_of(pull) {

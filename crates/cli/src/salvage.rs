@@ -1,0 +1,82 @@
+//! `moorings salvage`.
+
+use std::{
+    io::{self, Write},
+    path::PathBuf,
+    process,
+};
+
+use anyhow::Result;
+use moorings_client::{LastCopies, Salvaged, salvage};
+
+use crate::{
+    inspect::NodeToAsk,
+    saves::{contents, count},
+    words::size,
+};
+
+/// The exit code if all that could be found has been written, but something is missing.
+const INCOMPLETE: i32 = 3;
+
+#[derive(clap::Args)]
+pub struct Salvage {
+    /// It must be new or empty. Only this host writes there.
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    #[command(flatten)]
+    node: NodeToAsk,
+}
+
+impl Salvage {
+    pub fn run(self) -> Result<()> {
+        let salvaged = salvage(Some(&self.node.socket()), &self.directory)?;
+        // It has been done, even if nobody reads this.
+        _ = writeln!(io::stdout(), "{}", report(&salvaged).join("\n"));
+        if !salvaged.incomplete.is_empty()
+            || salvaged.last_copies.is_some_and(|it| !it.unreadable.is_empty())
+        {
+            process::exit(INCOMPLETE);
+        }
+        Ok(())
+    }
+}
+
+fn report(Salvaged { saved, incomplete, last_copies, silent }: &Salvaged) -> Vec<String> {
+    let mut lines = vec![match saved {
+        Some(it) => format!("salvaged {} to {}", contents(it), it.path.display()),
+        None if incomplete.is_empty() => "nothing is published, so no save was written".into(),
+        None => "no name is complete, so no save was written".into(),
+    }];
+    lines.extend(
+        incomplete.iter().map(|(name, why)| format!("NOT salvaged: {name:?}, since {why}")),
+    );
+    if let Some(LastCopies { earlier, folder, written, nbytes, unreadable }) = last_copies {
+        lines.extend(earlier.iter().map(|it| {
+            let path = it.path.display();
+            format!(
+                "salvaged {} that the cluster has since changed to {path}; load that path itself",
+                contents(it)
+            )
+        }));
+        if *written > 0 {
+            let (values, size) = (count(*written, "other value"), size(*nbytes));
+            lines.push(format!("wrote {values} ({size}) by id to {}", folder.display()));
+        }
+        lines
+            .extend(unreadable.iter().map(|why| format!("NOT salvaged: a last copy, since {why}")));
+        lines.push(match unreadable.is_empty() {
+            true => "this frozen node now counts as salvaged, and may be stopped".into(),
+            false => {
+                "this frozen node does not count as salvaged; check its disk, and salvage again"
+                    .into()
+            }
+        });
+    }
+    if !silent.is_empty() {
+        lines.push(format!(
+            "no answer came from {}, which may have other values, or later changes to the names",
+            silent.join(", ")
+        ));
+    }
+    lines
+}

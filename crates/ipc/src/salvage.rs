@@ -1,0 +1,32 @@
+//! What a salvage and its node say on the socket. Each request gets one `Result<_, Failure>`.
+
+use moorings_types::{ClusterId, Handle, ValueId};
+use serde::{Deserialize, Serialize};
+
+/// A multiple of the lengths that sources keep checksums for.
+pub const MOST_READ_BYTES: u64 = 4 << 20;
+
+/// The answer to the greeting.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Remains {
+    pub cluster: ClusterId,
+    /// Each published name and its body, in order, by the furthest table of this node's history.
+    pub names: Vec<(String, Handle)>,
+    pub frozen: Option<Frozen>,
+}
+
+/// What a node that is frozen adds.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Frozen {
+    pub last_copies: Vec<Handle>,
+    /// The names that the cluster has changed or removed since, as this node last had them.
+    pub earlier_names: Vec<(String, Handle)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// The answer is an `Option<Body>`, which is absent if no store has given these bytes.
+    Read { value: ValueId, offset: u64, len: u64 },
+    /// All is on the disk. The answer is a `Vec<String>`: the addresses that have not answered.
+    End { has_last_copies: bool },
+}

@@ -1,0 +1,171 @@
+"""`moorings salvage`, on a cluster that has lost its log's leader."""
+
+import json
+import os
+import re
+
+import numpy as np
+import pytest
+
+import moorings
+from moorings_check import disk
+from support import MB, await_empty, command, eventually, noise, sample_save
+from support.faults import keepers, paused
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return tmp_path / "salvaged"
+
+
+@pytest.fixture
+def load(start, connect):
+    """Gives a worker of a new cluster that has loaded the path."""
+
+    def load(path):
+        (worker := connect(start(1, copies=1, memory="256MiB").nodes[0])).load(path)
+        return worker
+
+    return load
+
+
+def salvage(folder, node, code=0):
+    done = command("salvage", folder, node=node, check=False)
+    assert done.returncode == code, done.stdout + done.stderr
+    return done.stdout + done.stderr
+
+
+def left_out(said):
+    return re.findall(r'NOT salvaged: "(.*)"', said)
+
+
+def await_no_leader(node):
+    def has_none():
+        done = command("status", "--json", node=node, check=False)
+        return done.returncode or not json.loads(done.stdout)["leader"]
+
+    eventually(has_none, 30)
+
+
+@pytest.mark.parametrize("carry_limit", [None, 1 << 10], ids=["default", "carried"])
+def test_every_form_of_value_outlives_the_majority(start, connect, folder, load, carry_limit):
+    cluster = start(3, voters=3, copies=3, carry_limit=carry_limit)
+    sample_save.publish(connect(cluster.nodes[0]))
+    names = connect(last := cluster.nodes[2]).published()
+    for node in cluster.nodes[:2]:
+        node.kill()
+    await_no_leader(last)
+    said = salvage(folder, last)
+    assert cluster.nodes[0].listen in said and last.listen not in said
+    assert (worker := load(folder)).published() == names
+    sample_save.check(worker)
+    worker.save(folder)
+    assert [it.name for it in folder.glob("save-*")] == ["save-000002"]
+
+
+def test_a_name_with_a_lost_value_is_listed_and_the_others_are_whole(start, connect, folder, load):
+    cluster = start(4, copies=1, carry_limit=1)
+    here, there, doomed = map(connect, cluster.nodes[1:])
+    shared, lost = there.put(noise(MB, 1)), doomed.put(noise(MB, 2))
+    doomed.publish("its object", None)
+    doomed.send(there.id, lost)
+    lost = there.recv().body
+    there.publish("deep", [shared, there.put(b"only here"), there.put([there.put([lost])])])
+    there.publish("whole", there.put([shared, shared]))
+    here.publish("other", here.put(noise(MB, 3)))
+    assert len(connect(cluster.nodes[0]).published()) == 4
+    cluster.arbiter.kill()
+    cluster.nodes[3].kill()
+    assert left_out(salvage(folder, cluster.nodes[0], 3)) == ["deep", "its object"]
+    assert (worker := load(folder)).published() == ["other", "whole"]
+    first, second = worker.lookup("whole").fetch()
+    assert first == second and np.array_equal(first.fetch(), noise(MB, 1))
+    assert np.array_equal(worker.lookup("other").fetch(), noise(MB, 3))
+    assert len(list(folder.glob("*/n0/*"))) == 3
+
+
+def test_a_copy_that_was_only_fetched_will_do(start, connect, folder, load):
+    cluster = start(3, copies=1)
+    maker, reader = map(connect, cluster.nodes[:2])
+    maker.send(reader.id, maker.put(noise(MB, 1)))
+    reader.publish("sst", handle := reader.recv().body)
+    array = handle.fetch()
+    assert connect(cluster.nodes[2]).published() == ["sst"]
+    cluster.arbiter.kill()
+    cluster.nodes[0].kill()
+    salvage(folder, cluster.nodes[2])
+    assert np.array_equal(load(folder).lookup("sst").fetch(), array)
+
+
+def test_a_host_that_is_behind_goes_by_the_furthest_table(start, connect, folder, load):
+    cluster = start(3, copies=1, expel_after=60)
+    (worker := connect(cluster.nodes[0])).publish("day", 1)
+    worker.publish("removed", 1)
+    assert connect(behind := cluster.nodes[2]).lookup("day") == 1
+    with paused(behind.pid):
+        for index in range(300):
+            worker.publish("day", index)
+        worker.unpublish("removed")
+        cluster.arbiter.kill()
+    salvage(folder, behind)
+    assert (later := load(folder)).published() == ["day"] and later.lookup("day") == 299
+
+
+def test_values_need_no_room_and_may_be_spilled(start, connect, folder, load, tmp_path):
+    cluster = start(2, memory=64 * MB, spill_directory=tmp_path / "spill")
+    small = cluster.add_node(memory=8 * MB, spill_directory=None)
+    worker, sizes = connect(cluster.nodes[0]), [20 * MB + 1] * 6 + [4 * MB, 0]
+    worker.publish("fields", [worker.put(noise(size, seed)) for seed, size in enumerate(sizes)])
+    assert disk.used_bytes(cluster.nodes[0].pid, tmp_path / "spill") > 40 * MB
+    cluster.arbiter.kill()
+    # Each value must then come from its other keeper.
+    assert disk.damage(cluster.nodes[0].pid, tmp_path / "spill", 0.1)
+    salvage(folder, small)
+    for seed, handle in enumerate(load(folder).lookup("fields")):
+        assert np.array_equal(handle.fetch(), noise(sizes[seed], seed))
+
+
+def test_a_damaged_last_copy_is_not_saved(start, connect, folder, tmp_path):
+    cluster = start(1, copies=1, memory=16 * MB, spill_directory=tmp_path / "spill")
+    worker = connect(node := cluster.nodes[0])
+    worker.publish("fields", [worker.put(noise(6 * MB)) for _ in range(6)])
+    cluster.arbiter.kill()
+    assert disk.damage(node.pid, tmp_path / "spill", 0.1)
+    assert left_out(salvage(folder, node, 3)) == ["fields"]
+    with pytest.raises(moorings.NotFound):
+        connect(start(1, copies=1).nodes[0]).load(folder)
+
+
+def test_it_does_without_a_paused_host_and_can_run_on_an_arbiter(start, connect, folder, load):
+    cluster = start(3, expel_after=60)
+    worker = connect(cluster.nodes[0])
+    worker.publish("sst", handle := worker.put(noise(MB, 1)))
+    owner, _ = keepers(handle, cluster)
+    with paused(owner.pid):
+        assert owner.listen in salvage(folder, cluster.arbiter)
+    assert np.array_equal(load(folder).lookup("sst").fetch(), noise(MB, 1))
+
+
+def test_it_leaves_no_copy_or_holder_behind(a, cluster, folder):
+    a.publish("fields", [a.put(noise(MB)) for _ in range(6)])
+    stored_bytes = a.stats()["stored_bytes"]
+    for index, node in enumerate(cluster.nodes):
+        salvage(folder / str(index), node)
+    assert a.stats()["stored_bytes"] == stored_bytes
+    a.unpublish("fields")
+    await_empty(a)
+
+
+def test_it_takes_the_place_of_nothing(a, cluster, folder):
+    a.publish("day", 1)
+    a.save(folder)
+    assert "new or empty directory" in salvage(folder, cluster.nodes[0], 1)
+    assert sorted(os.listdir(folder)) == ["moorings.lock", "save-000001"]
+
+
+def test_a_run_that_goes_on_from_it_removes_no_earlier_save(a, cluster, folder, load, tmp_path):
+    a.publish("day", 1)
+    a.save(earlier := tmp_path / "saves")
+    salvage(folder, cluster.nodes[0])
+    load(folder).save(earlier)
+    assert (earlier / "save-000001").exists()

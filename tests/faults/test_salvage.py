@@ -64,7 +64,7 @@ def test_every_form_of_value_outlives_the_majority(start, connect, folder, load,
 
 
 def test_a_name_with_a_lost_value_is_listed_and_the_others_are_whole(start, connect, folder, load):
-    cluster = start(4, copies=1, carry_limit=1)
+    cluster = start(4, copies=1, carry_limit=1, restart_arbiter=False)
     here, there, doomed = map(connect, cluster.nodes[1:])
     shared, lost = there.put(noise(MB, 1)), doomed.put(noise(MB, 2))
     doomed.publish("its object", None)
@@ -85,7 +85,7 @@ def test_a_name_with_a_lost_value_is_listed_and_the_others_are_whole(start, conn
 
 
 def test_a_copy_that_was_only_fetched_will_do(start, connect, folder, load):
-    cluster = start(3, copies=1)
+    cluster = start(3, copies=1, restart_arbiter=False)
     maker, reader = map(connect, cluster.nodes[:2])
     maker.send(reader.id, maker.put(noise(MB, 1)))
     reader.publish("sst", handle := reader.recv().body)
@@ -98,7 +98,7 @@ def test_a_copy_that_was_only_fetched_will_do(start, connect, folder, load):
 
 
 def test_a_host_that_is_behind_goes_by_the_furthest_table(start, connect, folder, load):
-    cluster = start(3, copies=1, expel_after=60)
+    cluster = start(3, copies=1, expel_after=60, restart_arbiter=False)
     (worker := connect(cluster.nodes[0])).publish("day", 1)
     worker.publish("removed", 1)
     assert connect(behind := cluster.nodes[2]).lookup("day") == 1
@@ -112,7 +112,7 @@ def test_a_host_that_is_behind_goes_by_the_furthest_table(start, connect, folder
 
 
 def test_values_need_no_room_and_may_be_spilled(start, connect, folder, load, tmp_path):
-    cluster = start(2, memory=64 * MB, spill_directory=tmp_path / "spill")
+    cluster = start(2, memory=64 * MB, spill_directory=tmp_path / "spill", restart_arbiter=False)
     small = cluster.add_node(memory=8 * MB, spill_directory=None)
     worker, sizes = connect(cluster.nodes[0]), [20 * MB + 1] * 6 + [4 * MB, 0]
     worker.publish("fields", [worker.put(noise(size, seed)) for seed, size in enumerate(sizes)])
@@ -126,7 +126,9 @@ def test_values_need_no_room_and_may_be_spilled(start, connect, folder, load, tm
 
 
 def test_a_damaged_last_copy_is_not_saved(start, connect, folder, tmp_path):
-    cluster = start(1, copies=1, memory=16 * MB, spill_directory=tmp_path / "spill")
+    cluster = start(
+        1, copies=1, memory=16 * MB, spill_directory=tmp_path / "spill", restart_arbiter=False
+    )
     worker = connect(node := cluster.nodes[0])
     worker.publish("fields", [worker.put(noise(6 * MB)) for _ in range(6)])
     cluster.arbiter.kill()

@@ -25,7 +25,7 @@ use super::{
     pulse::{self, Pulse},
     random_id, remark,
 };
-use crate::{Error, ErrorKind, Result, Wait, awake_time, error::refused};
+use crate::{Error, ErrorKind, Result, Wait, error::refused};
 
 pub(super) const LOCK: &str = "moorings.lock";
 const WHOLE: &str = "save-";
@@ -363,7 +363,7 @@ fn await_turn(directory: &Path, watch_for: Duration) -> Result<Option<Lock>> {
 /// Makes the directory. A job that loaded it before a save had ended would start from the one before.
 pub(super) fn await_any_save(directory: &Path) -> Result<()> {
     make_durably(directory)?;
-    let mut suspended_since = None;
+    let mut has_waited = false;
     loop {
         let turn = await_turn(directory, WATCH_AT_START_FOR)?;
         let lock =
@@ -372,17 +372,14 @@ pub(super) fn await_any_save(directory: &Path) -> Result<()> {
             return Ok(());
         };
         let Some(host) = pulse::host_if_alive(&directory.join(LOCK)) else { return Ok(()) };
-        let since = *suspended_since.get_or_insert_with(|| {
-            remark(&format!("waiting, since {} on {host}", busy(directory)));
-            awake_time()
-        });
-        if awake_time() - since + WATCH_AT_START_FOR > STUCK_AFTER {
+        if std::mem::replace(&mut has_waited, true) {
             return Err(refused(format!(
-                "{}; wait for it, end its process on {host}, or remove {}",
-                stuck(directory),
+                "{}, but is suspended; wait for it, end its process on {host}, or remove {}",
+                busy(directory),
                 partial.display()
             )));
         }
+        remark(&format!("waiting, since {} on {host}", busy(directory)));
     }
 }
 

@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from support import MB, WrongAnswer, await_stats, eventually
+from support import MB, await_stats, eventually
 from support.open_bugs import demand_soon, publish_on, side_by_side, start_in_turn
 
 pytestmark = pytest.mark.slow
@@ -82,7 +82,6 @@ def test_two_groups_change_places_to_make_way(start, connect):
     demand_a_repair(worker, nodes[3])
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3981")
 def test_a_host_makes_way_for_two_groups_of_another(start, connect):
     # The first host has room if the 6 MB left the second for the third, and both its 8 followed.
     places = [(0, 1, 6), (1, 3, 19), (0, 2, 8), (2, 0, 8)]

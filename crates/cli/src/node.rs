@@ -357,6 +357,7 @@ impl Options {
                 Some(_) => u64::MAX,
                 None => Limits::most_resident(memory_bytes),
             },
+            job_bytes: self.job_memory.map_or(u64::MAX, |bytes| bytes / self.nodes_here),
             reserve_bytes: self.reserve.map_or(0, |size| size.0),
             spill_directory: self.spill_directory,
             carry_limit: self.carry_limit.0,

@@ -82,7 +82,7 @@ impl Daemon {
         let dispatcher = Dispatcher::new(
             &config,
             host,
-            Copies::new(store.clone(), spills, transport.clone()),
+            Copies::new(space::Space::new(store.clone(), &config), spills, transport.clone()),
             transport.clone(),
             log,
             poller,

@@ -63,6 +63,8 @@ pub struct Config {
     pub reserve_bytes: u64,
     /// Fetches and backups may take the store beyond its memory, but not beyond this.
     pub most_resident_bytes: u64,
+    /// This node's share of what a batch system has given its job, or `u64::MAX`.
+    pub job_bytes: u64,
     /// Where copies go when that memory is full.
     pub spill_directory: Option<PathBuf>,
     /// After a whole fetch, a value up to this size travels with its handle.

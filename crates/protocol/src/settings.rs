@@ -12,8 +12,8 @@ pub struct Settings {
     pub copies: usize,
     /// How long a keeper may be silent before its groups are copied elsewhere.
     pub repair_after: Duration,
-    /// This host's room for values, in bytes. Fetches may go beyond it, and repairs may not. A host
-    /// that spills has no such limit.
+    /// This host's room for values, in bytes. Fetches may go beyond it, and so may a repair that fits
+    /// nowhere. A host that spills has no such limit.
     pub capacity: u64,
     /// All the memory of this host's store, which a disk does not add to.
     pub store_bytes: u64,

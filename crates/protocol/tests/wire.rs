@@ -158,7 +158,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::AskRoom,
         Message::Room { unused_bytes: n, keepable_bytes: n },
         Message::MakeRoom(group),
-        Message::MakeWay { needed_bytes: n, rooms: vec![(NodeId(small), [n, n])] },
+        Message::Overdraw(group),
         Message::Yield(group),
         Message::Move { group, from: NodeId(2), to: NodeId(small) },
         Message::Inherits { group, is_heir: true },

@@ -15,6 +15,9 @@ pub enum Room {
     /// A keeper's copy that may go this many bytes beyond. Only one that starts within the capacity may
     /// go beyond it by over a quarter, and that excess does not count against a reader's copy.
     Overdrawn(u64),
+    /// A copy from a group of so many bytes, which fits nowhere. The store may go beyond the capacity by
+    /// a quarter, or by that group if it is larger, but never to over twice the capacity.
+    LastResort(u64),
     /// A reader's copy. One of any size up to the capacity is admitted unless the store is already
     /// over a quarter beyond it. So a full host can fetch, and resident memory never passes 2.25
     /// times the capacity.
@@ -29,7 +32,7 @@ pub enum Room {
 pub struct Budget {
     capacity: u64,
     used: u64,
-    /// How far a backup has taken `used` beyond the overdraft limit, and it has not come back since.
+    /// How far a keeper's copy has taken `used` beyond the overdraft limit, and it has not come back since.
     excused: u64,
 }
 
@@ -63,6 +66,11 @@ impl Budget {
                     self.excess_with(bytes) <= by.min(self.capacity / 4)
                 }
                 Room::Overdrawn(by) => self.excess_with(bytes) <= by,
+                Room::LastResort(group_bytes) => {
+                    // The store gives out whole pages, so a group takes a little more than its bytes.
+                    let by = group_bytes.saturating_add(self.capacity / 64);
+                    self.excess_with(bytes) <= by.clamp(self.capacity / 4, self.capacity)
+                }
                 Room::Fetched => self.used <= self.overdraft_limit() + self.excused,
                 Room::FetchedBesides(bytes) => {
                     self.used <= self.overdraft_limit() + self.excused + bytes
@@ -74,7 +82,7 @@ impl Budget {
     /// Counts what [`Self::admits`] has allowed.
     pub fn take(&mut self, bytes: u64, room: Room) {
         self.used += bytes;
-        if matches!(room, Room::Overdrawn(_)) {
+        if matches!(room, Room::Overdrawn(_) | Room::LastResort(_)) {
             self.excused = self.used.saturating_sub(self.overdraft_limit());
         }
     }

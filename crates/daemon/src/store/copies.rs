@@ -17,7 +17,7 @@ use moorings_protocol::{
     admission::{Admission, Disk, Eviction, Holdings},
     wire::Short,
 };
-use moorings_shm::{Blob, BlobMut, Store, Usage, awake_time};
+use moorings_shm::{Blob, BlobMut, Usage, awake_time};
 use moorings_transport::{Bundle, Bundles, Peer, Pull, PullId, Stripes, Transport};
 use rustc_hash::FxHashMap;
 
@@ -94,10 +94,10 @@ impl Holdings for Here {
 }
 
 impl Copies {
-    pub fn new(store: Store, spills: Option<Spills>, transport: Arc<Transport>) -> Self {
+    pub fn new(space: Space, spills: Option<Spills>, transport: Arc<Transport>) -> Self {
         let disk = if spills.is_some() { Disk::Working } else { Disk::Absent };
         Self {
-            admission: Admission::new(Space::new(store), disk, BODY_RESERVE_BYTES),
+            admission: Admission::new(space, disk, BODY_RESERVE_BYTES),
             parts: None,
             spills,
             link_pulls: LinkPulls::new(transport.clone()),
@@ -324,8 +324,9 @@ impl Copies {
 
     /// See [`Admission::start_repairs`].
     pub fn start_repairs(&mut self, now: Time, host: &Host) {
+        let Some(node) = host.node() else { return };
         let mut bundles = FxHashMap::<Vec<NodeId>, Bundle>::default();
-        for (value, room, is_bundled) in self.admission.start_repairs(&self.here, now) {
+        for (value, room, is_bundled) in self.admission.start_repairs(node, &self.here, now) {
             let sources = is_bundled.then(|| self.admission.sources_of(value).to_vec());
             self.start_pull(value, room, sources.map(|it| bundles.entry(it).or_default()), host);
         }

@@ -14,6 +14,8 @@ const LEAST_MIB: u64 = 64;
 
 /// Memory is short once less than one of this many parts of any limit is left.
 const PARTS: u64 = 10;
+/// One of this many parts of each limit never counts as free, since programs grow too.
+const PARTS_WITH_ONE_LEFT: u64 = 16;
 
 /// Where one version of control groups says what.
 struct Version {
@@ -94,21 +96,27 @@ impl Limits {
     }
 
     pub fn is_memory_short(&self) -> bool {
-        let available_kib = field(&read(&self.meminfo), "MemAvailable:");
-        available_kib.is_some_and(|kib| kib << 10 < self.host_bytes / PARTS)
-            || self.groups.iter().any(Group::is_short)
+        self.free_but_for(PARTS) == 0
+    }
+
+    /// How much more the node could take, without bringing the host or a control group near its limit.
+    pub fn free_bytes(&self) -> u64 {
+        self.free_but_for(PARTS_WITH_ONE_LEFT)
+    }
+
+    fn free_but_for(&self, parts: u64) -> u64 {
+        let of_host = field(&read(&self.meminfo), "MemAvailable:")
+            .map_or(u64::MAX, |kib| (kib << 10).saturating_sub(self.host_bytes / parts));
+        let of_group = |it: &Group| (it.limit - it.limit / parts).saturating_sub(it.used_bytes());
+        self.groups.iter().map(of_group).fold(of_host, u64::min)
     }
 }
 
 impl Group {
-    fn is_short(&self) -> bool {
-        let most = self.limit - self.limit / PARTS;
-        let used = number(&self.folder.join(self.version.usage)).unwrap_or(0);
-        let cached = || {
-            let statistics = read(&self.folder.join("memory.stat"));
-            self.version.caches.iter().filter_map(|name| field(&statistics, name)).sum::<u64>()
-        };
-        used > most && used > most + cached()
+    fn used_bytes(&self) -> u64 {
+        let statistics = read(&self.folder.join("memory.stat"));
+        let cached = self.version.caches.iter().filter_map(|name| field(&statistics, name)).sum();
+        number(&self.folder.join(self.version.usage)).unwrap_or(0).saturating_sub(cached)
     }
 }
 
@@ -200,6 +208,18 @@ mod tests {
                 machine.write(&path("stat"), format!("shmem 7\n{cache} {}", cached * GIB));
                 assert_eq!(limits.is_memory_short(), is_short);
             }
+        }
+    }
+
+    #[test]
+    fn what_is_free_is_the_least_that_any_limit_leaves_before_its_last_sixteenth() {
+        let machine = Machine::of_100_gib("0::/job");
+        machine.write("sys/fs/cgroup/job/memory.max", 16 * GIB);
+        let limits = machine.limits();
+        for (used, available, free) in [(10, 50, 5 * GIB), (16, 50, 0), (1, 7, 3 * GIB / 4)] {
+            machine.write("sys/fs/cgroup/job/memory.current", used * GIB);
+            machine.leave_available(available);
+            assert_eq!(limits.free_bytes(), free);
         }
     }
 }

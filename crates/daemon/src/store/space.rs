@@ -2,9 +2,9 @@
 
 use std::{io, time::Duration};
 
-use moorings_protocol::{Budget, admission};
+use moorings_protocol::{Budget, Time, admission};
 use moorings_shm::{
-    BlobMut, Room, Store, page_bytes,
+    BlobMut, Room, Store, awake_time, page_bytes,
     store::{Usage, Warmth, WeakBlob},
 };
 
@@ -14,6 +14,9 @@ use crate::{Config, store::memory::Limits};
 /// may have the rest of this. What is left is for a busy host, and for links that must open again.
 const BACK_WITHIN: Duration = Duration::from_secs(10);
 const WINDOWS_TO_FREE: u32 = 4;
+
+/// A repair that has no room asks in every turn.
+const MEASURE_EVERY: Duration = Duration::from_millis(100);
 
 pub fn open_store(config: &Config) -> io::Result<Store> {
     let limits = Limits::of_this_process();
@@ -31,11 +34,22 @@ pub struct Space {
     store: Store,
     /// What was given as [`Room::Reserved`], each with its size in whole pages.
     reserved: Vec<(WeakBlob, u64)>,
+    limits: Limits,
+    /// What a store may take of its job's share, which nothing may be measuring.
+    most_of_the_job: u64,
+    /// The last answer of [`admission::Space::most_possible`], and until when that stands.
+    most_possible: (u64, Time),
 }
 
 impl Space {
-    pub fn new(store: Store) -> Self {
-        Self { store, reserved: Vec::new() }
+    pub fn new(store: Store, config: &Config) -> Self {
+        Self {
+            store,
+            reserved: Vec::new(),
+            limits: Limits::of_this_process(),
+            most_of_the_job: Limits::most_resident(config.job_bytes / 2),
+            most_possible: Default::default(),
+        }
     }
 
     pub fn usage(&self) -> Usage {
@@ -65,6 +79,16 @@ impl admission::Space for Space {
         let blob = self.store.allocate(len, limit)?;
         self.reserved.extend((limit == Room::Reserved).then(|| (blob.downgrade(), in_pages(len))));
         Some(blob)
+    }
+
+    /// Room that has been given out takes no memory until it is written, so it is not counted as the store's.
+    fn most_possible(&mut self) -> u64 {
+        if self.most_possible.1 <= awake_time() {
+            let bytes = self.store.resident_bytes().saturating_add(self.limits.free_bytes());
+            let bytes = bytes.min(self.store.most_resident()).min(self.most_of_the_job);
+            self.most_possible = (bytes, awake_time() + MEASURE_EVERY);
+        }
+        self.most_possible.0
     }
 
     fn reserved_with(&mut self, len: u64) -> u64 {

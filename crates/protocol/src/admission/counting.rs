@@ -5,27 +5,37 @@ use std::{cell::RefCell, rc::Rc};
 use super::Space;
 use crate::{Budget, Room};
 
-/// Its budget, and how much of that is [`Room::Reserved`].
-pub struct CountingSpace(Rc<RefCell<(Budget, u64)>>);
+pub struct CountingSpace {
+    counts: Counts,
+    most_possible: u64,
+}
+
+/// A budget, and how much of that is [`Room::Reserved`].
+type Counts = Rc<RefCell<(Budget, u64)>>;
 
 pub struct Counted {
-    space: CountingSpace,
+    counts: Counts,
     bytes: u64,
     reserved_bytes: u64,
 }
 
 impl CountingSpace {
     pub fn new(capacity: u64) -> Self {
-        Self(Rc::new((Budget::new(capacity), 0).into()))
+        Self { counts: Rc::new((Budget::new(capacity), 0).into()), most_possible: u64::MAX }
+    }
+
+    /// On a host that has only so much memory for it.
+    pub fn within(self, most_possible: u64) -> Self {
+        Self { most_possible, ..self }
     }
 
     /// Whether or not the limit admits it.
     pub fn take(&self, bytes: u64, limit: Room) -> Counted {
         let reserved_bytes = if limit == Room::Reserved { bytes } else { 0 };
-        let (budget, reserved) = &mut *self.0.borrow_mut();
+        let (budget, reserved) = &mut *self.counts.borrow_mut();
         budget.take(bytes, limit);
         *reserved += reserved_bytes;
-        Counted { space: Self(self.0.clone()), bytes, reserved_bytes }
+        Counted { counts: self.counts.clone(), bytes, reserved_bytes }
     }
 }
 
@@ -33,15 +43,19 @@ impl Space for CountingSpace {
     type Stretch = Counted;
 
     fn budget(&self) -> Budget {
-        self.0.borrow().0
+        self.counts.borrow().0
     }
 
     fn allocate(&mut self, len: u64, limit: Room) -> Option<Counted> {
         self.budget().admits(len, limit).then(|| self.take(len, limit))
     }
 
+    fn most_possible(&mut self) -> u64 {
+        self.most_possible
+    }
+
     fn reserved_with(&mut self, len: u64) -> u64 {
-        self.0.borrow().1 + len
+        self.counts.borrow().1 + len
     }
 }
 
@@ -53,7 +67,7 @@ impl Counted {
 
 impl Drop for Counted {
     fn drop(&mut self) {
-        let (budget, reserved) = &mut *self.space.0.borrow_mut();
+        let (budget, reserved) = &mut *self.counts.borrow_mut();
         budget.give_back(self.bytes);
         *reserved -= self.reserved_bytes;
     }

@@ -10,6 +10,7 @@
 //! | a fetch | a quarter beyond the capacity | waits in line, and later fetches behind it |
 //! | a prefetch | the same | is given up |
 //! | a repair | the capacity | keeps its turn among the `repairs` |
+//! | one that fits nowhere | its group beyond the capacity, within the memory that is really free | the same |
 //!
 //! Invariant: each refusal but a repair's is noted as a shortfall, which `eviction` makes up for.
 //! Repairs see to that themselves, less often.
@@ -48,6 +49,9 @@ pub trait Space {
 
     /// It may round the length up, so it can refuse what the budget would admit.
     fn allocate(&mut self, len: u64, limit: Room) -> Option<Self::Stretch>;
+
+    /// The most that the store could have in all, were it to take the memory that its host and job have free.
+    fn most_possible(&mut self) -> u64;
 
     /// How much of what was given as [`Room::Reserved`] has yet to come back, were so much added.
     fn reserved_with(&mut self, len: u64) -> u64;

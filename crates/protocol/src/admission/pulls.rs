@@ -16,6 +16,7 @@ use super::{
 use crate::{Node, NodeId, Purpose, Room, Time, ValueId};
 
 const FETCH_STUCK_AFTER: Duration = Duration::from_secs(1);
+const SHARE_LEFT_FOR_FETCHES: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
@@ -181,6 +182,7 @@ impl<S: Space> Admission<S> {
     /// would otherwise pass its turn to the next.
     pub fn start_repairs(
         &mut self,
+        node: &Node,
         holdings: &impl Holdings,
         now: Time,
     ) -> Vec<(ValueId, S::Stretch, bool)> {
@@ -198,9 +200,10 @@ impl<S: Space> Admission<S> {
             // copy goes when its replacement comes, and frees as much.
             let may_overdraw = self.disk == Disk::Working || holdings.withheld().contains(&value);
             let limit = if may_overdraw { Room::Overdrawn(wanted.size) } else { Room::Saved };
-            let Some(stretch) = self.space.allocate(wanted.size, limit) else {
-                return Start::NoRoom;
-            };
+            let stretch = self.space.allocate(wanted.size, limit).or_else(|| {
+                overdraw(&mut self.space, wanted.size, node.overdraft_for(value.group())?)
+            });
+            let Some(stretch) = stretch else { return Start::NoRoom };
             wanted.state = State::Admitted;
             started.push((value, stretch, is_bundled));
             Start::Yes
@@ -244,6 +247,13 @@ impl<S: Space> Admission<S> {
     fn set_state(&mut self, value: ValueId, state: State) {
         self.wanted.entry(value).and_modify(|wanted| wanted.state = state);
     }
+}
+
+/// For a repair that fits nowhere. A host that it fills must still be able to fetch, and so to let go.
+fn overdraw<S: Space>(space: &mut S, len: u64, group_bytes: u64) -> Option<S::Stretch> {
+    let most = space.most_possible();
+    let is_free = space.budget().used().saturating_add(len) <= most - most / SHARE_LEFT_FOR_FETCHES;
+    is_free.then(|| space.allocate(len, Room::LastResort(group_bytes)))?
 }
 
 /// Questions.

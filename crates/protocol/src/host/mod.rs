@@ -211,6 +211,9 @@ impl Host {
         if node.take_wish_for_view() {
             self.wishes.review_at(now);
         }
+        if self.wishes.next_timer() <= now {
+            node.review_room(self.reach.health());
+        }
         let (second, rate) = (Duration::from_secs(1), self.settings.early_flushes_per_s);
         while rate > 0
             && self.budget_whole_at < now + second

@@ -28,8 +28,8 @@ impl Keeper {
         self.follower(value.group()).into_iter().for_each(|f| f.on_crawling(cx, value));
     }
 
-    pub fn on_no_room(&mut self, cx: &mut Context, value: ValueId, unused_bytes: u64) {
-        if self.makes_room_for(cx, value.group()) || self.makes_way(cx, value, unused_bytes) {
+    pub fn on_no_room(&mut self, cx: &mut Context, value: ValueId) {
+        if self.makes_room_for(cx, value.group()) {
             return;
         }
         self.owner(value.group()).into_iter().for_each(|owner| owner.inquiries.on_no_room(value));

@@ -1,6 +1,6 @@
 //! Backups give way to the last copies of a node that is stopping.
 //!
-//! Once every host has had no room for such a group, its owner *presses* its newcomer. That host is then
+//! Once every host has had no room for such a group, its owner *presses* its newcomer, and lets it [overdraw](super::overdrafts). That host is then
 //! [`Load::Crowded`](crate::Load::Crowded): it is a newcomer in no other kind of group, and *yields* its place in groups
 //! that have another keeper.
 //!
@@ -67,26 +67,18 @@ impl Keeper {
                 continue;
             };
             let is_ending = |keeper| keeper == cx.me() || cx.is_known_to_stop(keeper);
-            let may_have_room = |node: &NodeId| {
-                let is_full = replica.full_until.contains_key(node) || cx.is_crowded(*node);
-                let is_away = silent.contains(node)
-                    || cx.shut_off().contains(node)
-                    || cx.is_known_to_stop(*node);
-                view.is_staying(*node) && !group.keepers.contains(node) && !is_full && !is_away
-            };
             let was_refused = || {
                 !replica.full_until.is_empty() || view.members.keys().any(|it| cx.is_crowded(*it))
             };
             if !view.answering_keepers(group, silent).all(is_ending) {
                 replica.is_pressing = false;
             } else if !replica.is_pressing
-                && !view.members.keys().any(may_have_room)
+                && !replica.may_fit_somewhere(cx, group, silent)
                 && was_refused()
             {
                 replica.is_pressing = true;
-                replica.full_until.retain(|node, _| group.keepers.contains(node));
+                replica.allow_overdraft(cx, id, group);
                 replica.press_newcomer(cx, id);
-                cx.want_view();
             }
         }
     }
@@ -185,7 +177,7 @@ mod tests {
             keeper.receive(&mut cx, from, 2, message);
         }
         keeper.on_arrived(&mut cx, handle(1).value);
-        keeper.on_no_room(&mut cx, ValueId::new(group, 1), 0);
+        keeper.on_no_room(&mut cx, ValueId::new(group, 1));
         (keeper, cx)
     }
 

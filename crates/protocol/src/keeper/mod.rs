@@ -11,7 +11,8 @@
 //! | [`sweeps`] | how far each pass over many values has got |
 //! | [`load`] | who has been told that this host has its share of backups |
 //! | [`last_copies`] | which backups are giving way to a stopping node's values |
-//! | [`making_way`] | which groups are moving, so that a repair fits here |
+//! | [`overdrafts`] | which groups may take a store beyond its capacity |
+//! | [`moves`] | which group is moving to an emptier host |
 //! | [`rooms`] | which hosts have lately had room for a repair |
 //! | [`repair`] | nothing: it decides what to ask of the view |
 //!
@@ -38,8 +39,9 @@ mod inventories;
 mod last_copies;
 mod lists;
 mod load;
-mod making_way;
+mod moves;
 mod open_tickets;
+mod overdrafts;
 mod owner;
 mod owning;
 mod repair;
@@ -62,7 +64,7 @@ use self::{
     last_copies::{Pressure, Yielding},
     lists::Lists,
     load::OwnLoad,
-    making_way::{Jams, Move},
+    moves::Move,
     open_tickets::OpenTickets,
     owner::Owner,
     repair::Attempt,
@@ -71,7 +73,7 @@ use self::{
     sweeps::Sweeps,
     values::{Bytes, Stored, Values},
 };
-pub(crate) use self::{making_way::take_places_back, open_tickets::FIRST_TICKET};
+pub(crate) use self::{moves::take_places_back, open_tickets::FIRST_TICKET};
 use crate::{
     Event, Flaw, GroupId, Handle, Message, NodeId, Opening, TicketId, TicketOp, Time, ValueId,
     context::{Context, Signal},
@@ -89,7 +91,6 @@ pub(crate) struct Keeper {
     sweeps: Sweeps,
     load: OwnLoad,
     rooms: Rooms,
-    jams: Jams,
 }
 
 /// This node's copy of one group.
@@ -109,7 +110,9 @@ struct Replica {
     is_pressing: bool,
     pressure: Option<Pressure>,
     yielding: Option<Yielding>,
-    /// An owner's. See [`making_way`].
+    /// See [`overdrafts`]. An owner's lasts while the group is short, and a newcomer's for one epoch.
+    may_overdraw: bool,
+    /// An owner's. See [`moves`].
     moving: Option<Move>,
 }
 
@@ -262,6 +265,10 @@ impl Keeper {
                 self.apply(cx, &op, &values);
                 cx.tell(from, Message::Mirrored(group));
             }
+            (Role::Follower(follower), Message::Overdraw(_)) => {
+                follower.unsay_no_room();
+                replica.may_overdraw = true;
+            }
             (Role::Follower(follower), Message::MakeRoom(_)) => {
                 follower.unsay_no_room();
                 replica.pressure = Some(Pressure::default());
@@ -292,7 +299,6 @@ impl Keeper {
 
     pub fn on_room(&mut self, from: NodeId, measures: [u64; 2]) {
         self.rooms.on_answer(from, measures);
-        self.jams.on_answer(from, measures);
     }
 
     fn replica(&mut self, group: GroupId) -> &mut Replica {

@@ -14,7 +14,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use super::making_way::Move;
+use super::moves::Move;
 use crate::{
     Flaw, Group, Health, NodeId, Step, Time,
     context::Context,

@@ -76,7 +76,7 @@ impl Keeper {
             let mut others = view.members.keys().filter(may_join).peekable();
             if others.peek().is_none() {
                 shortage.without_host += saved as u64;
-            } else if others.all(|node| replica.full_until.contains_key(node)) {
+            } else if replica.may_overdraw && others.all(|it| replica.full_until.contains_key(it)) {
                 shortage.without_room += saved as u64;
             } else {
                 // Even an empty group: once its last keeper was silent, nobody would know that it was.

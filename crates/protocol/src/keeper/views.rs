@@ -38,7 +38,6 @@ impl Keeper {
     pub fn install(&mut self, cx: &mut Context) {
         let (view, me) = (cx.view().clone(), cx.me());
         self.lists.install(cx);
-        self.jams.forget_old(cx.now());
         // An unrecorded group may name this store by an earlier membership.
         let is_named = |id: &GroupId| {
             view.groups.get(id).is_some_and(|group| group.names(me) || group.has_in_reserve(me))
@@ -149,10 +148,12 @@ impl Keeper {
         };
         let replica = self.replicas.get_mut(&id).expect("the caller has made it");
         let is_named_anew = group.newcomer == Some(cx.me()) && replica.epoch < group.newcomer_since;
+        replica.may_overdraw &= owner == cx.me() && matches!(replica.role, Role::Owner(_));
         (replica.epoch, replica.role) = (group.epoch, role);
         (replica.pressure, replica.yielding) = (None, None);
         replica.is_pressing &= owner == cx.me();
         replica.moving.take_if(|it| owner != cx.me() || group.newcomer != Some(it.to));
+        replica.tell_of_overdraft(cx, id);
         replica.press_newcomer(cx, id);
         if is_named_anew {
             // If it has copies, it has skipped a view that left it out. They are no better than spares.

@@ -312,7 +312,18 @@ impl Node {
 
     /// The driver has no room yet for a value that this node is to keep.
     pub fn no_room(&mut self, value: ValueId) {
-        self.keeper.on_no_room(&mut self.cx, value, self.unused_bytes);
+        self.keeper.on_no_room(&mut self.cx, value);
+        self.route_signals();
+    }
+
+    /// The size of the whole group, if its repair may take this host's store beyond the capacity.
+    pub fn overdraft_for(&self, group: crate::GroupId) -> Option<u64> {
+        self.keeper.overdraft_for(group)
+    }
+
+    /// Call it whenever [`Self::wanted_changes`] is due.
+    pub(crate) fn review_room(&mut self, health: &Health) {
+        self.keeper.review_overdrafts(&mut self.cx, &health.unheard);
         self.route_signals();
     }
 
@@ -470,9 +481,6 @@ impl Node {
             }
             Message::Room { unused_bytes, keepable_bytes } => {
                 self.keeper.on_room(from, [unused_bytes, keepable_bytes])
-            }
-            Message::MakeWay { needed_bytes, rooms } => {
-                self.keeper.on_make_way(cx, needed_bytes, rooms)
             }
             Message::AskHeir => {
                 cx.set_load(from, Load::Stopping);

@@ -225,11 +225,8 @@ pub enum Message {
 
     Relay(Box<crate::Relay>),
 
-    /// From a full newcomer: free so much, by moves to these hosts. Each has its measures, as in `Room`.
-    MakeWay {
-        needed_bytes: u64,
-        rooms: Vec<(NodeId, [u64; 2])>,
-    },
+    /// An owner to its newcomer: the group is short of copies, and no host has had room for it.
+    Overdraw(GroupId),
 }
 
 /// Whether a host has room for more of other hosts' values.
@@ -268,6 +265,7 @@ impl Message {
             | Self::NoRoomForInventory(group)
             | Self::Crawls(group)
             | Self::MakeRoom(group)
+            | Self::Overdraw(group)
             | Self::Yield(group)
             | Self::Move { group, .. }
             | Self::Inherits { group, .. }

@@ -166,6 +166,12 @@ impl Store {
         self.shared().lock().space_map.usage()
     }
 
+    /// The memory that the system says is behind it, used or warm.
+    pub fn resident_bytes(&self) -> u64 {
+        let status = rustix::fs::fstat(self.as_fd()).expect("the store's file is open");
+        status.st_blocks as u64 * 512
+    }
+
     pub fn budget(&self) -> Budget {
         self.shared().lock().space_map.budget()
     }

@@ -156,9 +156,10 @@ impl Cluster {
 
     fn start_repairs(&mut self, machine: usize) {
         let now = self.now;
-        let Process { rooms: Some(rooms), withheld, .. } = self.process(machine) else { return };
-        for (value, stretch, _) in rooms.admission.start_repairs(&Here(&rooms.here, withheld), now)
-        {
+        let Process { host, rooms, withheld, .. } = self.process(machine);
+        let (Some(node), Some(rooms)) = (host.node(), rooms) else { return };
+        let here = Here(&rooms.here, withheld);
+        for (value, stretch, _) in rooms.admission.start_repairs(node, &here, now) {
             self.pull_into(machine, value, stretch);
         }
     }

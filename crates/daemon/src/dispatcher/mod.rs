@@ -21,7 +21,9 @@ use std::{
 };
 
 use mio::Events;
-use moorings_protocol::{Host, NodeId, Time, View, WorkerId, admission::Eviction, table::ReadId};
+use moorings_protocol::{
+    Host, Node, NodeId, Time, View, WorkerId, admission::Eviction, table::ReadId,
+};
 use moorings_shm::{Wake, awake_time, boottime};
 use moorings_transport::Transport;
 use tracing::warn;
@@ -337,6 +339,9 @@ impl Dispatcher {
                 self.step(Step::Abandon(call));
                 self.call_handler().warn_if_unstoppable(call);
             }
+        }
+        if self.calls.first_in_line().is_some() {
+            self.host.node_mut().into_iter().for_each(Node::note_waiting_put);
         }
         self.warn_of_no_room();
         self.links.mend(&self.host, self.now);

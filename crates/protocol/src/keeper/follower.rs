@@ -169,6 +169,10 @@ impl Follower {
         }
     }
 
+    pub fn has_said_no_room(&self) -> bool {
+        self.has_said_no_room
+    }
+
     /// The owner has forgotten that it said so.
     pub fn unsay_no_room(&mut self) {
         self.has_said_no_room = false;

@@ -1,7 +1,7 @@
 //! Telling owners how much of this host's room is taken, so that backups are placed by room.
 //!
 //! With an even load, one part in `copies` of a store is for its own workers. The rest is for backups, and a host that has filled either is
-//! [`Load::Laden`]. That refuses nothing: owners only prefer other hosts. See journal/placing-by-room.md.
+//! [`Load::Laden`]. That refuses nothing: owners prefer other hosts, and it [moves](super::moves) backups to them. See journal/placing-by-room.md.
 //!
 //! Invariant: whoever was told of a load is told when it changes.
 
@@ -17,7 +17,7 @@ const SLACK_SHARE: u64 = 32;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct OwnLoad {
-    is_laden: bool,
+    pub is_laden: bool,
     unreviewed_bytes: u64,
     /// Any other member takes it to be light.
     told: BTreeMap<NodeId, Load>,

@@ -64,7 +64,7 @@ use self::{
     last_copies::{Pressure, Yielding},
     lists::Lists,
     load::OwnLoad,
-    moves::Move,
+    moves::{Move, Moves},
     open_tickets::OpenTickets,
     owner::Owner,
     repair::Attempt,
@@ -75,7 +75,8 @@ use self::{
 };
 pub(crate) use self::{moves::take_places_back, open_tickets::FIRST_TICKET};
 use crate::{
-    Event, Flaw, GroupId, Handle, Message, NodeId, Opening, TicketId, TicketOp, Time, ValueId,
+    Event, Flaw, GroupId, Handle, Message, NodeId, Occupancy, Opening, TicketId, TicketOp, Time,
+    ValueId,
     context::{Context, Signal},
     tickets::{calls::Withdrawal, withdrawals::Share},
 };
@@ -91,6 +92,7 @@ pub(crate) struct Keeper {
     sweeps: Sweeps,
     load: OwnLoad,
     rooms: Rooms,
+    moves: Moves,
 }
 
 /// This node's copy of one group.
@@ -297,8 +299,9 @@ impl Keeper {
         }
     }
 
-    pub fn on_room(&mut self, from: NodeId, measures: [u64; 2]) {
-        self.rooms.on_answer(from, measures);
+    pub fn on_room(&mut self, cx: &mut Context, from: NodeId, room: Occupancy) {
+        self.rooms.on_answer(from, [room.unused_bytes, room.keepable_bytes]);
+        self.on_room_for_a_move(cx, from, room);
     }
 
     fn replica(&mut self, group: GroupId) -> &mut Replica {

@@ -1,12 +1,41 @@
-//! Putting another host in the place of a keeper that is sound.
+//! Moving copies off a host that is laden, full or overdrawn, one group at a time.
 //!
-//! Invariant: a move is a repair, so a keeper goes only once its successor has everything. One that meets any trouble is called off.
+//! Such a host asks a few others how full they are, and *offers* a group to the emptiest. That takes one offer at a
+//! time, and asks the group's owner to put it in the giver's place. See journal/overdrafts-and-moves.md.
+//!
+//! Invariants:
+//!
+//! - A move is a repair, so a keeper goes only once its successor has everything. One that meets any trouble is called off.
+//! - The taker ends less full than the giver began, by the groups that each is a keeper of. So moves end unless puts go on.
+//! - A host asks the same few others each time, and less often while that is of no use.
 
-use std::time::Duration;
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use crate::{Group, Message, NodeId, Time, View, context::Context};
+use super::{Keeper, Role};
+use crate::{
+    Group, GroupId, Health, Message, NodeId, Occupancy, Time, View, context::Context,
+    replication::placement::scramble,
+};
 
-const BEGIN_WITHIN: Duration = Duration::from_secs(2);
+/// Room that is about to be freed is back by then.
+const NEEDED_FOR: Duration = Duration::from_secs(1);
+const PUT_COUNTS_FOR: Duration = Duration::from_secs(2);
+const ANSWERS_WITHIN: Duration = Duration::from_millis(250);
+const BEGIN_WITHIN: Duration = Duration::from_secs(1);
+
+/// The rest after a round that has moved nothing doubles, up to the second if the need is urgent.
+const FIRST_REST: Duration = Duration::from_millis(500);
+const LONGEST_URGENT_REST: Duration = Duration::from_secs(2);
+const LONGEST_REST: Duration = Duration::from_secs(30);
+
+/// Each host asks so many that are its own choice, and so many of the newest, which are likely to be empty.
+const ASKED: usize = 16;
+const NEWEST_ASKED: usize = 4;
+
+/// A whole store, as a share of itself.
+const WHOLE: u64 = 1 << 20;
+/// What a move must gain unless it is urgent, so that an ordinary load's ups and downs cause none.
+const LEAST_GAIN: u64 = WHOLE / 16;
 
 /// What an owner has been asked.
 #[derive(Clone, Copy, Debug, Hash)]
@@ -20,6 +49,274 @@ impl Move {
     pub fn stands(&self, group: &Group, now: Time) -> bool {
         group.newcomer.map_or(now < self.asked_at + BEGIN_WITHIN, |node| node == self.to)
     }
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Moves {
+    /// Present while this host needs room.
+    giving: Option<Giving>,
+    put_waits_until: Time,
+    /// The last offer that it took, and by when that will have made it a newcomer.
+    taking: Option<(GroupId, Time)>,
+    /// A drain that is undone takes its own places back first.
+    takes_from: Time,
+}
+
+#[derive(Clone, Debug, Hash)]
+struct Giving {
+    stage: Stage,
+    rest: Duration,
+    newest_member: NodeId,
+    /// How often each host and each group has been in an offer since one last led to a move.
+    offers_to: BTreeMap<NodeId, u32>,
+    offers_of: BTreeMap<GroupId, u32>,
+}
+
+#[derive(Clone, Debug, Hash)]
+enum Stage {
+    Resting { since: Time },
+    Asking { since: Time, answers: BTreeMap<NodeId, Option<Occupancy>> },
+    Moving(GroupId, Move),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    Laden,
+    /// A worker here waits for room.
+    Full,
+    /// Its groups take more than its capacity, or would with one that is being repaired.
+    Overdrawn,
+}
+
+impl Giving {
+    fn new(cx: &Context, rest: Duration) -> Self {
+        Self {
+            stage: Stage::Resting { since: cx.now() },
+            rest,
+            newest_member: cx.view().next_joiner(),
+            offers_to: BTreeMap::new(),
+            offers_of: BTreeMap::new(),
+        }
+    }
+
+    fn rest_longer(&mut self, now: Time) {
+        self.stage = Stage::Resting { since: now };
+        self.rest = (self.rest * 2).clamp(FIRST_REST, LONGEST_REST);
+    }
+}
+
+impl Occupancy {
+    /// How full it would be with so many bytes more.
+    fn share_with(&self, bytes: u64) -> u64 {
+        let kept = u128::from(self.kept_bytes) + u128::from(bytes);
+        (kept * u128::from(WHOLE) / u128::from(self.store_bytes.max(1))).try_into().unwrap_or(!0)
+    }
+
+    fn can_take(&self, bytes: u64, below_share: u64) -> bool {
+        bytes <= self.unused_bytes.min(self.keepable_bytes) && self.share_with(bytes) < below_share
+    }
+}
+
+impl Keeper {
+    /// The bytes of the groups that this node is a keeper of.
+    pub fn bytes_as_keeper(&self, cx: &Context) -> u64 {
+        let is_keeper =
+            |id| cx.view().groups.get(id).is_some_and(|it| it.keepers.contains(&cx.me()));
+        let replicas = self.replicas.iter().filter(|(id, _)| is_keeper(*id));
+        replicas.map(|(_, replica)| replica.values.bytes()).fold(0, u64::saturating_add)
+    }
+
+    pub fn note_waiting_put(&mut self, now: Time) {
+        self.moves.put_waits_until = now + PUT_COUNTS_FOR;
+    }
+
+    pub fn review_moves(&mut self, cx: &mut Context, health: &Health) {
+        if !cx.stays() {
+            self.moves.takes_from = cx.now() + BEGIN_WITHIN * 2;
+        }
+        let giving = self.moves.giving.take();
+        let Some(need) = self.need(cx).filter(|_| !health.is_isolated) else { return };
+        let giving = giving.unwrap_or_else(|| Giving::new(cx, NEEDED_FOR));
+        self.moves.giving = Some(self.go_on_giving(cx, health, need, giving));
+    }
+
+    pub(super) fn on_room_for_a_move(&mut self, cx: &mut Context, from: NodeId, room: Occupancy) {
+        if let Some(Giving { stage: Stage::Asking { answers, .. }, .. }) = &mut self.moves.giving {
+            answers.entry(from).and_modify(|answer| *answer = Some(room));
+            if answers.values().all(Option::is_some) {
+                cx.want_view();
+            }
+        }
+    }
+
+    /// Many hosts may have found this one the emptiest, so it judges again by how full it is now.
+    pub fn on_offer(
+        &mut self,
+        cx: &mut Context,
+        (from, id): (NodeId, GroupId),
+        (bytes, below_share): (u64, u64),
+        own: Occupancy,
+    ) {
+        let awaits_another = self
+            .moves
+            .taking
+            .is_some_and(|(group, until)| cx.now() < until && !self.replicas.contains_key(&group));
+        if cx.stays()
+            && self.moves.takes_from <= cx.now()
+            && own.can_take(bytes, below_share)
+            && !(awaits_another || self.is_crowded() || self.is_repairing(cx))
+            && let Some(owner) = cx.view().groups.get(&id).and_then(|group| group.owner)
+        {
+            self.moves.taking = Some((id, cx.now() + BEGIN_WITHIN));
+            cx.tell(owner, Message::Move { group: id, from, to: cx.me() });
+        }
+    }
+
+    /// A host that spills has none.
+    fn need(&self, cx: &Context) -> Option<Need> {
+        let bytes = self.replicas.values().map(|replica| replica.values.bytes());
+        if cx.settings().capacity == u64::MAX || !cx.stays() {
+            None
+        } else if bytes.fold(0, u64::saturating_add) > cx.settings().capacity {
+            Some(Need::Overdrawn)
+        } else if cx.now() < self.moves.put_waits_until {
+            Some(Need::Full)
+        } else {
+            self.load.is_laden.then_some(Need::Laden)
+        }
+    }
+
+    fn go_on_giving(
+        &self,
+        cx: &mut Context,
+        health: &Health,
+        need: Need,
+        mut giving: Giving,
+    ) -> Giving {
+        let (view, now) = (cx.view().clone(), cx.now());
+        match &giving.stage {
+            Stage::Resting { since } => {
+                if giving.newest_member != view.next_joiner() {
+                    (giving.newest_member, giving.rest) = (view.next_joiner(), NEEDED_FOR);
+                }
+                let longest = if need == Need::Laden { LONGEST_REST } else { LONGEST_URGENT_REST };
+                if *since + giving.rest.min(longest) <= now
+                    && !self.is_repairing(cx)
+                    && self.movable(cx, health, need).next().is_some()
+                {
+                    let hosts = hosts_to_ask(cx, health);
+                    hosts.iter().for_each(|host| cx.tell(*host, Message::AskRoom));
+                    let answers = hosts.into_iter().map(|host| (host, None)).collect();
+                    giving.stage = Stage::Asking { since: now, answers };
+                }
+            }
+            Stage::Asking { since, answers } => {
+                if answers.values().all(Option::is_some) || *since + ANSWERS_WITHIN <= now {
+                    let Some((id, to)) = self.offer(cx, health, need, &giving, answers) else {
+                        giving.rest_longer(now);
+                        return giving;
+                    };
+                    *giving.offers_to.entry(to).or_default() += 1;
+                    *giving.offers_of.entry(id).or_default() += 1;
+                    giving.offers_to.retain(|host, _| cx.is_member(*host));
+                    giving.offers_of.retain(|group, _| self.replicas.contains_key(group));
+                    giving.stage = Stage::Moving(id, Move { from: cx.me(), to, asked_at: now });
+                }
+            }
+            Stage::Moving(id, asked) => match view.groups.get(id).filter(|it| it.names(cx.me())) {
+                Some(group) if asked.stands(group, now) => {}
+                Some(_) => giving.rest_longer(now),
+                None => {
+                    return self.go_on_giving(cx, health, need, Giving::new(cx, Duration::ZERO));
+                }
+            },
+        }
+        giving
+    }
+
+    /// Offers the emptiest host the largest group that it can take, unless such offers have come to nothing.
+    fn offer(
+        &self,
+        cx: &mut Context,
+        health: &Health,
+        need: Need,
+        giving: &Giving,
+        answers: &BTreeMap<NodeId, Option<Occupancy>>,
+    ) -> Option<(GroupId, NodeId)> {
+        let (kept_bytes, store_bytes) = (self.bytes_as_keeper(cx), cx.settings().capacity);
+        let own = Occupancy { kept_bytes, store_bytes, ..Occupancy::default() }.share_with(0);
+        let below_share = own.saturating_sub(if need == Need::Laden { LEAST_GAIN } else { 0 });
+        let mut choices = Vec::new();
+        for (id, group, bytes) in self.movable(cx, health, need) {
+            for (&to, room) in answers.iter().filter_map(|(to, room)| Some((to, (*room)?))) {
+                if room.can_take(bytes, below_share) && may_take_my_place(cx, group, to) {
+                    let offers = (giving.offers_to.get(&to), giving.offers_of.get(&id));
+                    let cost = least_need_to_move(cx, group);
+                    choices.push((offers, cost, room.share_with(0), Reverse(bytes), id, to));
+                }
+            }
+        }
+        let (.., Reverse(bytes), group, to) = choices.into_iter().min()?;
+        cx.tell(to, Message::Offer { group, bytes, below_share });
+        Some((group, to))
+    }
+
+    /// The groups here that need no repair, each with its bytes.
+    fn movable<'a>(
+        &'a self,
+        cx: &'a Context,
+        health: &'a Health,
+        need: Need,
+    ) -> impl Iterator<Item = (GroupId, &'a Group, u64)> {
+        self.replicas.iter().filter_map(move |(id, replica)| {
+            let (view, bytes) = (cx.view(), replica.values.bytes());
+            let group = view.groups.get(id).filter(|it| it.keepers.contains(&cx.me()))?;
+            let is_fit = |it: &NodeId| view.is_staying(*it) && !health.unheard.contains(it);
+            let is_whole = group.keepers.len() == view.copies && group.keepers.iter().all(is_fit);
+            let may_move = group.newcomer.is_none() && least_need_to_move(cx, group) <= need;
+            (is_whole && may_move && bytes > 0).then_some((*id, group, bytes))
+        })
+    }
+
+    /// Whether it is giving or getting a group's values. A repair that has no room may wait for a move.
+    fn is_repairing(&self, cx: &Context) -> bool {
+        self.replicas.iter().any(|(id, replica)| {
+            let newcomer = cx.view().groups.get(id).and_then(|group| group.newcomer);
+            newcomer.is_some_and(|node| match &replica.role {
+                Role::Owner(_) => !replica.full_until.contains_key(&node),
+                Role::Follower(follower) => node == cx.me() && !follower.has_said_no_room(),
+                Role::None => false,
+            })
+        })
+    }
+}
+
+/// An aimed copy is where it is read, a change of owner costs every host a report, and a host's own puts belong on it.
+fn least_need_to_move(cx: &Context, group: &Group) -> Need {
+    match group.owner == Some(cx.me()) {
+        true if group.is_open => Need::Overdrawn,
+        true => Need::Full,
+        false if group.aim == Some(cx.me()) && group.takes_puts() => Need::Full,
+        false => Need::Laden,
+    }
+}
+
+fn may_take_my_place(cx: &Context, group: &Group, successor: NodeId) -> bool {
+    let after = group.keepers.iter().map(|it| if *it == cx.me() { successor } else { *it });
+    !group.names(successor)
+        && (cx.view().spans_racks(&Vec::from_iter(after)) || !cx.view().spans_racks(&group.keepers))
+}
+
+fn hosts_to_ask(cx: &Context, health: &Health) -> Vec<NodeId> {
+    let (view, me) = (cx.view(), cx.me());
+    let is_sound = |it: &NodeId| {
+        !(health.unheard.contains(it) || cx.slow().contains(it) || cx.shut_off().contains(it))
+    };
+    let others = view.members.keys().copied().filter(|it| *it != me && view.is_staying(*it));
+    let mut hosts = Vec::from_iter(others.filter(is_sound));
+    let newest = hosts.split_off(hosts.len().saturating_sub(NEWEST_ASKED));
+    hosts.sort_by_cached_key(|host| scramble((me, me), *host));
+    hosts.into_iter().take(ASKED).chain(newest).collect()
 }
 
 /// Asks for the places that this node had in that view, and has lost to others since.

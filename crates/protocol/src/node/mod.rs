@@ -10,6 +10,7 @@ mod inspect;
 mod openings;
 mod published;
 mod relay;
+mod room;
 mod tickets;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -316,23 +317,6 @@ impl Node {
         self.route_signals();
     }
 
-    /// The size of the whole group, if its repair may take this host's store beyond the capacity.
-    pub fn overdraft_for(&self, group: crate::GroupId) -> Option<u64> {
-        self.keeper.overdraft_for(group)
-    }
-
-    /// Call it whenever [`Self::wanted_changes`] is due.
-    pub(crate) fn review_room(&mut self, health: &Health) {
-        self.keeper.review_overdrafts(&mut self.cx, &health.unheard);
-        self.route_signals();
-    }
-
-    /// For a drain that began in that view, and has been undone.
-    pub fn take_places_back(&mut self, before: &View) {
-        crate::keeper::take_places_back(&mut self.cx, before);
-        self.route_signals();
-    }
-
     /// The driver has begun to pull a put's value, after [`Self::no_room`].
     pub fn found_room(&mut self, value: ValueId) {
         if let Some(owner) = self.view().owner_of(value) {
@@ -474,13 +458,11 @@ impl Node {
                     self.puts.on_laden(cx, from, |value| self.keeper.awaited_for(value));
                 }
             }
-            Message::AskRoom => {
-                let keepable_bytes =
-                    cx.settings().capacity.saturating_sub(self.copies.kept_bytes());
-                cx.tell(from, Message::Room { unused_bytes: self.unused_bytes, keepable_bytes });
-            }
-            Message::Room { unused_bytes, keepable_bytes } => {
-                self.keeper.on_room(from, [unused_bytes, keepable_bytes])
+            Message::AskRoom => self.tell_room(from),
+            Message::Room(room) => self.keeper.on_room(cx, from, room),
+            Message::Offer { group, bytes, below_share } => {
+                let own = self.occupancy();
+                self.keeper.on_offer(&mut self.cx, (from, group), (bytes, below_share), own)
             }
             Message::AskHeir => {
                 cx.set_load(from, Load::Stopping);

@@ -201,12 +201,14 @@ pub enum Message {
 
     /// To the owners of the groups that name the sender, and to whoever has been told before.
     Load(Load),
-    /// From an owner whose newcomer has had no room, to the hosts that it might try next. Answered at once.
+    /// From a host that looks for a place for a group. Answered at once.
     AskRoom,
-    Room {
-        unused_bytes: u64,
-        /// The same if all that it does not keep made way.
-        keepable_bytes: u64,
+    Room(Occupancy),
+    /// From a keeper that needs room: take its place, if that leaves less than this share of the store kept.
+    Offer {
+        group: GroupId,
+        bytes: u64,
+        below_share: u64,
     },
     /// A stopping owner to its newcomer: these are last copies, and no host has had room for them.
     MakeRoom(GroupId),
@@ -227,6 +229,17 @@ pub enum Message {
 
     /// An owner to its newcomer: the group is short of copies, and no host has had room for it.
     Overdraw(GroupId),
+}
+
+/// How full a host is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Occupancy {
+    pub unused_bytes: u64,
+    /// The same if all that it does not keep made way.
+    pub keepable_bytes: u64,
+    /// Of the groups that it is a keeper of, and not a newcomer in.
+    pub kept_bytes: u64,
+    pub store_bytes: u64,
 }
 
 /// Whether a host has room for more of other hosts' values.

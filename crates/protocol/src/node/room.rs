@@ -1,0 +1,43 @@
+//! What a node is told and asked of its store's room.
+
+use super::Node;
+use crate::{GroupId, Health, Message, NodeId, Occupancy, View};
+
+impl Node {
+    /// The size of the whole group, if its repair may take this host's store beyond the capacity.
+    pub fn overdraft_for(&self, group: GroupId) -> Option<u64> {
+        self.keeper.overdraft_for(group)
+    }
+
+    /// A worker here waits for room for a put. Say so again for as long as one does.
+    pub fn note_waiting_put(&mut self) {
+        self.keeper.note_waiting_put(self.cx.now());
+    }
+
+    /// For a drain that began in that view, and has been undone.
+    pub fn take_places_back(&mut self, before: &View) {
+        crate::keeper::take_places_back(&mut self.cx, before);
+        self.route_signals();
+    }
+
+    /// Call it whenever [`Self::wanted_changes`] is due.
+    pub(crate) fn review_room(&mut self, health: &Health) {
+        self.keeper.review_overdrafts(&mut self.cx, &health.unheard);
+        self.keeper.review_moves(&mut self.cx, health);
+        self.route_signals();
+    }
+
+    pub(super) fn tell_room(&mut self, asker: NodeId) {
+        self.cx.tell(asker, Message::Room(self.occupancy()));
+    }
+
+    pub(super) fn occupancy(&self) -> Occupancy {
+        let settings = self.cx.settings();
+        Occupancy {
+            unused_bytes: self.unused_bytes,
+            keepable_bytes: settings.capacity.saturating_sub(self.copies.kept_bytes()),
+            kept_bytes: self.keeper.bytes_as_keeper(&self.cx),
+            store_bytes: settings.capacity.min(settings.store_bytes),
+        }
+    }
+}

@@ -94,7 +94,8 @@ def test_a_worker_may_fetch_a_small_value_that_its_full_host_is_to_repair(start,
     cluster = start(2, memory=64 * MB)
     writer = connect(cluster.nodes[0])
     small = [Saved.put(writer, 16 << 10) for _ in range(4)]
-    reader = connect(cluster.add_node(memory=8 * MB))
+    # Its job has no more memory, so the repair can't overdraw it.
+    reader = connect(cluster.add_node(memory=8 * MB, job_memory=8 * MB))
     small = [saved.hand(writer, reader) for saved in small]
     own = [Saved.put(reader, MB, to=writer) for _ in range(8)]
     lose(cluster.nodes[1], cluster.nodes[0])

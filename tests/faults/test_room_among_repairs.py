@@ -1,6 +1,7 @@
 """Several groups that need a new keeper, on hosts that have just enough room between them."""
 
 import itertools
+import time
 
 import pytest
 
@@ -87,3 +88,33 @@ def test_a_host_makes_way_for_two_groups_of_another(start, connect):
     places = [(0, 1, 6), (1, 3, 19), (0, 2, 8), (2, 0, 8)]
     worker, nodes, _ = lay_out(start, connect, places, stores=(25, 37, 26, 40))
     demand_a_repair(worker, nodes[3])
+
+
+def lose_a_keeper_beside_a_full_host(start, connect, **third):
+    """Gives a worker of that host, the cluster, and handles to a value that fits nowhere."""
+    cluster = start(2, memory=64 * MB)
+    owner, backup = cluster.nodes
+    publish_on(owner, backup, "field", b"\1" * 20 * MB)
+    worker = connect(cluster.add_node(memory=32 * MB, **third))
+    held = worker.lookup("field"), worker.create(24 * MB, "u1")
+    backup.kill()
+    return worker, cluster, held
+
+
+def test_a_value_that_fits_nowhere_overdraws_a_host_and_outlives_its_owner(start, connect):
+    worker, cluster, (handle, _draft) = lose_a_keeper_beside_a_full_host(start, connect)
+    eventually(lambda: cluster.nodes[2].id in handle.hosts, 30)
+    assert worker.stats()["hosts"][cluster.nodes[2].id]["used_bytes"] >= 44 * MB
+    cluster.nodes[0].kill()
+    assert handle.fetch() == b"\1" * 20 * MB
+
+
+def test_a_repair_takes_no_memory_that_its_job_lacks(start, connect):
+    worker, cluster, held = lose_a_keeper_beside_a_full_host(start, connect, job_memory=56 * MB)
+    eventually(lambda: worker.stats()["under_replicated"], 30)
+    time.sleep(5)
+    status = worker.stats()
+    assert status["under_replicated"] == 1
+    assert status["hosts"][cluster.nodes[2].id]["used_bytes"] < 32 * MB
+    cluster.add_node()
+    eventually(lambda: len(held[0].hosts) == 2 and not worker.stats()["under_replicated"], 30)

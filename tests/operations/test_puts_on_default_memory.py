@@ -10,24 +10,11 @@ import pytest
 import moorings
 from support import MB, MOORINGS
 
-NEITHER_CAN_GIVE_WAY = pytest.mark.xfail(strict=False, raises=moorings.StoreFull, reason="bug 3882")
 
-
-@pytest.mark.parametrize(
-    ("asynchronous", "steps"),
-    [([], 20), ([1], 3), pytest.param([0, 1], 20, marks=[NEITHER_CAN_GIVE_WAY, pytest.mark.slow])],
-)
-def test_two_hosts_on_default_memory_do_not_wait_for_each_other(start, asynchronous, steps):
-    cluster, workers, together = start(2, memory=16 * MB), [], threading.Barrier(2)
-
-    def put_and_drop(worker):
-        together.wait()
-        if workers.index(worker) in asynchronous:
-            worker.put_async(bytes(100 * MB)).result().drop()
-        else:
-            worker.put(bytes(100 * MB), timeout=12).drop()
-
-    with contextlib.ExitStack() as stack, concurrent.futures.ThreadPoolExecutor() as pool:
+@pytest.fixture
+def workers(start):
+    cluster, workers = start(2, memory=16 * MB), []
+    with contextlib.ExitStack() as stack:
         for number in 20, 21:
             socket = cluster.directory / f"job-{number}.sock"
             words = [MOORINGS, "node", f"--listen=127.0.0.{number}:0", f"--join={cluster.join}"]
@@ -39,6 +26,39 @@ def test_two_hosts_on_default_memory_do_not_wait_for_each_other(start, asynchron
             workers.append(stack.enter_context(moorings.connect(socket)))
         for node in cluster.nodes:
             node.kill()
-        # The puts of a step have to overlap.
-        for _ in range(steps):
-            list(pool.map(put_and_drop, workers))
+        yield workers
+
+
+def in_steps(workers, steps, put):
+    """Gives what each step's puts gave. They have to overlap."""
+    together = threading.Barrier(2)
+
+    def step(worker):
+        together.wait()
+        return put(worker)
+
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        return [list(pool.map(step, workers)) for _ in range(steps)]
+
+
+@pytest.mark.parametrize(("asynchronous", "steps"), [([], 20), ([0], 3), ([1], 3)])
+def test_two_hosts_on_default_memory_do_not_wait_for_each_other(workers, asynchronous, steps):
+    def put_and_drop(worker):
+        if workers.index(worker) in asynchronous:
+            worker.put_async(bytes(100 * MB)).result().drop()
+        else:
+            worker.put(bytes(100 * MB), timeout=12).drop()
+
+    in_steps(workers, steps, put_and_drop)
+
+
+def test_of_two_puts_that_cannot_give_way_one_fails_at_once_and_the_other_is_saved(workers):
+    def is_saved(worker):
+        try:
+            # A put that only waits for room fails after 20 s.
+            worker.put_async(bytes(100 * MB)).result(timeout=12).drop()
+        except moorings.StoreFull:
+            return False
+        return True
+
+    assert all(map(any, in_steps(workers, 20, is_saved)))

@@ -4,7 +4,6 @@ import time
 
 import pytest
 
-import moorings
 from support import demand
 
 
@@ -12,14 +11,13 @@ from support import demand
 def test_a_cluster_that_is_sized_by_the_guide_gets_no_false_warning(start, connect):
     cluster = start(6, memory=(64 << 30) // 1000)
     workers, kept = list(map(connect, cluster.nodes)), []
-    try:
-        for worker in workers * 129:
-            kept.append(worker.put(bytes(200_000)))
-            time.sleep(0.003)
-    except moorings.StoreFull:
-        pytest.xfail("bug 3664 came first")
+    for worker in workers * 129:
+        kept.append(worker.put(bytes(200_000)))
+        time.sleep(0.003)
     named = workers[0].stats()["irreplaceable"]
     if victim := next((node for node in cluster.nodes[1:] if node.id in named), None):
         victim.kill()
         time.sleep(8)
-        demand(workers[0].stats()["under_replicated"], f"there was room, but status named {named}")
+        status = workers[0].stats()
+        is_overdrawn = any(it["used_bytes"] > it["memory_bytes"] for it in status["hosts"].values())
+        demand(status["under_replicated"] or is_overdrawn, f"there was room, but it named {named}")

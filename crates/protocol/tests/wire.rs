@@ -160,6 +160,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Offer { group, bytes: n, below_share: n },
         Message::MakeRoom(group),
         Message::Overdraw(group),
+        Message::GiveWay(value(n)),
         Message::Yield(group),
         Message::Move { group, from: NodeId(2), to: NodeId(small) },
         Message::Inherits { group, is_heir: true },

@@ -256,6 +256,7 @@ impl CallHandler<'_> {
                     .for_each(|n| _ = n.abandon_if_refused(key.0, key.1));
             }
             Some(Waiting::Saving { giving_way: GivingWay::Possible, .. }) => self.give_way(key),
+            Some(Waiting::Saving { giving_way: GivingWay::Never, .. }) => self.end_deadlock(key),
             Some(Waiting::View { after, .. } | Waiting::Backup { after, .. }) if *after < view => {
                 self.call_again(key)
             }
@@ -471,20 +472,24 @@ impl CallHandler<'_> {
     /// Ends a put that waits for room on its backups, if another host's put waits for its room in turn.
     fn give_way(&mut self, key @ (worker, id): CallKey) {
         let Some(node) = self.host.node_mut() else { return };
-        let is_owed_room = |(value, len, since): (ValueId, u64, Time)| {
+        let is_due = |(value, waited): (ValueId, Duration)| {
             let goes_first = node.view().owner_of(value).is_some_and(|owner| owner < node.id());
-            since + if goes_first { GIVE_WAY_AFTER } else { GIVE_WAY_ANYHOW_AFTER } <= self.now
-                && self
-                    .copies
-                    .admission
-                    .space()
-                    .fits_only_without(len, || self.calls.unsaved_bytes())
+            goes_first || waited >= GIVE_WAY_ANYHOW_AFTER
         };
-        if self.copies.admission.waiting_backups().take(MOST_REFUSALS).any(is_owed_room)
+        if kept_out(self.copies, self.calls, self.now).any(is_due)
             && node.abandon_if_refused(worker, id)
             && let Some(Waiting::Saving { giving_way, .. }) = self.calls.waiting(key)
         {
             *giving_way = GivingWay::Done;
+        }
+    }
+
+    /// The same for a put whose only bytes are in the store. It fails, and only if the other can't give way either.
+    fn end_deadlock(&mut self, (worker, id): CallKey) {
+        let Some(node) = self.host.node_mut() else { return };
+        let mut backups = kept_out(self.copies, self.calls, self.now);
+        if backups.any(|(value, _)| node.must_fail_for(worker, id, value)) {
+            node.abandon_if_refused(worker, id);
         }
     }
 
@@ -649,6 +654,20 @@ impl CallHandler<'_> {
     fn view_revision(&self) -> u64 {
         self.view.map_or(0, |view| view.revision())
     }
+}
+
+/// The other hosts' puts that only this host's unsaved ones keep out, each with how long it has waited.
+fn kept_out(
+    copies: &Copies,
+    calls: &Calls,
+    now: Time,
+) -> impl Iterator<Item = (ValueId, Duration)> {
+    let backups = copies.admission.waiting_backups().take(MOST_REFUSALS);
+    backups.filter_map(move |(value, len, since)| {
+        let is_kept_out = since + GIVE_WAY_AFTER <= now
+            && copies.admission.space().fits_only_without(len, || calls.unsaved_bytes());
+        is_kept_out.then(|| (value, now - since))
+    })
 }
 
 fn is_held_back(host: &Host, worker: WorkerId, kind: PutKind) -> bool {

@@ -479,6 +479,7 @@ impl Node {
             Message::Hailed => self.puts.on_hailed(cx, from),
             Message::Pulling => self.puts.on_pulling(cx, from),
             Message::NoRoom(value) => self.on_refusal(from, value),
+            Message::GiveWay(value) => self.puts.on_asked_to_give_way(value),
             Message::FoundRoom(value) => self.puts.on_found_room(from, value),
             Message::Answer { token, are_there, lost } => {
                 self.copies.note_lost_on_disk(&lost);

@@ -1,7 +1,7 @@
 //! What a node is told and asked of its store's room.
 
 use super::Node;
-use crate::{GroupId, Health, Message, NodeId, Occupancy, View};
+use crate::{CallId, GroupId, Health, Message, NodeId, Occupancy, ValueId, View, WorkerId};
 
 impl Node {
     /// The size of the whole group, if its repair may take this host's store beyond the capacity.
@@ -12,6 +12,21 @@ impl Node {
     /// A worker here waits for room for a put. Say so again for as long as one does.
     pub fn note_waiting_put(&mut self) {
         self.keeper.note_waiting_put(self.cx.now());
+    }
+
+    /// For a put that can't be made again, and that alone keeps the backup of `value` out of this host. If the
+    /// owner of that has no room for this put either, one of the two must fail: that of the host that joined
+    /// later, once the other has said so. Returns whether it is this one.
+    pub fn must_fail_for(&mut self, worker: WorkerId, call: CallId, value: ValueId) -> bool {
+        let key = (worker.index, call);
+        let owner = self.view().owner_of(value);
+        let Some(owner) = owner.filter(|it| self.puts.is_refused_by(&self.cx, key, *it)) else {
+            return false;
+        };
+        if owner > self.id() {
+            self.puts.ask_to_give_way(&mut self.cx, owner, value);
+        }
+        owner < self.id() && self.puts.must_give_way(key)
     }
 
     /// For a drain that began in that view, and has been undone.

@@ -53,6 +53,8 @@ pub(crate) struct Puts {
     roomy_group_by: Time,
     /// The view in which that wait began.
     awaited_room_in: u64,
+    /// When this node may next ask another host's put to give way. Thousands of its own may be waiting for that.
+    next_request: Time,
 }
 
 const ROOMY_GROUP_WITHIN: Duration = Duration::from_secs(1);
@@ -86,6 +88,8 @@ struct Put {
     hailed_at: Option<Time>,
     /// Each attempt for which a backup still has no room, and that backup.
     refusals: BTreeSet<(ValueId, NodeId)>,
+    /// One of those has said that only its own put is in the way, and that this one must end first.
+    must_give_way: bool,
 }
 
 impl Put {
@@ -281,8 +285,32 @@ impl Puts {
 
     pub fn on_found_room(&mut self, backup: NodeId, value: ValueId) {
         if let Some(&(key, _)) = self.attempts.get(&value) {
-            self.put(key).refusals.remove(&(value, backup));
+            let put = self.put(key);
+            put.refusals.remove(&(value, backup));
+            put.must_give_way = false;
         }
+    }
+
+    pub fn ask_to_give_way(&mut self, cx: &mut Context, owner: NodeId, value: ValueId) {
+        if self.next_request <= cx.now() {
+            self.next_request = cx.now() + cx.settings().hedge_after;
+            cx.tell(owner, crate::Message::GiveWay(value));
+        }
+    }
+
+    pub fn on_asked_to_give_way(&mut self, value: ValueId) {
+        self.put_of(value).into_iter().for_each(|key| self.put(key).must_give_way = true);
+    }
+
+    pub fn must_give_way(&self, key: CallKey) -> bool {
+        self.puts.get(&key).is_some_and(|put| put.must_give_way)
+    }
+
+    /// Whether it waits only for room, and this host is one of those that have none for it.
+    pub fn is_refused_by(&self, cx: &Context, key: CallKey, host: NodeId) -> bool {
+        self.puts.get(&key).is_some_and(|put| {
+            put.waits_only_for_room(cx) && put.refusals.iter().any(|(_, backup)| *backup == host)
+        })
     }
 
     /// Goes round this peer without waiting.

@@ -229,6 +229,8 @@ pub enum Message {
 
     /// An owner to its newcomer: the group is short of copies, and no host has had room for it.
     Overdraw(GroupId),
+    /// To the owner: this backup gets no room until a put of the sender's own is saved, which can't give way.
+    GiveWay(ValueId),
 }
 
 /// How full a host is.

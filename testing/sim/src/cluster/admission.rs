@@ -1,13 +1,16 @@
 //! Drives the protocol's [`Admission`] as a daemon does, with stores that only count.
 //!
-//! A store has room for all the values of a trial. While its machine is full, workers' arrays take
-//! all of it but a little, or all that fetches may have too. This driver's puts take no room.
+//! A machine may be given a store of some [`Memory`], from which its puts take room too. Any other store has room for
+//! all the values of a trial. While its machine is full, workers' arrays take all of it but a little, or all that
+//! fetches may have too.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use moorings_protocol::{
-    NodeId, Purpose, Room, ValueId,
-    admission::{Admission, Counted, CountingSpace, Disk, Eviction, Holdings, Space, State},
+    CallId, NodeId, Purpose, Room, ValueId, WorkerId,
+    admission::{
+        Admission, Counted, CountingSpace, Disk, Eviction, Holdings, PutRequest, Space, State,
+    },
 };
 use rustc_hash::FxHashMap;
 
@@ -17,19 +20,29 @@ use crate::oracle::{Verdict, ensure};
 const CAPACITY: u64 = 1 << 50;
 const SEEK_ROOM_EVERY: Duration = Duration::from_millis(50);
 
+/// In bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Memory {
+    pub capacity: u64,
+    /// What the job would let the store have.
+    pub most_possible: u64,
+}
+
 pub(super) struct Rooms {
     admission: Admission<CountingSpace>,
     arriving: FxHashMap<ValueId, Counted>,
-    here: FxHashMap<ValueId, Counted>,
+    /// The attempts of a put share its room.
+    here: FxHashMap<ValueId, Rc<Counted>>,
+    unsaved: FxHashMap<(WorkerId, CallId), Rc<Counted>>,
     arrays: Option<Counted>,
     has_planned_to_seek: bool,
 }
 
-struct Here<'a>(&'a FxHashMap<ValueId, Counted>, &'a BTreeSet<ValueId>);
+struct Here<'a>(&'a FxHashMap<ValueId, Rc<Counted>>, &'a BTreeSet<ValueId>);
 
 impl Holdings for Here<'_> {
     fn unused_bytes(&self, value: ValueId) -> Option<u64> {
-        self.0.get(&value).map(Counted::bytes)
+        self.0.get(&value).map(|it| it.bytes())
     }
 
     fn withheld(&self) -> &BTreeSet<ValueId> {
@@ -38,15 +51,25 @@ impl Holdings for Here<'_> {
 }
 
 impl Rooms {
-    pub fn new() -> Self {
-        let (arriving, here, arrays, has_planned_to_seek) = Default::default();
-        let admission = Admission::new(CountingSpace::new(CAPACITY), Disk::Absent, 0);
-        Self { admission, arriving, here, arrays, has_planned_to_seek }
+    pub fn new(memory: Option<Memory>) -> Self {
+        let (arriving, here, unsaved, arrays, has_planned_to_seek) = Default::default();
+        let memory = memory.unwrap_or(Memory { capacity: CAPACITY, most_possible: u64::MAX });
+        let space = CountingSpace::new(memory.capacity).within(memory.most_possible);
+        let admission = Admission::new(space, Disk::Absent, 0);
+        Self { admission, arriving, here, unsaved, arrays, has_planned_to_seek }
+    }
+
+    pub fn adopt(&mut self, call: (WorkerId, CallId), value: ValueId) {
+        self.here.extend(self.unsaved.get(&call).map(|stretch| (value, stretch.clone())));
+    }
+
+    pub fn end_call(&mut self, call: (WorkerId, CallId)) {
+        self.unsaved.remove(&call);
     }
 
     pub fn on_pulled(&mut self, value: ValueId) {
         let stretch = self.arriving.remove(&value).expect("nothing is pulled without room");
-        self.here.insert(value, stretch);
+        self.here.insert(value, stretch.into());
         self.admission.forget(value);
     }
 
@@ -62,6 +85,7 @@ impl Rooms {
 
     pub fn stop_pulling(&mut self) {
         self.arriving.clear();
+        self.unsaved.clear();
         self.admission.forget_all();
     }
 
@@ -75,6 +99,29 @@ impl Rooms {
 }
 
 impl Cluster {
+    /// Says whether the put has its room. Ask again until it has, or is given up.
+    pub fn take_room(&mut self, machine: usize, request: PutRequest) -> bool {
+        let now = self.now;
+        let Rooms { admission, unsaved, .. } = self.rooms(machine);
+        admission.forget_puts_unless(|call| call == request.call);
+        let stretch = admission.room_for_put(request, now);
+        let has_room = stretch.is_some();
+        unsaved.extend(stretch.map(|it| (request.call, it.into())));
+        if !has_room {
+            self.call(machine, |node| node.note_waiting_put());
+        }
+        has_room
+    }
+
+    pub fn give_up_on_room(&mut self, machine: usize) {
+        self.rooms(machine).admission.forget_puts_unless(|_| false);
+    }
+
+    pub fn used_bytes(&self, machine: usize) -> u64 {
+        let rooms = self.machines[machine].process.as_ref().and_then(|it| it.rooms.as_ref());
+        rooms.map_or(0, |it| it.admission.space().budget().used())
+    }
+
     pub(super) fn want(
         &mut self,
         machine: usize,
@@ -100,6 +147,10 @@ impl Cluster {
         let now = self.now;
         self.move_arrays(machine);
         self.start_repairs(machine);
+        if let Some(Memory { capacity, .. }) = self.machines[machine].memory {
+            let unused_bytes = capacity.saturating_sub(self.used_bytes(machine));
+            self.process(machine).host.note_unused_room(unused_bytes);
+        }
         let Process { host, rooms, withheld, .. } = self.process(machine);
         let (Some(node), Some(rooms)) = (host.node(), rooms) else { return };
         let here = Here(&rooms.here, withheld);
@@ -141,7 +192,8 @@ impl Cluster {
         let now = self.now;
         let Process { host, rooms, .. } = self.process(machine);
         let (Some(node), Some(rooms)) = (host.node_mut(), rooms) else { return };
-        if let Some(stretch) = rooms.admission.seek(value, 0, node, now) {
+        let unsaved_bytes = rooms.unsaved.values().map(|it| it.bytes()).sum();
+        if let Some(stretch) = rooms.admission.seek(value, unsaved_bytes, node, now) {
             self.pull_into(machine, value, stretch);
         } else if let Some(State::Waiting(_)) = rooms.admission.state_of(value) {
             self.waits_for_room += 1;

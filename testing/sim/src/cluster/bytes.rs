@@ -88,6 +88,7 @@ impl Cluster {
     pub(super) fn adopt(&mut self, machine: usize, worker: WorkerId, call: CallId, value: ValueId) {
         let process = self.process(machine);
         process.store.insert(value, process.drafts[&(worker, call)]);
+        process.rooms.iter_mut().for_each(|rooms| rooms.adopt((worker, call), value));
         self.notices.push_back(Notice::Adopted { machine, worker, call, value });
     }
 

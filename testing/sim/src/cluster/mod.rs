@@ -23,6 +23,7 @@ use moorings_protocol::{
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::oracle::{Verdict, ensure};
+pub use admission::Memory;
 pub use bytes::Tag;
 pub use log::{Log, Voters};
 pub use network::{Mishaps, Network};
@@ -141,6 +142,8 @@ pub struct Cluster {
 pub struct Machine {
     pub process: Option<Process>,
     pub rack: Option<String>,
+    /// For a cluster that has admission.
+    pub memory: Option<Memory>,
     pub paused_until: Time,
     pub cut_from_log_until: Time,
     pub full_until: Time,
@@ -438,7 +441,9 @@ impl Cluster {
             seat: self.machines[machine].reboots << 16 | machine as u64,
             store_bytes: u64::MAX,
         };
-        let host = Host::new(self.settings.clone(), profile.clone());
+        let memory = self.machines[machine].memory;
+        let capacity = memory.map_or(self.settings.capacity, |it| it.capacity);
+        let host = Host::new(Settings { capacity, ..self.settings.clone() }, profile.clone());
         self.start_control(machine, profile);
         self.machines[machine].life += 1;
         self.machines[machine].process = Some(Process {
@@ -457,7 +462,7 @@ impl Cluster {
             drafts: FxHashMap::default(),
             pulls: FxHashMap::default(),
             peers: FxHashMap::default(),
-            rooms: self.has_admission.then(admission::Rooms::new),
+            rooms: self.has_admission.then(|| admission::Rooms::new(memory)),
         });
         self.plan(machine, Duration::ZERO, Input::Tick);
         self.plan(machine, self.settings.beat(), Input::Beat);
@@ -601,6 +606,7 @@ impl Cluster {
             Event::Done { worker, call, ref result } => {
                 let process = self.process(machine);
                 process.drafts.remove(&(worker, call));
+                process.rooms.iter_mut().for_each(|rooms| rooms.end_call((worker, call)));
                 // No put is made again here, so a message must wait no longer for one that has failed.
                 if let Some(node) =
                     process.host.node_mut().filter(|it| it.is_put_awaited(worker, call))

@@ -74,8 +74,8 @@ pub use settings::{Flaw, Settings};
 pub use table::Objection;
 pub use wire::link::LinkError;
 pub use wire::message::{
-    Content, EntryKey, ListUpdate, Load, Message, Occupancy, Parcel, Sequel, Term, TicketEntry,
-    TicketOp, TicketPage, ValuePage,
+    Content, EntryKey, ListUpdate, Load, Message, Occupancy, Offer, Parcel, Sequel, Term,
+    TicketEntry, TicketOp, TicketPage, ValuePage,
 };
 
 /// A moment, as the time since any fixed origin on a clock that runs on while the host sleeps.

@@ -157,7 +157,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Load(moorings_protocol::Load::Laden),
         Message::AskRoom,
         Message::Room(moorings_protocol::Occupancy { kept_bytes: n, ..Default::default() }),
-        Message::Offer { group, bytes: n, below_share: n },
+        Message::Offer(moorings_protocol::Offer { group, bytes: n, below_share: n }),
         Message::MakeRoom(group),
         Message::Overdraw(group),
         Message::GiveWay(value(n)),

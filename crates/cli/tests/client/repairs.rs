@@ -10,7 +10,8 @@ use rustix::process::Signal;
 
 use crate::cluster::*;
 
-const SMALL_STORE: [(&str, &str); 1] = [("--memory", "8388608")];
+/// Its job has no more memory, so no repair can overdraw it.
+const SMALL_STORE: [(&str, &str); 2] = [("--memory", "8388608"), ("--job-memory", "8388608")];
 
 /// The new owner has no room to take the value back, but a fetch may go beyond its capacity.
 #[test]

@@ -12,7 +12,7 @@
 //! | [`load`] | who has been told that this host has its share of backups |
 //! | [`last_copies`] | which backups are giving way to a stopping node's values |
 //! | [`overdrafts`] | which groups may take a store beyond its capacity |
-//! | [`moves`] | which group is moving to an emptier host |
+//! | [`moves`], [`offers`] | which group is moving to an emptier host, and which may come here |
 //! | [`rooms`] | which hosts have lately had room for a repair |
 //! | [`repair`] | nothing: it decides what to ask of the view |
 //!
@@ -40,6 +40,7 @@ mod last_copies;
 mod lists;
 mod load;
 mod moves;
+mod offers;
 mod open_tickets;
 mod overdrafts;
 mod owner;
@@ -65,6 +66,7 @@ use self::{
     lists::Lists,
     load::OwnLoad,
     moves::{Move, Moves},
+    offers::Offers,
     open_tickets::OpenTickets,
     owner::Owner,
     repair::Attempt,
@@ -73,7 +75,7 @@ use self::{
     sweeps::Sweeps,
     values::{Bytes, Stored, Values},
 };
-pub(crate) use self::{moves::take_places_back, open_tickets::FIRST_TICKET};
+pub(crate) use self::{offers::take_places_back, open_tickets::FIRST_TICKET};
 use crate::{
     Event, Flaw, GroupId, Handle, Message, NodeId, Occupancy, Opening, TicketId, TicketOp, Time,
     ValueId,
@@ -93,6 +95,7 @@ pub(crate) struct Keeper {
     load: OwnLoad,
     rooms: Rooms,
     moves: Moves,
+    offers: Offers,
 }
 
 /// This node's copy of one group.

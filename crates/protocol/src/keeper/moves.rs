@@ -1,7 +1,7 @@
 //! Moving copies off a host that is laden, full or overdrawn, one group at a time.
 //!
-//! Such a host asks a few others how full they are, and *offers* a group to the emptiest. That takes one offer at a
-//! time, and asks the group's owner to put it in the giver's place. See journal/overdrafts-and-moves.md.
+//! Such a host asks a few others how full they are, and [offers](super::offers) a group to the emptiest, which
+//! asks the group's owner to put it in the giver's place. See journal/overdrafts-and-moves.md.
 //!
 //! Invariants:
 //!
@@ -11,9 +11,9 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use super::{Keeper, Role};
+use super::{Keeper, Role, offers::OFFER_LASTS};
 use crate::{
-    Group, GroupId, Health, Message, NodeId, Occupancy, Time, View, context::Context,
+    Group, GroupId, Health, Message, NodeId, Occupancy, Offer, Time, context::Context,
     replication::placement::scramble,
 };
 
@@ -21,7 +21,7 @@ use crate::{
 const NEEDED_FOR: Duration = Duration::from_secs(1);
 const PUT_COUNTS_FOR: Duration = Duration::from_secs(2);
 const ANSWERS_WITHIN: Duration = Duration::from_millis(250);
-const BEGIN_WITHIN: Duration = Duration::from_secs(1);
+pub(super) const BEGIN_WITHIN: Duration = Duration::from_secs(1);
 
 /// The rest after a round that has moved nothing doubles, up to the second if the need is urgent.
 const FIRST_REST: Duration = Duration::from_millis(500);
@@ -56,10 +56,6 @@ pub(super) struct Moves {
     /// Present while this host needs room.
     giving: Option<Giving>,
     put_waits_until: Time,
-    /// The last offer that it took, and by when that will have made it a newcomer.
-    taking: Option<(GroupId, Time)>,
-    /// A drain that is undone takes its own places back first.
-    takes_from: Time,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -112,7 +108,7 @@ impl Occupancy {
         (kept * u128::from(WHOLE) / u128::from(self.store_bytes.max(1))).try_into().unwrap_or(!0)
     }
 
-    fn can_take(&self, bytes: u64, below_share: u64) -> bool {
+    pub(super) fn can_take(&self, bytes: u64, below_share: u64) -> bool {
         bytes <= self.unused_bytes.min(self.keepable_bytes) && self.share_with(bytes) < below_share
     }
 }
@@ -131,9 +127,6 @@ impl Keeper {
     }
 
     pub fn review_moves(&mut self, cx: &mut Context, health: &Health) {
-        if !cx.stays() {
-            self.moves.takes_from = cx.now() + BEGIN_WITHIN * 2;
-        }
         let giving = self.moves.giving.take();
         let Some(need) = self.need(cx).filter(|_| !health.is_isolated) else { return };
         let giving = giving.unwrap_or_else(|| Giving::new(cx, NEEDED_FOR));
@@ -146,29 +139,6 @@ impl Keeper {
             if answers.values().all(Option::is_some) {
                 cx.want_view();
             }
-        }
-    }
-
-    /// Many hosts may have found this one the emptiest, so it judges again by how full it is now.
-    pub fn on_offer(
-        &mut self,
-        cx: &mut Context,
-        (from, id): (NodeId, GroupId),
-        (bytes, below_share): (u64, u64),
-        own: Occupancy,
-    ) {
-        let awaits_another = self
-            .moves
-            .taking
-            .is_some_and(|(group, until)| cx.now() < until && !self.replicas.contains_key(&group));
-        if cx.stays()
-            && self.moves.takes_from <= cx.now()
-            && own.can_take(bytes, below_share)
-            && !(awaits_another || self.is_crowded() || self.is_repairing(cx))
-            && let Some(owner) = cx.view().groups.get(&id).and_then(|group| group.owner)
-        {
-            self.moves.taking = Some((id, cx.now() + BEGIN_WITHIN));
-            cx.tell(owner, Message::Move { group: id, from, to: cx.me() });
         }
     }
 
@@ -220,7 +190,8 @@ impl Keeper {
                     *giving.offers_of.entry(id).or_default() += 1;
                     giving.offers_to.retain(|host, _| cx.is_member(*host));
                     giving.offers_of.retain(|group, _| self.replicas.contains_key(group));
-                    giving.stage = Stage::Moving(id, Move { from: cx.me(), to, asked_at: now });
+                    let asked_at = now + OFFER_LASTS;
+                    giving.stage = Stage::Moving(id, Move { from: cx.me(), to, asked_at });
                 }
             }
             Stage::Moving(id, asked) => match view.groups.get(id).filter(|it| it.names(cx.me())) {
@@ -257,7 +228,7 @@ impl Keeper {
             }
         }
         let (.., Reverse(bytes), group, to) = choices.into_iter().min()?;
-        cx.tell(to, Message::Offer { group, bytes, below_share });
+        cx.tell(to, Message::Offer(Offer { group, bytes, below_share }));
         Some((group, to))
     }
 
@@ -279,7 +250,7 @@ impl Keeper {
     }
 
     /// Whether it is giving or getting a group's values. A repair that has no room may wait for a move.
-    fn is_repairing(&self, cx: &Context) -> bool {
+    pub(super) fn is_repairing(&self, cx: &Context) -> bool {
         self.replicas.iter().any(|(id, replica)| {
             let newcomer = cx.view().groups.get(id).and_then(|group| group.newcomer);
             newcomer.is_some_and(|node| match &replica.role {
@@ -317,17 +288,4 @@ fn hosts_to_ask(cx: &Context, health: &Health) -> Vec<NodeId> {
     let newest = hosts.split_off(hosts.len().saturating_sub(NEWEST_ASKED));
     hosts.sort_by_cached_key(|host| scramble((me, me), *host));
     hosts.into_iter().take(ASKED).chain(newest).collect()
-}
-
-/// Asks for the places that this node had in that view, and has lost to others since.
-pub(crate) fn take_places_back(cx: &mut Context, before: &View) {
-    let (view, me) = (cx.view().clone(), cx.me());
-    for (&id, old) in before.groups.iter().filter(|(_, it)| it.keepers.contains(&me)) {
-        if let Some(group) = view.groups.get(&id).filter(|it| !it.names(me))
-            && let Some(&successor) = group.keepers.iter().find(|it| !old.keepers.contains(it))
-            && let Some(owner) = group.owner
-        {
-            cx.tell(owner, Message::Move { group: id, from: successor, to: me });
-        }
-    }
 }

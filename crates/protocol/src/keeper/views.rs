@@ -38,6 +38,7 @@ impl Keeper {
     pub fn install(&mut self, cx: &mut Context) {
         let (view, me) = (cx.view().clone(), cx.me());
         self.lists.install(cx);
+        self.offers.install(cx);
         // An unrecorded group may name this store by an earlier membership.
         let is_named = |id: &GroupId| {
             view.groups.get(id).is_some_and(|group| group.names(me) || group.has_in_reserve(me))

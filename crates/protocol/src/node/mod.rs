@@ -460,10 +460,7 @@ impl Node {
             }
             Message::AskRoom => self.tell_room(from),
             Message::Room(room) => self.keeper.on_room(cx, from, room),
-            Message::Offer { group, bytes, below_share } => {
-                let own = self.occupancy();
-                self.keeper.on_offer(&mut self.cx, (from, group), (bytes, below_share), own)
-            }
+            Message::Offer(offer) => self.keeper.on_offer(cx, from, offer),
             Message::AskHeir => {
                 cx.set_load(from, Load::Stopping);
                 let groups = self.keeper.heir_to(cx);

@@ -39,6 +39,10 @@ impl Node {
     pub(crate) fn review_room(&mut self, health: &Health) {
         self.keeper.review_overdrafts(&mut self.cx, &health.unheard);
         self.keeper.review_moves(&mut self.cx, health);
+        if self.keeper.review_offers(&self.cx) {
+            let own = self.occupancy();
+            self.keeper.take_an_offer(&mut self.cx, own);
+        }
         self.route_signals();
     }
 
@@ -46,7 +50,7 @@ impl Node {
         self.cx.tell(asker, Message::Room(self.occupancy()));
     }
 
-    pub(super) fn occupancy(&self) -> Occupancy {
+    fn occupancy(&self) -> Occupancy {
         let settings = self.cx.settings();
         Occupancy {
             unused_bytes: self.unused_bytes,

@@ -204,12 +204,7 @@ pub enum Message {
     /// From a host that looks for a place for a group. Answered at once.
     AskRoom,
     Room(Occupancy),
-    /// From a keeper that needs room: take its place, if that leaves less than this share of the store kept.
-    Offer {
-        group: GroupId,
-        bytes: u64,
-        below_share: u64,
-    },
+    Offer(Offer),
     /// A stopping owner to its newcomer: these are last copies, and no host has had room for them.
     MakeRoom(GroupId),
     /// One keeper to another: it wants to leave the group to that one. Answered at once.
@@ -242,6 +237,15 @@ pub struct Occupancy {
     /// Of the groups that it is a keeper of, and not a newcomer in.
     pub kept_bytes: u64,
     pub store_bytes: u64,
+}
+
+/// From a keeper that needs room: take its place in this group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Offer {
+    pub group: GroupId,
+    pub bytes: u64,
+    /// Only if the taker's store is then less full than this, in parts of 2^20.
+    pub below_share: u64,
 }
 
 /// Whether a host has room for more of other hosts' values.

@@ -33,8 +33,8 @@ struct Standing {
     /// Zero, or the least time between two heartbeats that is a long pause.
     long_pause_ns: AtomicU64,
     paused_boottime_ns: AtomicU64,
-    /// Zero, or the end of a long pause. The worker writes these two only while it is zero, and the
-    /// node only clears it.
+    /// Zero, or the end of a long pause. These two are written only while it is zero, and only the
+    /// node clears it.
     woke_boottime_ns: AtomicU64,
     /// Zero, [`UNDECIDED`], or one more than the bytes of requests that count though it was expelled.
     expelled: AtomicU64,
@@ -48,6 +48,40 @@ impl Standing {
         let mark = written.saturating_add(1);
         self.expelled.compare_exchange(UNDECIDED, mark, SeqCst, SeqCst).err().unwrap_or(mark)
     }
+
+    /// Notes that the worker ran at that time, and says whether that ends a long pause.
+    /// If both sides do so at once, the pause may be judged twice.
+    fn beat(&self, nanos: u64) -> bool {
+        let last = self.heartbeat_boottime_ns.load(Acquire);
+        let is_late = nanos >= self.overslept_at_ns();
+        let has_overslept = is_late && !self.awaits_excuse();
+        if has_overslept {
+            self.paused_boottime_ns.store(last, Relaxed);
+            self.woke_boottime_ns.store(nanos, Release);
+        }
+        self.heartbeat_boottime_ns.fetch_max(nanos, Release);
+        if is_late {
+            // The node may have excused the pause already, and then this gives the lease back.
+            self.news.notify();
+        }
+        has_overslept
+    }
+
+    fn overslept_at_ns(&self) -> u64 {
+        match (self.heartbeat_boottime_ns.load(Acquire), self.long_pause_ns.load(Acquire)) {
+            (0, _) | (_, 0) => u64::MAX,
+            (heartbeat, long_pause) => heartbeat.saturating_add(long_pause),
+        }
+    }
+
+    fn awaits_excuse(&self) -> bool {
+        self.woke_boottime_ns.load(Acquire) != 0
+    }
+}
+
+/// A time by [`boottime`], as the shared memory has it.
+fn host_nanos(time: Duration, clock_offset_ns: i64) -> u64 {
+    u64::try_from(time.as_nanos()).unwrap_or(u64::MAX).saturating_add_signed(-clock_offset_ns)
 }
 
 #[cfg_attr(test, derive(Default))]
@@ -191,6 +225,11 @@ impl NodeSession {
         self.time(&self.shared.standing.heartbeat_boottime_ns)
     }
 
+    /// In place of a heartbeat, for a worker that is known to have run since that time.
+    pub fn note_run(&self, since: Duration) {
+        self.shared.standing.beat(host_nanos(since, self.clock_offset_ns));
+    }
+
     /// After so long without a heartbeat the worker has no lease, until its pause is excused.
     pub fn set_long_pause(&self, length: Duration) {
         let nanos = u64::try_from(length.as_nanos()).unwrap_or(u64::MAX);
@@ -232,8 +271,7 @@ impl NodeSession {
     }
 
     fn set_deadline(&self, place: &AtomicU64, deadline: Duration) {
-        let nanos = u64::try_from(deadline.as_nanos()).unwrap_or(u64::MAX);
-        place.store(nanos.saturating_add_signed(-self.clock_offset_ns), Release);
+        place.store(host_nanos(deadline, self.clock_offset_ns), Release);
     }
 
     /// Makes every call of the worker fail from now on, including those that are waiting.
@@ -294,35 +332,9 @@ impl WorkerSession {
         })
     }
 
-    /// Says whether this ends a long pause, which the node has to judge. Only one thread may beat.
+    /// Says whether this ends a long pause, which the node has to judge.
     pub fn beat(&self) -> bool {
-        let standing = &self.shared.standing;
-        let nanos = (boottime().as_nanos() as u64).saturating_add_signed(-self.clock_offset_ns);
-        let is_late = nanos >= self.overslept_at_ns();
-        let has_overslept = is_late && !self.awaits_excuse();
-        if has_overslept {
-            let last = standing.heartbeat_boottime_ns.load(Relaxed);
-            standing.paused_boottime_ns.store(last, Relaxed);
-            standing.woke_boottime_ns.store(nanos, Release);
-        }
-        standing.heartbeat_boottime_ns.store(nanos, Release);
-        if is_late {
-            // The node may have excused the pause already, and then this gives the lease back.
-            standing.news.notify();
-        }
-        has_overslept
-    }
-
-    fn overslept_at_ns(&self) -> u64 {
-        let standing = &self.shared.standing;
-        match (standing.heartbeat_boottime_ns.load(Acquire), standing.long_pause_ns.load(Acquire)) {
-            (0, _) | (_, 0) => u64::MAX,
-            (heartbeat, long_pause) => heartbeat.saturating_add(long_pause),
-        }
-    }
-
-    fn awaits_excuse(&self) -> bool {
-        self.shared.standing.woke_boottime_ns.load(Acquire) != 0
+        self.shared.standing.beat(host_nanos(boottime(), self.clock_offset_ns))
     }
 
     pub fn is_expelled(&self) -> bool {
@@ -342,12 +354,12 @@ impl WorkerSession {
 
     /// It ends with a long pause, even for a thread that goes on before the one that beats.
     pub fn lease(&self) -> Duration {
-        let overslept_at = self.overslept_at_ns().saturating_add_signed(self.clock_offset_ns);
-        if self.awaits_excuse() {
+        let standing = &self.shared.standing;
+        let overslept_at = standing.overslept_at_ns().saturating_add_signed(self.clock_offset_ns);
+        if standing.awaits_excuse() {
             return Duration::ZERO;
         }
-        Duration::from_nanos(overslept_at)
-            .min(self.deadline(&self.shared.standing.lease_boottime_ns))
+        Duration::from_nanos(overslept_at).min(self.deadline(&standing.lease_boottime_ns))
     }
 
     pub fn name_lease(&self) -> Duration {

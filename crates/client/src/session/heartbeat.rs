@@ -1,7 +1,8 @@
 //! The thread that shows the node that this process is alive, and notices when the node is not.
 //!
 //! It runs none of the caller's code and waits for no lock of an interpreter's, so a long
-//! computation is never taken for silence.
+//! computation is never taken for silence. One that starves this thread, as a bound real-time
+//! thread does, shows to the node in the process's processor time.
 
 use std::{
     io,

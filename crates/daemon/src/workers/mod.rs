@@ -265,11 +265,15 @@ impl Workers {
         self.heirs.look(now);
         let members = self.sessions.iter().filter(|(_, session)| session.is_member());
         // Nothing else says when a worker has read deliveries that all fitted in its ring.
-        self.written_to.extend(members.clone().filter(|(_, s)| s.is_mailbox_full()).map(|s| *s.0));
+        self.written_to.extend(members.filter(|(_, s)| s.is_mailbox_full()).map(|s| *s.0));
         if now < self.next_look {
             return Vec::new();
         }
         self.next_look = now + self.settings.heartbeat();
+        for session in self.sessions.values_mut().filter(|session| session.is_member()) {
+            session.look_for_life(2 * self.settings.heartbeat());
+        }
+        let members = self.sessions.iter().filter(|(_, session)| session.is_member());
         let heartbeats = Vec::from_iter(members.clone().map(|(id, s)| (*id, s.shared.heartbeat())));
         // After the heartbeats, so that no worker's pause is missing from both.
         let pauses =

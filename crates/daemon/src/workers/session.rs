@@ -16,7 +16,7 @@ use std::{
 use moorings_ipc::{Delivery, Failure, FailureKind, Notice, Pin, frame};
 use moorings_protocol::{CallId, Handles, WorkerId};
 use moorings_shm::{
-    Blob, Fence, NodeSession, PinIds, PinTable, Wake, socket,
+    Blob, Fence, NodeSession, PinIds, PinTable, Wake, boottime, cpu_time_of, socket,
     sums::{PIECE_BYTES, Sum},
 };
 use moorings_transport::Stripes;
@@ -59,6 +59,8 @@ pub struct Session {
     /// Its name may yet be refused.
     pub is_claiming: bool,
     pub pid: u32,
+    /// When its heartbeat was last late, and the processor time that it had used by then.
+    last_reading: Option<(Duration, Duration)>,
     pub shared: NodeSession,
     pins: FxHashMap<u64, (Pinned, PinUse)>,
     pin_table: PinTable,
@@ -119,6 +121,7 @@ impl Session {
             is_claiming: name.is_some(),
             name,
             pid: socket::peer(&socket)?.pid,
+            last_reading: None,
             shared,
             pins: FxHashMap::default(),
             pin_table,
@@ -136,6 +139,18 @@ impl Session {
             body_bytes: 0,
             mailbox_full: false,
         })
+    }
+
+    /// A process that runs is not silent, though its other threads may starve the one that beats.
+    pub fn look_for_life(&mut self, late_after: Duration) {
+        let now = boottime();
+        if self.shared.heartbeat().is_some_and(|at| now.saturating_sub(at) >= late_after)
+            && let Some(used) = cpu_time_of(self.pid)
+            && let Some((then, used_then)) = self.last_reading.replace((now, used))
+            && used > used_then
+        {
+            self.shared.note_run(then);
+        }
     }
 
     pub fn is_member(&self) -> bool {

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 import moorings
-from moorings.run.host_lists import host_names
+from moorings.run.host_lists import host_names, text_of
 from support import ROOT, command, leave_out
 from support.network import SWITCH, add_host, isolated, shell
 from support.toolchain import MPI_SETTINGS, PROGRAMS, need
@@ -40,6 +40,15 @@ WAYS_TO_PASS_ON = {
         (["a slots=1,10-0-0-2", "b binding=user:0,1-2,10-0-0-3"], "a 10-0-0-2 b 10-0-0-3"),
         (["10.0.0.1 10.0.0.2"], "10.0.0.1 10.0.0.2"),
         (["a // b", "/* c", "d # */ e slots=2", "# /*", "f"], "a e f"),
+        # LSF's file of affinities, and its LSB_MCPU_HOSTS.
+        (["c1 0,1,2,3", "c1 4,5 0,1 2", "c2 4-7 1 1"], "c1 c2"),
+        (["c1 4 c2 4"], "c1 c2"),
+        (["rank 0=a slot=1:0-2", "rank 1=b slot=0:0,1", "rank 2=a slot=1-2"], "a b"),
+        # PBS's and Torque's exec_host, Slurm's host file, and Intel's.
+        (["a/0*4+b.ocean.org/1", "c/0-3+d/0"], "a b.ocean.org c d"),
+        (["a*4,b", "c[1-2]*2"], "a b c1 c2"),
+        (["a:2:eth0", "b : 2", "c:2 ifhn=c-ib"], "a b c"),
+        (["a", "A"], "A"),
     ],
 )
 def test_a_list_gives_each_host_once(lines, names):
@@ -50,6 +59,42 @@ def test_a_list_gives_each_host_once(lines, names):
 def test_a_list_that_cannot_be_read_is_refused(text):
     with pytest.raises(moorings.Refused, match="hosts"):
         host_names([text])
+
+
+@pytest.mark.parametrize(
+    "file, cause",
+    [
+        (b"2001:db8::1 slots=2", "IPv6"),
+        (b"[::1]:4", "IPv6"),
+        ("c1\r\nc2\r\n".encode("utf-16"), "UTF-16"),
+        (b"c1;c2", "'c1;c2'"),
+        (b"c1\n^c2", r"'\^c2'"),
+        (b"+n0", r"'\+n0'"),
+        (b"c1\n4\n", "'4'"),
+        (b"c1 4.0", "'4.0'"),
+        (b"-oProxy", "'-oProxy'"),
+    ],
+)
+def test_what_is_no_host_is_refused_with_its_cause(file, cause):
+    with pytest.raises(moorings.Refused, match=cause):
+        host_names(text_of(file).splitlines())
+
+
+CORES_OF_NODE = """
+import os, socket
+with socket.socket(socket.AF_UNIX) as node:
+    node.connect(os.environ["MOORINGS_NODE"])
+    print(sorted(os.sched_getaffinity(node.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED))))
+"""
+
+
+def test_the_binding_of_a_jobs_ranks_is_not_for_its_nodes(monkeypatch):
+    if not (hydra := ROOT / ".tools" / "mpich" / "bin" / "mpiexec.hydra").exists():
+        leave_out("needs MPICH, which `make test` installs with micromamba")
+    monkeypatch.setenv("HYDRA_BINDING", "core")
+    words = ["--host-list=localhost", f"--launcher={hydra}", "--interface=lo", "--memory=64MiB"]
+    said = command("run", *words, "--", sys.executable, "-c", CORES_OF_NODE).stdout
+    assert said == f"{sorted(os.sched_getaffinity(0))}\n"
 
 
 @pytest.mark.parametrize("way", WAYS_TO_PASS_ON)

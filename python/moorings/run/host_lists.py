@@ -1,4 +1,7 @@
-"""Lists of hosts, as MPI and Slurm write them."""
+"""Lists of hosts, as MPI and the batch systems write them.
+
+What is known to follow a host is passed over. Every other word must be a host, or is refused.
+"""
 
 import itertools
 import re
@@ -8,30 +11,69 @@ from ..errors import Refused
 
 MOST_HOSTS = 100_000
 COMMENT = re.compile(r"(?:#|//)[^\n]*|/\*.*?(?:\*/|\Z)", re.DOTALL)
-COMMA_BETWEEN_HOSTS = re.compile(r",(?![^\[]*\])")
-# What may follow a host: `:4`, `slots=4`, or a count, after which Grid Engine has its queue.
-ABOUT_A_HOST = re.compile(r"\s*:\s*\d\S*|\s+[\w-]+\s*=\s*\S*|\s+\d+(?!\S)(\s+\S+@.*)?")
 CORES = r"\d+(?:-\d+)?(?:[:+]\d+(?:-\d+)?)*"
-# The numbers that go on a binding, or the word after a queue, as in `binding=user:0,2`.
-MORE_CORES = re.compile(
-    rf"(\s(?:binding\s*=\s*|\d+\s+[^\s,]+@[^\s,]+\s+)[^\s,]+)(?:,{CORES}(?![^\s,]))+"
+ABOUT_A_HOST = re.compile(
+    rf"""
+    # Lists of cores, which have commas: MPICH's `binding=user:0,2`, Open MPI's `slot=0,2`, ...
+    (?: \s+ (?:binding|slot) \s*=\s* [^\s,]+
+      # Grid Engine's count, queue and cores, ...
+      | \s+ \d+ \s+ [^\s,]+@[^\s,]+ (?:\s+ [^\s,]+)?
+      # or a count, or one of LSF's lists of cores and sockets.
+      | \s+ \d+(?:-\d+)? (?![^\s,])
+    ) (?: ,{CORES} (?![^\s,]) )*
+    | \s+ [\w-]+ \s*=\s* [^\s,]*  # slots=4
+    | \s+ : \s* \d+ | : \s+ \d+  # a count, with blanks at its colon
+    """,
+    re.VERBOSE,
 )
+# Open MPI's rank files, which LSF writes too.
+RANK = re.compile(r"^\s*rank\s+\d+\s*=")
+WORD = re.compile(r"(?:\[[^\]\s]*\]|[^\s,])+")
+# PBS joins hosts with `+`.
+PLUS_BEFORE_A_HOST = re.compile(r"(/[\d*,-]+)\+")
+# MPICH's `a:4` or `a:4:ifhn=b`, Intel's `a:4:eth0`, Slurm's `a*4`, and PBS's `a/0*4`.
+COUNT = re.compile(r"(?::.*|\*\d+|/[\d*-]+)$")
+IPV6 = re.compile(r"::|(?:[0-9a-fA-F]{1,4}:){7}")
 BRACKETS = re.compile(r"\[(\d{1,18}(?:-\d{1,18})?(?:,\d{1,18}(?:-\d{1,18})?)*)\]")
+HOST = re.compile(r"(?:[^@]+@)?(?!\d+(?:\.\d+){0,2}$)\w[\w.-]*", re.ASCII)
+
+
+def text_of(file: bytes) -> str:
+    """UTF-8. Any other bytes may be in comments."""
+    if b"\0" in file:
+        raise Refused("the file of hosts is in UTF-16, or is no text; save it as UTF-8")
+    return file.decode("utf-8-sig", "replace")
 
 
 def host_names(lines: Iterable[str]) -> list[str]:
     """Each host once, from lines such as `a,b c`, `a:4`, `c[01-16,20]` and `a slots=4 # note`."""
-    bare = COMMENT.sub("\n", "\n".join(lines)).splitlines()
-    texts = (MORE_CORES.sub(r"\1", line) for line in bare)
-    entries = (entry.strip() for text in texts for entry in COMMA_BETWEEN_HOSTS.split(text))
-    words = (word for entry in entries for word in ABOUT_A_HOST.sub("", entry).split())
-    patterns = dict.fromkeys(word.partition(":")[0] for word in words)
+    patterns = dict.fromkeys(patterns_in(COMMENT.sub("\n", "\n".join(lines))))
     names = list(itertools.islice((n for it in patterns for n in expand(it)), MOST_HOSTS + 1))
     if not names:
         raise Refused("the list of hosts is empty")
     if len(names) > MOST_HOSTS:
         raise Refused(f"the list has more than {MOST_HOSTS} hosts")
-    return list(dict.fromkeys(names))
+    for name in itertools.filterfalse(HOST.fullmatch, names):
+        raise Refused(
+            f"{name!r} in the list of hosts is no host's name; write one on each line, "
+            "or put commas between them"
+        )
+    # Two nodes can't share a host, and its name has no case.
+    return list({name.lower(): name for name in names}.values())
+
+
+def slurm_names(hosts: str) -> list[str]:
+    """Slurm's own names for its hosts need not be any that a network knows."""
+    return [name for pattern in WORD.findall(hosts) for name in expand(pattern)]
+
+
+def patterns_in(text: str) -> Iterator[str]:
+    for line in text.splitlines():
+        bare = ABOUT_A_HOST.sub("", RANK.sub("", line).strip())
+        for word in WORD.findall(PLUS_BEFORE_A_HOST.sub(" ", bare)):
+            if IPV6.search(word):
+                raise Refused(f"{word} in the list of hosts is IPv6; give names, or IPv4 addresses")
+            yield COUNT.sub("", word)
 
 
 def expand(pattern: str) -> Iterator[str]:

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from .._native import path_as_typed
 from ..errors import Refused
 from .channel import say
-from .host_lists import host_names
+from .host_lists import host_names, slurm_names, text_of
 
 # The token travels in the environment, because anyone on a host can read command lines.
 # Open MPI passes it on for its prefix. Version 4 refuses `-x` beside a job's `mca_base_env_list`.
@@ -56,7 +56,7 @@ def choose(options: argparse.Namespace) -> Launcher | None:
     if options.host_list is not None:
         return mpirun(options.launcher, options.host_list.splitlines(), saves)
     if options.hostfile is not None:
-        text = path_as_typed(options.hostfile).read_text("utf-8-sig", "replace")
+        text = text_of(path_as_typed(options.hostfile).read_bytes())
         return mpirun(options.launcher, text.splitlines(), saves)
     if options.hosts is None and "SLURM_JOB_NUM_NODES" in os.environ:
         if is_one_of_several_tasks():
@@ -156,7 +156,7 @@ def memory_of(jobs: list[str]) -> dict[str, int]:
             say("scontrol does not say how much memory this job has, so consider giving --memory")
         for hosts, mib in shares:
             # It is 0 where Slurm does not count memory.
-            memory |= dict.fromkeys(host_names([hosts]) if int(mib) else [], int(mib) << 20)
+            memory |= dict.fromkeys(slurm_names(hosts) if int(mib) else [], int(mib) << 20)
     return memory
 
 
@@ -169,6 +169,8 @@ def mpirun(program: str | None, lines: Iterable[str], outlasts_warnings: bool) -
             environment |= shielded_agents()
     else:  # Hydra, of MPICH and its relatives, passes on all variables, and outlasts SIGTERM.
         options = ["-hosts", ",".join(names), "-ppn", "1"]
+        # A job binds its ranks, but a node has many threads.
+        environment |= {"HYDRA_BINDING": "none", "I_MPI_PIN": "off"}
     for_command = {}
     if "SLURM_JOB_ID" in os.environ:  # Its daemons are then a step, which would hold up the job's.
         environment["SLURM_OVERLAP"] = "1"

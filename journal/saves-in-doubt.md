@@ -37,6 +37,6 @@ connections for a stopped process. So a save with no real lock listens, and writ
 
 Only a job's start dials it. A job's *last* save still goes ahead after 3 s, since it may have only 30 s in all, and the stalled writer can then only fail.
 A host that does not answer counts as dead, or one crashed machine would stop every later job. So a whole machine that is suspended, or a firewall, still gives the old behaviour.
-If another program has since taken the port, the job is refused after 40 s, and is told which folder to remove.
+If another program has since taken the port, the job is refused, and is told which folder to remove.
 
-The wait was first 60 s, as with real locks. `test_with_no_locks_a_job_that_starts_spares_a_save_under_way` allows a job only that long in all, and failed, so it is now two watches of 20 s.
+The wait was first 60 s, as with real locks. `test_with_no_locks_a_job_that_starts_spares_a_save_under_way` allows a job only that long in all, and failed, and 40 s left it little slack. Any such number is arbitrary, so the job is now refused as soon as its watch of 20 s has ended.

@@ -2,7 +2,6 @@
 
 import contextlib
 import subprocess
-from concurrent.futures import ThreadPoolExecutor, wait
 
 import psutil
 import pytest
@@ -13,7 +12,7 @@ from support.toolchain import need
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("fate, day", [("resume", 2), ("kill", 1), ("suspend", 0)])
+@pytest.mark.parametrize("fate, day", [("resume", 2), ("kill", 1)])
 def test_with_no_locks_a_job_does_not_start_from_before_a_stalled_save(tmp_path, fate, day):
     need("strace")
     trace = ["strace", "-f", "-o/dev/null", "-etrace=flock,fsync", "-einject=flock:error=ENOSYS"]
@@ -21,18 +20,17 @@ def test_with_no_locks_a_job_does_not_start_from_before_a_stalled_save(tmp_path,
     # The sync of its folder, which is all that comes before the rename.
     stalling = [*trace, "-einject=fsync:signal=STOP:when=4"]
     (folder := tmp_path / "saves").mkdir()
-    with Job(tmp_path / "other", tmp_path / "first") as first, ThreadPoolExecutor() as pool:
+    with Job(tmp_path / "other", tmp_path / "first") as first:
         node = next(it for it in first.node(0).cmdline() if it.endswith(".sock"))
         with psutil.Popen([*stalling, MOORINGS, "save", f"--node={node}", folder]) as tracer:
             eventually(lambda: any(folder.glob("partial-*/manifest.json")), 60)
             (saver,) = tracer.children()
             try:
-                starting = pool.submit(Job, folder, tmp_path / "second", before=disk)
-                assert wait([starting], 30).not_done
+                with Job(folder, tmp_path / "second", before=disk) as second:
+                    assert second.day == 0 and "is suspended" in second.said(), second.said()
                 getattr(saver, fate)()
-                with starting.result() as second:
-                    assert second.day == day, second.said()
-                    assert day or "end its process" in second.said()
+                with Job(folder, tmp_path / "third", before=disk) as third:
+                    assert third.day == day, third.said()
             finally:
                 with contextlib.suppress(psutil.NoSuchProcess):
                     saver.kill()

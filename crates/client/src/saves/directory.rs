@@ -363,24 +363,20 @@ fn await_turn(directory: &Path, watch_for: Duration) -> Result<Option<Lock>> {
 /// Makes the directory. A job that loaded it before a save had ended would start from the one before.
 pub(super) fn await_any_save(directory: &Path) -> Result<()> {
     make_durably(directory)?;
-    let mut has_waited = false;
-    loop {
-        let turn = await_turn(directory, WATCH_AT_START_FOR)?;
-        let lock =
-            turn.ok_or_else(|| refused(format!("{}; wait for it, or end it", stuck(directory))))?;
-        let Some(partial) = Listing::of(directory)?.partial.pop().filter(|_| !lock.is_real) else {
-            return Ok(());
-        };
-        let Some(host) = pulse::host_if_alive(&directory.join(LOCK)) else { return Ok(()) };
-        if std::mem::replace(&mut has_waited, true) {
-            return Err(refused(format!(
-                "{}, but is suspended; wait for it, end its process on {host}, or remove {}",
-                busy(directory),
-                partial.display()
-            )));
-        }
-        remark(&format!("waiting, since {} on {host}", busy(directory)));
+    let turn = await_turn(directory, WATCH_AT_START_FOR)?;
+    let lock =
+        turn.ok_or_else(|| refused(format!("{}; wait for it, or end it", stuck(directory))))?;
+    if !lock.is_real
+        && let Some(partial) = Listing::of(directory)?.partial.pop()
+        && let Some(host) = pulse::host_if_alive(&directory.join(LOCK))
+    {
+        return Err(refused(format!(
+            "{}, but is suspended; wait for it, end its process on {host}, or remove {}",
+            busy(directory),
+            partial.display()
+        )));
     }
+    Ok(())
 }
 
 /// Lends a new folder that saves pass over, so that neither disturbs the other.

@@ -1,23 +1,17 @@
-"""Sends, receives and loads that no signal parts from their results, if they are called directly.
+"""Sends and receives that no signal parts from their results, if they are called directly.
 
 Python runs handlers as a native call returns, and then throws its result away. It runs none after
-reading an attribute, or as one Python function returns to another. So each call is made by reading
-one, and nothing may follow that.
+a subscript, or as one Python function returns to another. So each call is made by a subscript, and
+nothing may follow that.
 """
 
 import functools
-import operator
 from typing import TYPE_CHECKING
 
 from . import _native
 
-
-class Last(functools.partial[object]):
-    __slots__ = ()
-    result = property(operator.call)
-
-
 _Native = _native.Worker
+_SEND, _RECV, _RECV_MANY = _native.Last.SEND, _native.Last.RECV, _native.Last.RECV_MANY
 
 
 class Worker(_Native):
@@ -25,14 +19,12 @@ class Worker(_Native):
 
         @functools.wraps(_Native.send)
         def send(self, to, body, *, tag=None, timeout=None):
-            return Last(_Native.send, self, to, body, tag=tag, timeout=timeout).result
+            return _SEND[self, to, body, tag, timeout]
 
         @functools.wraps(_Native.recv)
         def recv(self, *, sender=None, tag=None, timeout=None):
-            return Last(_Native.recv, self, sender=sender, tag=tag, timeout=timeout).result
+            return _RECV[self, sender, tag, timeout]
 
         @functools.wraps(_Native.recv_many)
         def recv_many(self, max, *, sender=None, tag=None, timeout=None):
-            return Last(
-                _Native.recv_many, self, max, sender=sender, tag=tag, timeout=timeout
-            ).result
+            return _RECV_MANY[self, max, sender, tag, timeout]

@@ -95,6 +95,15 @@ class Message:
     def body(self) -> Any:
         """The object that was sent. The handles in it are the receiver's own."""
 
+class Last:
+    """A worker's calls as subscripts, after which Python looks for no signal."""
+
+    SEND: Last
+    RECV: Last
+    RECV_MANY: Last
+    LOADS: Last
+    def __getitem__(self, arguments: tuple[Any, ...], /) -> Any: ...
+
 class Worker:
     def __new__(
         cls,
@@ -157,7 +166,6 @@ class Worker:
         self, handles: Iterable[Handle], *, writable: bool = False, timeout: float | None = None
     ) -> list[Any]:
         """The values of all these handles, fetched in parallel."""
-    def _loads(self, data: _Bytes, timeout: float | None) -> Any: ...
     def _name_ticket(self, handles: list[Handle]) -> bytes: ...
     def _issue(self, named: bytes) -> None: ...
     def _load_handle(self, ticket: bytes) -> Handle: ...

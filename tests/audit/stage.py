@@ -454,7 +454,9 @@ class Stage:
             self.kill_arbiters(*self.arbiters)
             yield
             if self.leads:
-                self.command("recover", f"--without={','.join(self.arbiter_ids.values())}")
+                self.command(
+                    "recover", "--force", f"--without={','.join(self.arbiter_ids.values())}"
+                )
                 self.command("recover", "--accept")
                 self.restart_arbiters(*self.arbiters)
 

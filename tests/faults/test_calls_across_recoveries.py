@@ -16,7 +16,7 @@ pytestmark = pytest.mark.slow
 
 
 def recover(node, *without):
-    command("recover", "--without", ",".join(other.id for other in without), node=node)
+    command("recover", "--force", "--without", ",".join(other.id for other in without), node=node)
     command("recover", "--accept", node=node)
 
 

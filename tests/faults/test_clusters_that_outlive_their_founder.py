@@ -8,10 +8,10 @@ import time
 import pytest
 
 import moorings
-from faults.test_names_in_doubt import recover
 from support import command, eventually
 from support.faults import paused
 from support.open_bugs import begin, must_not_raise
+from support.recoveries import force_recovery
 
 pytestmark = pytest.mark.slow
 DATA = bytes(1 << 20)
@@ -47,7 +47,7 @@ def test_added_hosts_hand_over_to_a_cluster_that_was_recovered(start, connect, t
     (heir,) = staying.nodes
     try:
         first.close()
-        recover(heir, without=[first.arbiter, *first.nodes])
+        force_recovery(heir, without=[first.arbiter, *first.nodes])
         command("recover", "--accept", node=heir)
         with moorings.connect(leaving.nodes[0].address) as writer:
             writer.publish("day", writer.put(DATA))

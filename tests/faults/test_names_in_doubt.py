@@ -6,9 +6,10 @@ import time
 import pytest
 
 import moorings
-from support import MB, SETTLE_SECONDS, await_stats, command, eventually
+from support import MB, SETTLE_SECONDS, await_stats, command
 from support.faults import Saved, declare_dead, paused
 from support.network import cut_off, heal, isolated
+from support.recoveries import force_recovery
 
 pytestmark = pytest.mark.slow
 
@@ -21,11 +22,6 @@ CHANGES = {
 
 def in_doubt():
     return pytest.raises(moorings.Unavailable, match="in doubt.*recover --accept")
-
-
-def recover(node, without):
-    words = "recover", "--without", ",".join(other.id for other in without)
-    eventually(lambda: command(*words, node=node, check=False).returncode == 0, 30)
 
 
 @isolated
@@ -44,7 +40,7 @@ def test_a_change_that_died_with_all_who_knew_of_it_leaves_no_wrong_answer(
     for node in others:
         node.kill()
     heal()
-    recover(keeper, without=others)
+    force_recovery(keeper, without=others)
 
     for call in old.lookup, old.unpublish, old.published, lambda name: old.publish(name, 3):
         with in_doubt():
@@ -68,7 +64,7 @@ def test_a_confirmed_publish_outlives_all_hosts_but_a_backup_of_its_body(start, 
     with paused(*(node.pid for node in others)):
         for node in others:
             node.kill()
-    recover(keeper, without=others)
+    force_recovery(keeper, without=others)
     command("recover", "--accept", node=keeper)
     # A ticket's load waits for a keeper that may be alive.
     for node in others:
@@ -85,7 +81,7 @@ def test_a_recovery_beside_hosts_that_are_only_cut_off_gives_no_older_edition_on
     stale.publish("state", 1)
     cut_off([lone], others)
     worker.publish("state", 2, timeout=20)
-    recover(lone, without=others)
+    force_recovery(lone, without=others)
     assert worker.lookup("state") == 2
     heal()
     time.sleep(2 * SETTLE_SECONDS)

@@ -17,7 +17,7 @@ def test_an_acceptance_that_succeeds_ends_the_doubt(start, connect):
     with contextlib.ExitStack() as stack:
         with paused(late.pid):
             dead.kill()
-            words = "recover", f"--without={late.id},{dead.id}"
+            words = "recover", "--force", f"--without={late.id},{dead.id}"
             eventually(lambda: command(*words, node=first, check=False).returncode == 0)
             stack.enter_context(paused(first.pid))
         accepted = command("recover", "--accept", node=late, check=False)

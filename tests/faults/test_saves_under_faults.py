@@ -224,7 +224,7 @@ def test_a_table_in_doubt_fails_a_save_and_a_load(start, connect, tmp_path):
     worker.publish("state", 2)
     for node in others:
         node.kill()
-    words = "recover", "--without", ",".join(node.id for node in others)
+    words = "recover", "--force", "--without", ",".join(node.id for node in others)
     eventually(lambda: command(*words, node=keeper, check=False).returncode == 0, 60)
     for call in worker.save, worker.load:
         with pytest.raises(moorings.Unavailable, match="in doubt"):

@@ -11,12 +11,12 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import moorings
-from faults.test_names_in_doubt import recover
 from operations.test_founding import Node, found
 from support import command, demand
 from support.faults import leader
 from support.network import cut_off, heal, isolated
 from support.open_bugs import must_not_raise, side_by_side
+from support.recoveries import force_recovery
 
 pytestmark = pytest.mark.slow
 
@@ -87,7 +87,7 @@ def test_three_hosts_survive_a_death_as_soon_as_they_have_been_recovered(start):
             dead, left = cluster.nodes[:3], cluster.nodes[3:]
             for node in dead:
                 os.kill(node.pid, signal.SIGKILL)
-            recover(left[0], without=dead)
+            force_recovery(left[0], without=dead)
             left[place].kill()
             demand_a_running_log(left[2])
 

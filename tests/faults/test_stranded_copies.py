@@ -14,6 +14,7 @@ from support import MB, MOORINGS, arbiter, command, eventually
 from support.faults import Saved, leader, pause, paused
 from support.network import cut_off, heal, isolated
 from support.open_bugs import begin, demand_soon, must_not_raise, publish_on, side_by_side
+from support.recoveries import assert_recovery_is_refused, is_frozen, salvage
 
 pytestmark = pytest.mark.slow
 
@@ -53,9 +54,9 @@ def test_paused_keepers_come_back_after_eight_restarts_of_another_host(start, co
     demand_the_checkpoint(reader)
 
 
-# Not strict: the pause must fall between the leader's last beat and its verdict.
-@pytest.mark.xfail(strict=False, reason="bug 3008")
-def test_an_expel_dead_that_failed_spares_a_host_that_is_back(start, connect, tmp_path):
+def test_an_expel_dead_that_failed_destroys_no_copy_of_a_host_that_is_back(
+    start, connect, tmp_path
+):
     def attempt(seconds):
         flags = "--copies=1", "--expel-after=120"
         with contextlib.ExitStack() as stack:
@@ -80,36 +81,29 @@ def test_an_expel_dead_that_failed_spares_a_host_that_is_back(start, connect, tm
                     os.kill(keeper.pid, signal.SIGCONT)
                     time.sleep(2)
             time.sleep(4)
-            with must_not_raise(moorings.ValueLost):
-                assert reader.lookup("checkpoint").fetch(timeout=10) == DATA
+            # The voters may have had the verdict in their sockets as they were paused.
+            if is_frozen(keeper):
+                reader = salvage(keeper, tmp_path / f"salvaged-{seconds}", start, connect)
+            assert reader.lookup("checkpoint").fetch(timeout=10) == DATA
 
     side_by_side(attempt, [3.7, 3.8, 3.9, 4.0])
 
 
 @isolated
-def test_a_node_that_a_recovery_left_out_serves_its_copies_despite_lost_beats(
+def test_a_paused_node_is_waited_for_and_serves_its_copies_despite_lost_beats(
     start, connect, tmp_path
 ):
-    # A busy machine may commit no beat during the cut, so there are several tries.
-    for _ in range(4):
-        cluster = start(3, voters=3, memory="64MiB")
-        dead = leader(cluster)
-        left_out, here = (node for node in cluster.nodes if node is not dead)
-        publish_on(dead, left_out, "checkpoint", DATA)
-        time.sleep(2)
-        cut_off([here], [dead, left_out])
-        time.sleep(0.8)
-        with paused(left_out.pid):
-            dead.kill()
-            time.sleep(3)
-            heal()
-            recover(here, "--without", f"{dead.id},{left_out.id}")
-            recover(here, "--accept")
-        demand_the_checkpoint(connect(here))
-
-
-def recover(node, *words):
-    eventually(lambda: command("recover", *words, node=node, check=False).returncode == 0, 30)
+    cluster = start(3, voters=3, memory="64MiB")
+    dead = leader(cluster)
+    left_out, here = (node for node in cluster.nodes if node is not dead)
+    publish_on(dead, left_out, "checkpoint", DATA)
+    cut_off([here], [dead, left_out])
+    connect(left_out, "a name that one host has missed")
+    with paused(left_out.pid):
+        dead.kill()
+        heal()
+        assert_recovery_is_refused(here, without=[dead, left_out])
+    demand_the_checkpoint(connect(here))
 
 
 def damage_spilled_copies(node, folder):

@@ -10,6 +10,7 @@ import moorings
 from support import WrongAnswer, command, demand, eventually
 from support.faults import paused
 from support.network import cut_off, heal, isolated, shell
+from support.recoveries import force_recovery
 
 
 @pytest.mark.slow
@@ -31,6 +32,7 @@ def return_during_a_restart(start, connect, loses_files):
     connect(left_out).publish("state", 1)
     cut_off([left_out], [first])
     shell(f"nft add rule inet cut in ip daddr {left_out.host} drop")
+    force_recovery(first, without=[left_out])
     words = "expel", left_out.id, "--dead"
     eventually(lambda: command(*words, node=first, check=False).returncode == 0, 30)
     later = cluster.add_node(join=first.listen)

@@ -103,7 +103,9 @@ def test_recover_brings_back_what_has_a_live_keeper_after_most_voters_are_lost(s
         node.kill()
     ids = [node.id for node in lost]
 
-    refused = command("recover", "--without", ",".join(ids[:2]), node=left[0], check=False)
+    refused = command(
+        "recover", "--force", "--without", ",".join(ids[:2]), node=left[0], check=False
+    )
     assert refused.returncode != 0
     assert f"no answer from {ids[2]}" in refused.stderr
     refused = command(
@@ -112,7 +114,7 @@ def test_recover_brings_back_what_has_a_live_keeper_after_most_voters_are_lost(s
     assert f"{left[1].id} answers" in refused.stderr
     assert status_of(left[0])["leader"] is None
 
-    command("recover", "--without", ",".join([*ids[:2], lost[2].listen]), node=left[0])
+    command("recover", "--force", "--without", ",".join([*ids[:2], lost[2].listen]), node=left[0])
     await_voters(left[1], left)
     for value in saved:
         value.check()
@@ -132,7 +134,7 @@ def test_a_cluster_whose_only_arbiter_is_lost_is_recovered_with_its_values(start
     saved = Saved.put(worker, MB)
     worker.publish("kept", 7, timeout=10)
     cluster.arbiter.kill()
-    command("recover", "--without", cluster.arbiter.id, node=cluster.nodes[1])
+    command("recover", "--force", "--without", cluster.arbiter.id, node=cluster.nodes[1])
     command("recover", "--accept", node=cluster.nodes[0])
     saved.check()
     assert worker.lookup("kept", timeout=10) == 7

@@ -362,7 +362,8 @@ def test_recover_is_refused_unless_it_is_needed_and_told_of_every_silent_node(st
     assert status(here)["leader"] is None and not status(here)["in_doubt"]
 
     named = ",".join([*ids[:2], gone[2].listen])
-    assert "--accept" in command("recover", "--without", named, node=here).stdout
+    assert "--force" in refusal("recover", "--without", named, node=here)
+    assert "--accept" in command("recover", "--force", "--without", named, node=here).stdout
     connect(other, "names work again")
     assert "--accept" in command("status", node=other).stdout
     with pytest.raises(moorings.Unavailable):
@@ -378,5 +379,9 @@ def test_one_of_two_hosts_goes_on_once_the_other_is_said_to_be_dead(start, conne
     worker = connect(survivor)
     worker.publish("checkpoint", "day 7")
     dead.kill()
+    assert "moorings recover" in refusal("expel", dead.id, "--dead", node=survivor)
+    assert (
+        "--accept" not in command("recover", "--force", "--without", dead.id, node=survivor).stdout
+    )
     command("expel", dead.id, "--dead", node=survivor)
     assert worker.lookup("checkpoint") == "day 7" and worker.stats()["voters"] == [survivor.id]

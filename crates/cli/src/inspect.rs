@@ -431,9 +431,10 @@ pub fn init(target: &Target, voters: usize) -> Result<()> {
     })
 }
 
-pub fn recover(target: &Target, without: Vec<String>) -> Result<()> {
-    target.print(Operation::Recover { without }, |out, Recovered { in_doubt }| {
-        let outcome = if in_doubt { IN_DOUBT } else { "nothing was lost from the log" };
+pub fn recover(target: &Target, without: Vec<String>, is_forced: bool) -> Result<()> {
+    target.print(Operation::Recover { without, is_forced }, |out, Recovered { in_doubt }| {
+        let outcome =
+            if in_doubt { IN_DOUBT } else { "nothing that a program was told has been lost" };
         Ok(writeln!(out, "recovered: {outcome}")?)
     })
 }

@@ -104,7 +104,8 @@ enum Command {
         // gives up the host's copies for good. Turn it on only when its node is known to have
         // ended. See journal/bugs/007-cut-off-host-calls-others-dead.md.
         /// Say that its node has ended, so that nobody waits for it. This can't be undone: values
-        /// that no other host keeps are lost for good, even if the host turns out to be alive.
+        /// that no other host keeps are lost to the cluster. If the host turns out to be alive, it
+        /// freezes with them, for `moorings salvage`.
         #[arg(long)]
         dead: bool,
         #[command(flatten)]
@@ -112,17 +113,23 @@ enum Command {
     },
     /// Start the cluster's log again after the loss of most of its voters.
     ///
-    /// It is refused if the log has a leader, if a node that is named answers, or if another does not.
+    /// It goes on only if that is safe. Otherwise it changes nothing, and says which nodes it needs.
+    /// A node that is started again at its address proves that the last one there has ended.
     Recover {
-        // Gains a recovery that does not wait for those nodes; there is nothing to measure. Off,
-        // since they may know what the others don't. Use it only for nodes that won't answer.
-        /// The ids or addresses of the nodes and arbiters that are known to be gone.
+        /// The ids or addresses of nodes and arbiters that are gone. It is refused if one answers.
         #[arg(long, value_name = "NODES", value_delimiter = ',')]
         without: Vec<String>,
+        // Gains a recovery when nothing can prove a death; there is nothing to measure. Off, since
+        // nodes that still run would go on as a second cluster. Use it for machines that were
+        // destroyed or rebooted. See journal/freezing.md.
+        /// Take your word that those have ended. If they still run, they are a second cluster until
+        /// they hear of this one, and then freeze.
+        #[arg(long)]
+        force: bool,
         // Gains published names that can be used again; there is nothing to measure. Off, since
         // only an operator can know whether a program depends on a change that was lost.
         /// Accept that an earlier recovery may have lost the latest changes to published names.
-        #[arg(long, conflicts_with = "without")]
+        #[arg(long, conflicts_with_all = ["without", "force"])]
         accept: bool,
         #[command(flatten)]
         target: Target,
@@ -167,7 +174,9 @@ fn main() -> ExitCode {
         Command::Expel { host, dead, target } => inspect::expel(&target, host, dead),
         Command::Init { voters, target } => inspect::init(&target, voters.into()),
         Command::Recover { accept: true, target, .. } => inspect::accept(&target),
-        Command::Recover { without, target, .. } => inspect::recover(&target, without),
+        Command::Recover { without, force, target, .. } => {
+            inspect::recover(&target, without, force)
+        }
         Command::Restore { .. } => Err(anyhow!("`restore` is gone: {}", node::NO_REGISTRY)),
         Command::Up(_) => run_in_python("up"),
         Command::Run(_) => run_in_python("run"),

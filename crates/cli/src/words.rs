@@ -20,7 +20,13 @@ pub fn log_warnings(log: &Log) -> Vec<String> {
             "the loss of {spot} would stop the log; spread the voters with more hosts or an arbiter"
         )
     });
-    [log.log_trouble.clone(), in_doubt, weak].into_iter().flatten().collect()
+    let frozen = log.frozen.iter().map(|address| {
+        format!(
+            "the node at {address} is frozen with the last copies of some values; run `moorings \
+             salvage DIR` on its host before you stop it"
+        )
+    });
+    [log.log_trouble.clone(), in_doubt, weak].into_iter().flatten().chain(frozen).collect()
 }
 
 pub fn kind_of_holder(kind: HolderKind) -> &'static str {

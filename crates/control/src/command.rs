@@ -1,5 +1,7 @@
 //! What an operator can ask of the log, and what comes of it.
 
+use moorings_protocol::table::Loss;
+
 /// The most voters that a cluster can be founded with.
 pub const MOST_VOTERS: usize = 9;
 pub const DEFAULT_VOTERS: usize = 5;
@@ -8,12 +10,13 @@ pub const DEFAULT_VOTERS: usize = 5;
 pub enum Command {
     /// Founds a cluster, once it is sure that the join addresses have none. It takes 3 s.
     Init { voters: usize },
-    /// Begins a new generation without the nodes that have these ids or addresses. It takes 3 s,
-    /// and at most 13.
-    Recover { without: Vec<String> },
-    /// The same, on the word that these are dead, but only if nothing can be lost. Only the voters
-    /// need answer.
-    RecoverWhole { without: Vec<String> },
+    /// Begins a new generation, if that is safe. It takes 3 s, and at most 13.
+    Recover {
+        /// The ids or addresses of nodes that are said to be gone. None of them may answer.
+        without: Vec<String>,
+        /// It takes that word for proof.
+        is_forced: bool,
+    },
     /// Ends the doubt that a recovery has left.
     Accept,
 }
@@ -21,10 +24,7 @@ pub enum Command {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Founded,
-    /// Unless it was whole, the table is now in doubt.
-    Recovered {
-        is_whole: bool,
-    },
+    Recovered(Loss),
     /// The table is not in doubt.
     Accepted,
 }
@@ -74,17 +74,30 @@ pub enum Refusal {
     #[error("{0} answers, so it can't be left out")]
     Answers(String),
     #[error(
-        "no answer from {}; bring them back, or make sure that they have ended and name them in \
-         --without",
-        .0.join(",")
+        "no answer from {names}, which may still be running and know of later changes. Bring them back; \
+         or start their nodes again at the same addresses, which proves that they had ended; or, if \
+         their machines were destroyed or rebooted, run `moorings recover --force --without {names}`",
+        names = .0.join(",")
     )]
     Silent(Vec<String>),
+    #[error(
+        "no answer from {} either; bring them back, or make sure that they have ended and add them \
+         to --without",
+        .0.join(",")
+    )]
+    Unnamed(Vec<String>),
+    #[error(
+        "the log has been recovered before, on nodes that this one can't follow now; bring those \
+         back, or make sure that they have all ended and add --force"
+    )]
+    Superseded,
     #[error(
         "no node of the cluster is left, and so none of its values; stop all the nodes that wait to \
          join it, start them again, and run `moorings init`"
     )]
     NoSurvivor,
-    #[error("too many nodes are gone to be sure that nothing is lost; see `moorings recover`")]
+    /// Only of a recovery that nobody asked for.
+    #[error("too many voters are gone to be sure that nothing is lost")]
     NotWhole,
     #[error("the recovery was begun, but not finished; run it again. The cause: {0}")]
     Unfinished(Box<Refusal>),

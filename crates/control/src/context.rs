@@ -12,7 +12,7 @@ use moorings_protocol::{
 
 use crate::{
     Halt, Outcome, Refusal,
-    packet::{Body, Here, Kin, Lead, Packet, Record, Terms, encode},
+    packet::{Body, Here, Kin, LatestMembers, Lead, Packet, Record, Terms, encode},
     replica::Replica,
 };
 
@@ -37,6 +37,8 @@ pub struct Config {
     pub outlived: Vec<u64>,
     /// The last that they had from [`crate::Control::shared_founding`].
     pub last_founded_at: Option<Duration>,
+    /// The last that they had from [`crate::Control::latest_members`].
+    pub latest_members: Option<LatestMembers>,
 }
 
 /// The way to another process.

@@ -21,8 +21,8 @@ struct Partial {
     index: u64,
     bytes: Vec<u8>,
     heard: Time,
-    /// It takes the place of entries that a recovery has lost, whatever their numbers.
-    goes_back: bool,
+    /// It takes the place of entries that a recovery has lost, whatever their numbers. The host then freezes.
+    departs: bool,
 }
 
 impl Download {
@@ -31,10 +31,10 @@ impl Download {
         cx: &mut Context,
         from: u64,
         route: Route,
-        goes_back: bool,
+        departs: bool,
         page: Page,
     ) {
-        if Some(page.index) <= cx.applied() && !goes_back {
+        if Some(page.index) <= cx.applied() && !departs {
             return cx.send(route, Body::Follow(cx.applied()));
         }
         let is_same = |partial: &Partial| (partial.from, partial.index) == (from, page.index);
@@ -47,7 +47,7 @@ impl Download {
                 index: page.index,
                 bytes: Vec::new(),
                 heard: cx.now,
-                goes_back,
+                departs,
             });
         }
         let is_next =
@@ -57,13 +57,6 @@ impl Download {
         partial.heard = cx.now;
         if page.is_last {
             match postcard::from_bytes(&partial.bytes) {
-                Ok(table)
-                    if goes_back
-                        && !cx.table().is_some_and(|own| own.may_yield_to(&table, cx.me())) =>
-                {
-                    // Its search asks again.
-                    return self.0 = None;
-                }
                 Ok(table) => cx.install(table, page.term),
                 Err(_) => cx.halt = Some(Halt::BadEntry(page.index)),
             }
@@ -74,7 +67,7 @@ impl Download {
 
     /// Asks that node for whatever comes next: a page, or entries.
     pub fn ask(&mut self, cx: &mut Context, store: u64, route: Route) {
-        self.0.take_if(|partial| Some(partial.index) <= cx.applied() && !partial.goes_back);
+        self.0.take_if(|partial| Some(partial.index) <= cx.applied() && !partial.departs);
         let body = match self.0.as_ref().filter(|partial| partial.from == store) {
             Some(partial) => Body::Pull { index: partial.index, offset: partial.bytes.len() },
             None => Body::Follow(cx.applied()),

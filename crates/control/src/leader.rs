@@ -158,6 +158,7 @@ mod tests {
             started_at: Time::ZERO,
             outlived: Vec::new(),
             last_founded_at: None,
+            latest_members: None,
         };
         let cx = &mut Context::new(Time::ZERO, config);
         founding::found(cx, 1);

@@ -38,5 +38,5 @@ mod voter;
 pub use command::{Command, DEFAULT_VOTERS, MOST_VOTERS, Outcome, Refusal};
 pub use context::{Config, Output, Route};
 pub use control::Control;
-pub use packet::LARGEST_PACKET;
+pub use packet::{LARGEST_PACKET, LatestMembers};
 pub use status::{Halt, Party, PartyId, Status};

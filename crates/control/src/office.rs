@@ -4,6 +4,7 @@
 //!
 //! - It votes only under an id that the roster gives to its own store, and takes each id up once
 //!   in a generation.
+//! - A sealed node applies no more of that generation's entries, unless they come from a leader that lives.
 //! - A voter that has been sealed never votes again under that id. It keeps its log, to report.
 
 use std::time::Duration;
@@ -74,6 +75,11 @@ impl Office {
         self.stop_voting();
     }
 
+    /// Whether an entry from that store could take this node past the fork of the recovery that has sealed it.
+    pub fn refuses_entries(&self, from: u64, is_led: bool) -> bool {
+        self.seal.as_ref().is_some_and(|seal| seal.dead.contains(&from) || !is_led)
+    }
+
     pub fn stop_voting(&mut self) {
         if let Some(voter) = self.voter.take() {
             self.sealed_log = Some(VoterLog { is_sealed: true, ..voter.log() });
@@ -88,6 +94,7 @@ impl Office {
             is_founding: false,
             is_free: cx.is_free(),
             recalls_later: false,
+            recalls_members: cx.config.latest_members.clone(),
             has_leader: cx.lead.is_some(),
             applied: cx.applied().unwrap_or(0),
             seal: self.seal.clone(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use moorings_protocol::{
-    ClusterId, Profile, Settings,
+    ClusterId, NodeId, Profile, Settings,
     table::{
         Entry, ReadId, Request, Table,
         roster::{Generation, fork_from},
@@ -164,6 +164,8 @@ pub enum Answer {
 pub struct Seal {
     pub number: u64,
     pub by: Profile,
+    /// The stores that the attempt has found dead. Their last packets may still be on the way.
+    pub dead: Vec<u64>,
 }
 
 impl Seal {
@@ -183,12 +185,22 @@ pub struct Report {
     pub is_free: bool,
     /// It, or an earlier process at its place, has known of a later generation than the asker's.
     pub recalls_later: bool,
+    pub recalls_members: Option<LatestMembers>,
     pub has_leader: bool,
     pub applied: u64,
     pub seal: Option<Seal>,
     /// Everyone whose seal it has taken, and who may so have begun a generation.
     pub sealers: Vec<Profile>,
     pub log: Option<VoterLog>,
+}
+
+/// The members that had joined last, by a voter's table. A later process at its place tells a recovery of
+/// them, which may have no table that names them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LatestMembers {
+    pub cluster: ClusterId,
+    /// The latest first.
+    pub members: Vec<(NodeId, Profile)>,
 }
 
 /// The end of a voter's log.

@@ -4,21 +4,22 @@
 //!
 //! Invariants:
 //!
-//! - It seals nobody until every node that matters has answered, is named, or is proven dead.
-//!   Silence proves nothing.
+//! - It seals nobody unless it is safe or forced. Silence proves nothing, and nor does an operator's word.
+//! - It is *safe* if everyone answers or is proven dead. It is also safe if it is whole, and the voters that
+//!   may still run unheard are fewer than half. So nobody else can go on, or has applied what it loses.
 //! - It begins only while its own seal is the latest that anybody has. Whoever has sealed a node
 //!   before matters too, and it seals at least one node that the table names. So of two attempts at
 //!   most one begins.
 //! - Unapplied entries are adopted only if the sealed voters meet every majority. Otherwise those
 //!   may contradict what a follower has applied.
-//! - It is never whole once this node has heard of a later generation. One that nobody asked for leaves time for that.
+//! - It is never safe or whole once this node has heard of a later generation. One that nobody asked for leaves time for that.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use moorings_protocol::{
-    Flaw, Profile, Time,
+    Flaw, NodeId, Profile, Time,
     table::{
-        Entry, Table,
+        Entry, Loss, Table,
         roster::{Change, Generation},
     },
 };
@@ -27,7 +28,7 @@ use crate::{
     Outcome, Party, Refusal, Route,
     context::Context,
     office::Office,
-    packet::{Body, Kin, Record, Report, Seal, VoterLog},
+    packet::{Body, Kin, LatestMembers, Record, Report, Seal, VoterLog},
     replica::decode,
 };
 
@@ -39,12 +40,14 @@ const SURVEY_UNASKED_FOR: Duration = Duration::from_secs(1);
 /// here and on that voter's successor.
 const AWAIT_LATER_GENERATION_FOR: Duration = Duration::from_millis(1750);
 const FINISH_WITHIN: Duration = Duration::from_secs(10);
+/// There are group ids for only about 190.
+const MOST_SKIPS: u64 = 16;
 
 pub struct Recovery {
     /// None if nobody asked for it. It then goes ahead only if no election could.
     pub command: Option<u64>,
     without: Vec<String>,
-    may_lose: bool,
+    is_forced: bool,
     generation: Option<u64>,
     seal: Option<Seal>,
     ends: Time,
@@ -54,6 +57,8 @@ pub struct Recovery {
     has_news: bool,
     /// Some node that the table names has answered.
     has_survivor: bool,
+    /// The members that earlier processes at the voters' places knew of.
+    recalled: BTreeMap<NodeId, Profile>,
     asked: BTreeMap<u64, Asked>,
     reports: BTreeMap<u64, Report>,
 }
@@ -63,7 +68,7 @@ struct Asked {
     seat: u64,
     /// The first round since this node learned of it.
     first_round: u64,
-    /// It must answer, unless it is named or dead.
+    /// It is sealed if it answers, and its silence counts against the recovery.
     matters: bool,
     is_dead: bool,
 }
@@ -73,12 +78,12 @@ impl Recovery {
         cx: &mut Context,
         command: Option<u64>,
         without: Vec<String>,
-        may_lose: bool,
+        is_forced: bool,
     ) -> Self {
         Self {
             command,
             without,
-            may_lose,
+            is_forced,
             generation: cx.roster().and_then(|roster| roster.generation()),
             seal: None,
             ends: cx.now + if command.is_some() { SURVEY_FOR } else { SURVEY_UNASKED_FOR },
@@ -87,6 +92,7 @@ impl Recovery {
             round: cx.random() >> 1,
             has_news: false,
             has_survivor: false,
+            recalled: recalled(cx, cx.config.latest_members.as_ref()).collect(),
             asked: BTreeMap::new(),
             reports: BTreeMap::new(),
         }
@@ -102,6 +108,7 @@ impl Recovery {
         if report.recalls_later && self.asked.values().any(is_timely) {
             cx.superseded = self.generation;
         }
+        self.recalled.extend(recalled(cx, report.recalls_members.as_ref()));
         // The sender ran after that one had bound the port, and no two live processes share a seat.
         let predecessors = self.asked.values_mut().filter(|asked| {
             (asked.seat, &asked.party.address) == (sender.seat, &sender.address)
@@ -127,7 +134,7 @@ impl Recovery {
         office: &mut Office,
     ) -> Option<Result<Outcome, Refusal>> {
         if cx.roster().and_then(|roster| roster.generation()) != self.generation {
-            *self = Self::new(cx, self.command, std::mem::take(&mut self.without), self.may_lose);
+            *self = Self::new(cx, self.command, std::mem::take(&mut self.without), self.is_forced);
         }
         let is_late = cx.now >= self.ends;
         let is_due = cx.now >= self.ask_at;
@@ -144,14 +151,15 @@ impl Recovery {
         }
         match (self.check(cx), self.has_sealed()) {
             (Ok(_), true) if is_late => return Some(Err(unfinished(Refusal::TooSlow))),
-            (Ok(is_whole), true) => return Some(Ok(self.begin(cx, is_whole))),
+            (Ok(loss), true) => return Some(Ok(self.begin(cx, loss))),
             (Ok(_), false) if cx.now > self.ends + SURVEY_FOR => {
                 return Some(Err(Refusal::TooSlow));
             }
             (Ok(_), false) => {
                 let seals = self.reports.values().filter_map(|report| report.seal.as_ref());
                 let number = seals.map(|seal| seal.number).max().unwrap_or(0) + 1;
-                let seal = Seal { number, by: cx.config.profile.clone() };
+                let dead = self.asked.iter().filter(|(_, it)| it.is_dead).map(|(store, _)| *store);
+                let seal = Seal { number, by: cx.config.profile.clone(), dead: dead.collect() };
                 office.on_seal(cx.now, seal.clone());
                 (self.seal, self.ends) = (Some(seal), cx.now + FINISH_WITHIN);
                 self.ask(cx);
@@ -183,14 +191,17 @@ impl Recovery {
         let answers = |profile: &Profile| self.reports.contains_key(&profile.store);
         let has_listed = listed.clone().chain(voting.iter().copied()).any(answers);
         self.has_survivor = has_listed || table.view.absent.values().any(answers);
+        let is_asked_for = self.command.is_some();
+        let unknown = Vec::from_iter(self.unknown_members(table).filter(|_| is_asked_for).cloned());
         let everyone = (voters.map(|profile| (profile, voting.contains(&profile))))
             .chain(sealers.chain([&cx.config.profile]).map(|profile| (profile, true)))
-            .chain(listed.map(|profile| (profile, self.may_lose)))
-            .chain(table.view.absent.values().map(|profile| (profile, !has_listed)));
+            .chain(listed.map(|profile| (profile, is_asked_for)))
+            .chain(table.view.absent.values().map(|profile| (profile, is_asked_for || !has_listed)))
+            .chain(unknown.iter().map(|profile| (profile, true)));
         self.asked.values_mut().for_each(|asked| asked.matters = false);
         for (profile, matters) in everyone {
             let is_voter = table.roster.voter_id(profile.store).is_some();
-            if matters || is_voter || self.command.is_some() {
+            if matters || is_voter || is_asked_for {
                 let (seat, first_round) = (profile.seat, self.round + 1);
                 let asked = self.asked.entry(profile.store).or_insert_with(|| {
                     let party = Party::new(table, profile);
@@ -199,6 +210,11 @@ impl Recovery {
                 asked.matters |= matters;
             }
         }
+    }
+
+    /// Those that joined in entries which the table lacks.
+    fn unknown_members(&self, table: &Table) -> impl Iterator<Item = &Profile> {
+        self.recalled.iter().filter(|(node, _)| !table.view.knows_node(**node)).map(|(_, it)| it)
     }
 
     fn ask(&mut self, cx: &mut Context) {
@@ -216,8 +232,8 @@ impl Recovery {
         }
     }
 
-    /// Whether it may take its next step, and if so whether the recovery would be whole.
-    fn check(&self, cx: &Context) -> Result<bool, Refusal> {
+    /// Whether it may take its next step, and if so what the recovery could lose.
+    fn check(&self, cx: &Context) -> Result<Loss, Refusal> {
         let table = cx.table().ok_or(Refusal::NoCluster)?;
         let rank = self.seal.as_ref().map(Seal::rank);
         let rank_of = |report: &Report| report.seal.as_ref().map(Seal::rank);
@@ -237,45 +253,90 @@ impl Recovery {
         if let Some(name) = self.without.iter().find(|name| !is_known(name)) {
             return Err(Refusal::Unknown(name.clone()));
         }
-        let mut silent = Vec::new();
+        let (mut silent, mut unnamed, mut unsealed) = (Vec::new(), Vec::new(), Vec::new());
         for (store, asked) in &self.asked {
             let is_named = self.without.iter().any(|name| is_called(&asked.party, name));
+            let name = || asked.party.to_string();
             match self.reports.get(store) {
-                Some(_) if is_named => return Err(Refusal::Answers(asked.party.to_string())),
-                Some(report) if rank_of(report) >= rank => {}
-                None if is_named || asked.is_dead => {}
-                None if cx.config.settings.has(Flaw::RecoverOnSilence) => {}
-                _ if asked.matters => silent.push(asked.party.to_string()),
-                _ => {}
+                Some(_) if is_named => return Err(Refusal::Answers(name())),
+                _ if !asked.matters => {}
+                Some(report) => unsealed.extend((rank_of(report) < rank).then(name)),
+                None if asked.is_dead || cx.config.settings.has(Flaw::RecoverOnSilence) => {}
+                None => {
+                    silent.push(name());
+                    unnamed.extend((!is_named).then(name));
+                }
             }
         }
-        if !silent.is_empty() {
-            silent.sort();
-            return Err(Refusal::Silent(silent));
-        }
-        if !self.has_survivor {
-            return Err(Refusal::NoSurvivor);
+        [&mut silent, &mut unnamed].into_iter().for_each(|names| names.sort());
+        if !unsealed.is_empty() {
+            return Err(Refusal::Silent(unsealed));
         }
         if self.reports.values().any(|report| report.applied > table.index) {
             return Err(Refusal::TooSlow);
         }
-        let logs: Vec<&VoterLog> = self.logs().collect();
-        let count = |set: &[u64], only_voting: bool| {
-            logs.iter()
-                .filter(|log| set.contains(&log.id) && !(only_voting && log.is_sealed))
-                .count()
-        };
-        let could_elect = table.roster.sets().iter().all(|set| count(set, true) * 2 > set.len());
-        if could_elect && self.command.is_none() {
+        let is_superseded = cx.superseded == self.generation
+            && !cx.config.settings.has(Flaw::IgnoreLaterGeneration);
+        let sets = voter_sets(table, &Vec::from_iter(self.logs()));
+        let is_whole = !is_superseded && self.has_every_entry(&sets);
+        let may_ignore_silence =
+            self.command.is_some() && is_whole && !self.could_others_go_on(table, &sets);
+        match self.is_forced {
+            _ if may_ignore_silence => {}
+            false if !silent.is_empty() => return Err(Refusal::Silent(silent)),
+            true if !unnamed.is_empty() => return Err(Refusal::Unnamed(unnamed)),
+            _ => {}
+        }
+        if !self.has_survivor {
+            return Err(Refusal::NoSurvivor);
+        }
+        if self.command.is_none() && self.could_elect(table) {
             return Err(Refusal::HasLeader);
         }
-        // A sealer that is gone may have begun a generation, and committed entries there alone.
+        let mut hosts = table.view.known().map(|(_, it)| it).chain(self.unknown_members(table));
+        let have_all_hosts_answered = hosts.all(|it| self.reports.contains_key(&it.store));
+        match (is_whole, self.command) {
+            (true, _) => Ok(Loss::Nothing),
+            (false, None) => Err(Refusal::NotWhole),
+            _ if is_superseded && !self.is_forced => Err(Refusal::Superseded),
+            _ if have_all_hosts_answered && !is_superseded => Ok(Loss::Unheard),
+            _ => Ok(Loss::MayBeHeard),
+        }
+    }
+
+    fn could_elect(&self, table: &Table) -> bool {
+        let voting =
+            |set: &[u64]| self.logs().filter(|it| set.contains(&it.id) && !it.is_sealed).count();
+        table.roster.sets().iter().all(|set| voting(set) * 2 > set.len())
+    }
+
+    /// Whether the logs that it has meet every majority of these sets of voters.
+    fn has_every_entry(&self, sets: &[Vec<u64>]) -> bool {
+        let answering = |set: &[u64]| self.logs().filter(|log| set.contains(&log.id)).count();
+        self.have_sealers_answered() && sets.iter().all(|set| answering(set) * 2 >= set.len())
+    }
+
+    /// A sealer that is gone may have begun a generation, and committed entries there alone.
+    fn have_sealers_answered(&self) -> bool {
         let mut sealers = self.reports.values().flat_map(|report| &report.sealers);
-        let is_whole = (cx.superseded != self.generation
-            || cx.config.settings.has(Flaw::IgnoreLaterGeneration))
-            && sealers.all(|sealer| self.reports.contains_key(&sealer.store))
-            && voter_sets(table, &logs).iter().all(|set| count(set, false) * 2 >= set.len());
-        if is_whole || self.may_lose { Ok(is_whole) } else { Err(Refusal::NotWhole) }
+        sealers.all(|sealer| self.reports.contains_key(&sealer.store))
+    }
+
+    /// Such a generation has skipped fewer, since its seal had a lower number.
+    fn skips(&self) -> u8 {
+        let seal = self.seal.as_ref().filter(|_| !self.have_sealers_answered());
+        seal.map_or(1, |seal| seal.number.min(MOST_SKIPS) as u8)
+    }
+
+    /// Whether the voters that neither answer nor are proven dead could make a whole recovery of their own.
+    fn could_others_go_on(&self, table: &Table, sets: &[Vec<u64>]) -> bool {
+        let is_accounted_for = |id: &u64| {
+            let store = table.roster.voters.get(id).map(|voter| voter.profile.store);
+            self.logs().any(|log| log.id == *id)
+                || store.and_then(|it| self.asked.get(&it)).is_some_and(|asked| asked.is_dead)
+        };
+        sets.iter()
+            .any(|set| set.iter().filter(|id| !is_accounted_for(id)).count() * 2 >= set.len())
     }
 
     /// Once it has sealed, only those logs count that can no longer change.
@@ -284,8 +345,8 @@ impl Recovery {
         logs.filter(|log| log.is_sealed || !self.has_sealed())
     }
 
-    fn begin(&self, cx: &mut Context, is_whole: bool) -> Outcome {
-        let settings = &cx.config.settings;
+    fn begin(&self, cx: &mut Context, loss: Loss) -> Outcome {
+        let (settings, is_whole) = (&cx.config.settings, loss == Loss::Nothing);
         let adopts =
             if is_whole { !settings.has(Flaw::DropTail) } else { settings.has(Flaw::AdoptAnyTail) };
         let best = self.logs().max_by_key(|log| (log.last_term, log.after + log.tail.len() as u64));
@@ -304,13 +365,13 @@ impl Recovery {
             let left_out = silent.map(|it| it.address.clone()).collect();
             let begin =
                 Change::Begin { generation, wanted, voter: cx.config.profile.clone(), left_out };
-            cx.apply(Record::new(term, &Entry::Recovered { is_whole }));
+            cx.apply(Record::new(term, &Entry::Recovered { loss, skips: self.skips() }));
             cx.apply(Record::new(term, &Entry::Roster(begin)));
         }
         for report in self.reports.values() {
             cx.send_here(Route::to(&report.profile), false);
         }
-        Outcome::Recovered { is_whole }
+        Outcome::Recovered(loss)
     }
 }
 
@@ -327,6 +388,15 @@ fn voter_sets(table: &Table, logs: &[&VoterLog]) -> Vec<Vec<u64>> {
         }
     }
     sets
+}
+
+fn recalled(
+    cx: &Context,
+    latest: Option<&LatestMembers>,
+) -> impl Iterator<Item = (NodeId, Profile)> {
+    let is_of_this_cluster =
+        |it: &&LatestMembers| cx.table().is_some_and(|own| own.view.cluster == it.cluster);
+    latest.filter(is_of_this_cluster).into_iter().flat_map(|it| it.members.clone())
 }
 
 fn unfinished(cause: Refusal) -> Refusal {

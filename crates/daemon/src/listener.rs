@@ -244,7 +244,7 @@ impl Porter {
                 self.inbox.ask(|reply| Input::Attach { socket, name: name.clone(), reply });
             let Some(attached) = answer.ok_or_else(not_a_member)?.map_err(no_resources)? else {
                 if awake_time() - began > ADMIT_WITHIN {
-                    return Err(not_a_member());
+                    return Err(self.log.standing().why_no_member());
                 }
                 thread::sleep(RETRY_INTERVAL);
                 continue;

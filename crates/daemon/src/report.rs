@@ -63,6 +63,8 @@ pub struct Log {
     pub join: Vec<String>,
     /// A recovery may have lost entries, and nobody has accepted that yet.
     pub in_doubt: bool,
+    /// The addresses of the nodes that stay out of the cluster with the last copies of some values.
+    pub frozen: BTreeSet<String>,
     /// A rack or machine whose loss alone would stop the log.
     pub log_stops_without: Option<String>,
     /// Why it stands still, if it does.

@@ -105,6 +105,7 @@ pub enum Operation {
     Recover {
         /// By their ids or addresses.
         without: Vec<String>,
+        is_forced: bool,
     },
     /// Accepts what a recovery may have lost.
     Accept,

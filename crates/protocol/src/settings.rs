@@ -246,6 +246,10 @@ pub enum Flaw {
     FoundUnanswered,
     /// A recovery takes a silent voter for dead.
     RecoverOnSilence,
+    /// A host that a verdict has wronged gives up its copies at once.
+    NeverFreeze,
+    /// A sealed node goes on applying the entries of the log that is being recovered.
+    ApplyWhenSealed,
     /// A whole recovery leaves out what the voters have not applied.
     DropTail,
     /// A recovery that is not whole adopts a voter's unapplied entries.

@@ -311,8 +311,9 @@ class Cluster:
         self.clock.sleep_until(fault.end - RECOVER_BEFORE_S)
         recovered_at = self.clock.now()
         command = [self.command, "recover", "--node", self.address(self.running_hosts()[0])]
-        for flag in (f"--without={','.join(map(self.reached_at, fault.hosts))}", "--accept"):
-            done = subprocess.run([*command, flag], capture_output=True, timeout=START_WITHIN_S)
+        without = f"--without={','.join(map(self.reached_at, fault.hosts))}"
+        for flags in (["--force", without], ["--accept"]):
+            done = subprocess.run([*command, *flags], capture_output=True, timeout=START_WITHIN_S)
             if done.returncode:
                 self.log("not-recovered", done.stderr.decode())
         everyone = list(range(self.plan.hosts))

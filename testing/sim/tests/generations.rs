@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use moorings_control::{Command, Outcome};
-use moorings_protocol::{Flaw, Settings};
+use moorings_protocol::{Flaw, Settings, table::Loss};
 use moorings_sim::cluster::{Cluster, Notice, Voters};
 
 /// Objects if a node has a leader that does not descend from the first recovery.
@@ -45,9 +45,9 @@ fn trial(seed: u64, flaw: Option<Flaw>) -> Result<(), String> {
     }
     run(cluster, 3000, None)?;
     let without = left_out.clone().map(|machine| machine.to_string()).collect();
-    cluster.command(0, Command::RecoverWhole { without });
+    cluster.command(0, Command::Recover { without, is_forced: true });
     run(cluster, 5000, None)?;
-    assert_eq!(cluster.log.outcomes, [Ok(Outcome::Recovered { is_whole: true })], "seed {seed}");
+    assert_eq!(cluster.log.outcomes, [Ok(Outcome::Recovered(Loss::Nothing))], "seed {seed}");
     let recovered = cluster.control(0).and_then(|it| it.table()?.roster.generation());
     cluster.boot_at(added, cluster.now);
     run(cluster, rng.u64(2000..40_000), recovered)?;

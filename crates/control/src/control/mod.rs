@@ -11,7 +11,7 @@ use std::{
 };
 
 use moorings_protocol::{
-    Time,
+    Flaw, NodeId, Time,
     table::{Entry, FromLog, ReadId, Table, ToLog},
 };
 
@@ -24,10 +24,11 @@ use crate::{
     founding,
     leader::Leader,
     office::Office,
-    packet::{Body, Here, Kin, Packet, Question, Report},
+    packet::{Body, Here, Kin, LatestMembers, Packet, Question, Report},
 };
 
 const INVITE_EVERY: Duration = Duration::from_secs(1);
+const MEMBERS_RECALLED: usize = 16;
 
 /// Call [`Self::poll`] after any inputs, and at [`Self::next_timer`]. Time counts pauses.
 pub struct Control {
@@ -217,6 +218,18 @@ impl Control {
         self.cx.roster().filter(|_| !self.cx.is_alone()).map(|roster| roster.founded_at)
     }
 
+    /// Those who joined last, if this node votes and they are news beside `kept`. Keep them for the next process
+    /// at this place, before acting on a poll's outputs.
+    pub fn latest_members(&self, kept: Option<&LatestMembers>) -> Option<LatestMembers> {
+        let view = &self.cx.table().filter(|_| self.office.voter.is_some())?.view;
+        let known = kept.filter(|it| it.cluster == view.cluster).and_then(|it| it.members.first());
+        let known = known.map_or(NodeId(0), |(node, _)| *node);
+        view.members.keys().next_back().filter(|latest| **latest > known)?;
+        let latest = view.members.iter().rev().take(MEMBERS_RECALLED);
+        let members = latest.map(|(node, member)| (*node, member.profile.clone())).collect();
+        Some(LatestMembers { cluster: view.cluster, members })
+    }
+
     /// The id under which this node takes part in Raft.
     pub fn voter_id(&self) -> Option<u64> {
         self.office.voter.as_ref().map(|voter| voter.id)
@@ -332,7 +345,14 @@ impl Control {
         let may_feed_it = matches!(kin, Kin::Same | Kin::Waiting | Kin::Older { .. });
         // A leader has every committed entry in its own log.
         let is_elected = self.office.voter.as_ref().is_some_and(|voter| voter.is_elected());
+        // The node that recovers must catch up with the others, and its own table makes the fork.
+        let is_led = cx.lead.is_some() || matches!(&body, Body::Feed(it) if it.lead.is_some());
+        let may_apply = is_led || matches!(self.task, Some(Task::Recovery(_)));
+        let is_sealed = kin == Kin::Same
+            && self.office.refuses_entries(from, may_apply)
+            && !cx.config.settings.has(Flaw::ApplyWhenSealed);
         match body {
+            Body::Feed(_) | Body::Page(_) if is_sealed => {}
             Body::Here(_) | Body::Follow(_) if is_refused => {}
             Body::Here(_) if from == cx.me() => self.follower.is_at_join_address = true,
             Body::Here(here) => {
@@ -351,7 +371,7 @@ impl Control {
             }
             Body::Follow(applied) if may_feed_it && cx.replica.is_some() => {
                 let is_lost = matches!(kin, Kin::Older { fork } if cx.is_lost(applied, fork));
-                // It keeps what it has until an operator has accepted the loss.
+                // It keeps its table and its workers until an operator has accepted the loss.
                 if !(is_lost && cx.table().is_some_and(|table| table.is_in_doubt)) {
                     self.feed.on_follow(cx.now, from, route, applied.filter(|_| !is_lost));
                     self.feed.hurry(cx.now, from);

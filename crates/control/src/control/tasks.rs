@@ -19,7 +19,7 @@ const ACCEPT_WITHIN: Duration = Duration::from_secs(10);
 
 pub enum Task {
     Init(Init),
-    Recovery(Recovery),
+    Recovery(Box<Recovery>),
     Accept { command: u64, ends: Time },
 }
 
@@ -53,7 +53,6 @@ impl Control {
             Some(Task::Recovery(it)) if it.command.is_none() && !it.has_sealed() => {}
             Some(_) => return Err(Refusal::Busy),
         }
-        let may_lose = matches!(command, Command::Recover { .. });
         match command {
             Command::Init { .. } if !cx.is_free() && cx.lead.is_none() => {
                 Err(Refusal::InLeaderlessCluster)
@@ -64,8 +63,8 @@ impl Control {
             }
             Command::Init { .. } => Err(Refusal::VoterCount),
             _ if cx.replica.is_none() => Err(Refusal::NoCluster),
-            Command::Recover { without } | Command::RecoverWhole { without } => {
-                Ok(Task::Recovery(Recovery::new(cx, Some(number), without, may_lose)))
+            Command::Recover { without, is_forced } => {
+                Ok(Task::Recovery(Box::new(Recovery::new(cx, Some(number), without, is_forced))))
             }
             Command::Accept => Ok(Task::Accept { command: number, ends: cx.now + ACCEPT_WITHIN }),
         }
@@ -79,7 +78,7 @@ impl Control {
             self.follower.lost_since().is_some_and(|since| cx.now >= since + RECOVER_AFTER);
         let must_yield = self.office.seal.is_some() && cx.now < self.office.sealed_at + YIELD_FOR;
         if self.task.is_none() && votes && is_lost && !must_yield {
-            self.task = Some(Task::Recovery(Recovery::new(cx, None, Vec::new(), false)));
+            self.task = Some(Task::Recovery(Box::new(Recovery::new(cx, None, Vec::new(), false))));
         }
         let result = match &mut self.task {
             None => return,

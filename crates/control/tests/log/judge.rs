@@ -8,7 +8,7 @@ use std::{
 
 use moorings_protocol::{
     ClusterId,
-    table::{Entry, Table, roster::Change},
+    table::{Entry, Loss, Table, roster::Change},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,8 +60,8 @@ impl Judge {
         self.require(index == table.index + 1, Violation::Gap);
         let generation = generation_of(table);
         match &**entry {
-            Entry::Recovered { is_whole } => {
-                self.ends.extend(is_whole.then_some((generation, index - 1)));
+            Entry::Recovered { loss, .. } => {
+                self.ends.extend((*loss == Loss::Nothing).then_some((generation, index - 1)));
             }
             Entry::Roster(Change::Begin { generation: child, .. }) => {
                 let children = self.children.entry(generation).or_default();

@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use moorings_control::{Command, Outcome, Refusal};
-use moorings_protocol::table::Table;
+use moorings_protocol::table::{Loss, Table};
 
 use crate::world::{World, address, millis, seconds};
 
@@ -70,7 +70,10 @@ fn disturb(world: &mut World, machines: usize) {
             let listed = world.status(one).voters;
             let without =
                 dead.map(address).filter(|it| listed.iter().any(|voter| voter.address == *it));
-            world.begin(one, Command::Recover { without: without.collect() });
+            // Force is for the dead alone. Without it the operator may name anyone.
+            let is_forced = other % 2 == 0;
+            let without = without.chain((!is_forced).then(|| address(other))).collect();
+            world.begin(one, Command::Recover { without, is_forced });
         }
         12..16 => mend(world),
         20 => _ = world.walls.insert((one, other)),
@@ -102,9 +105,14 @@ fn heal(world: &mut World, machines: usize) {
     if world.leader(0).is_none() {
         world.at(0).verdicts.clear();
         let before = world.describe();
-        let verdict = world.command(0, Command::Recover { without: Vec::new() });
+        let recover = |is_forced| Command::Recover { without: Vec::new(), is_forced };
+        let mut verdict = world.command(0, recover(false));
+        if verdict == Err(Refusal::Superseded) {
+            verdict = world.command(0, recover(true));
+        }
         if has_survivor(world) {
-            assert_eq!(verdict, Ok(Outcome::Recovered { is_whole: false }), "{before}");
+            let is_lossy = matches!(verdict, Ok(Outcome::Recovered(it)) if it != Loss::Nothing);
+            assert!(is_lossy, "{verdict:?}\n{before}");
         } else {
             assert_eq!(verdict, Err(Refusal::NoSurvivor), "{before}");
             found_afresh(world, machines);

@@ -1,18 +1,23 @@
 //! New generations, by an operator's command or by proof of death.
 
 use moorings_control::{Command, Outcome, Refusal};
-use moorings_protocol::Flaw;
+use moorings_protocol::{Flaw, table::Loss};
 
 use crate::{
     judge::Violation,
     world::{World, address, millis, seconds},
 };
 
-const WHOLE: Result<Outcome, Refusal> = Ok(Outcome::Recovered { is_whole: true });
-const IN_DOUBT: Result<Outcome, Refusal> = Ok(Outcome::Recovered { is_whole: false });
+const WHOLE: Result<Outcome, Refusal> = Ok(Outcome::Recovered(Loss::Nothing));
+const UNHEARD: Result<Outcome, Refusal> = Ok(Outcome::Recovered(Loss::Unheard));
+const IN_DOUBT: Result<Outcome, Refusal> = Ok(Outcome::Recovered(Loss::MayBeHeard));
 
 fn recover(machines: &[usize]) -> Command {
-    Command::Recover { without: machines.iter().copied().map(address).collect() }
+    Command::Recover { without: machines.iter().copied().map(address).collect(), is_forced: false }
+}
+
+fn force(machines: &[usize]) -> Command {
+    Command::Recover { without: machines.iter().copied().map(address).collect(), is_forced: true }
 }
 
 /// Seven hosts, in the order of the leader, the other voters, and the followers.
@@ -36,7 +41,10 @@ fn the_loss_of_most_voters_is_recovered_in_doubt_with_every_confirmed_name() {
     world.run(seconds(60));
     assert_eq!((world.leader(f), world.status(f).missing.len()), (None, 3));
     assert_eq!(world.voters(f), voters);
-    assert_eq!(world.command(f, Command::Recover { without: names.into() }), IN_DOUBT);
+    assert_eq!(
+        world.command(f, Command::Recover { without: names.into(), is_forced: true }),
+        IN_DOUBT
+    );
     world.until(seconds(3), |world| all_have_a_leader(world) && world.voters(d).len() == 4);
     assert!(world.table(d).is_in_doubt && world.table(d).names.holder("before").is_some());
     assert_eq!(world.command(d, Command::Accept), Ok(Outcome::Accepted));
@@ -49,14 +57,15 @@ fn the_loss_of_most_voters_is_recovered_in_doubt_with_every_confirmed_name() {
 #[test]
 fn a_refused_recovery_says_why_and_seals_nobody() {
     let (mut world, [a, b, c, d, e, f, _]) = seven(1, None);
-    assert_eq!(world.command(f, recover(&[])), Err(Refusal::HasLeader));
+    assert_eq!(world.command(f, force(&[])), Err(Refusal::HasLeader));
     let before = world.table(d).roster.clone();
     [a, b, c].into_iter().for_each(|machine| world.at(machine).is_paused = true);
-    assert_eq!(world.command(f, recover(&[a, b])), Err(Refusal::Silent(vec![world.name(c)])));
-    assert_eq!(world.command(f, recover(&[a, b, c, d])), Err(Refusal::Answers(world.name(d))));
-    assert_eq!(world.command(f, recover(&[a, b, c, 9])), Err(Refusal::Unknown(address(9))));
-    let without = [a, b, c].map(address).into();
-    assert_eq!(world.command(f, Command::RecoverWhole { without }), Err(Refusal::NotWhole));
+    assert_eq!(world.command(f, force(&[a, b])), Err(Refusal::Unnamed(vec![world.name(c)])));
+    assert_eq!(world.command(f, force(&[a, b, c, d])), Err(Refusal::Answers(world.name(d))));
+    assert_eq!(world.command(f, force(&[a, b, c, 9])), Err(Refusal::Unknown(address(9))));
+    let mut silent = Vec::from([a, b, c].map(|it| world.name(it)));
+    silent.sort();
+    assert_eq!(world.command(f, recover(&[a, b, c])), Err(Refusal::Silent(silent)));
     assert!([d, e].iter().all(|voter| world.processes[voter].control.voter_id().is_some()));
     [a, b, c].into_iter().for_each(|machine| world.at(machine).is_paused = false);
     world.claim(f, "after");
@@ -85,7 +94,8 @@ fn a_process_at_the_same_address_after_a_reboot_proves_nothing() {
     world.processes.insert(1, crate::process::Process::new(&config, control));
     world.run(seconds(60));
     assert_eq!(world.leader(0), None);
-    assert_eq!(world.command(0, Command::RecoverWhole { without: vec![address(1)] }), WHOLE);
+    assert!(matches!(world.command(0, recover(&[1])), Err(Refusal::Silent(_))));
+    assert_eq!(world.command(0, force(&[1])), WHOLE);
     world.until(seconds(5), World::is_settled);
 }
 
@@ -114,7 +124,7 @@ fn a_whole_recovery_keeps_an_entry_that_only_the_dead_leader_knew_to_be_committe
         world.cut_off(&[0]);
         world.kill(0);
         assert!(world.table(1).names.holder("confirmed").is_none());
-        _ = world.command(1, Command::RecoverWhole { without: vec![address(0)] });
+        _ = world.command(1, force(&[0]));
         assert!(flaw.is_some() || world.table(1).names.holder("confirmed").is_some());
         world.judge.violation.take()
     };
@@ -136,7 +146,7 @@ fn tail_that_was_overruled(flaw: Option<Flaw>) -> Option<Violation> {
     world.cuts.clear();
     world.at(a).is_paused = false;
     world.run(seconds(3));
-    let verdict = world.command(f, recover(&[b, c, d, e]));
+    let verdict = world.command(f, force(&[b, c, d, e]));
     assert!(flaw.is_some() || verdict == IN_DOUBT);
     world.judge.violation.take()
 }
@@ -157,7 +167,7 @@ fn left_out(flaw: Option<Flaw>) -> (World, usize, usize) {
     world.claim(f, "lost");
     world.at(f).is_paused = true;
     [a, b, c].into_iter().for_each(|machine| world.kill(machine));
-    assert_eq!(world.command(d, recover(&[a, b, c, f, g])), IN_DOUBT);
+    assert_eq!(world.command(d, force(&[a, b, c, f, g])), IN_DOUBT);
     world.run(seconds(5));
     world.cuts.clear();
     [f, g].into_iter().for_each(|machine| world.at(machine).is_paused = false);
@@ -188,7 +198,7 @@ fn of_recoveries_that_are_run_at_once_one_begins() {
         [a, b, c].into_iter().for_each(|machine| world.kill(machine));
         world.longest_delay_ms = 20;
         for machine in [d, f, g] {
-            world.begin(machine, recover(&[a, b, c]));
+            world.begin(machine, force(&[a, b, c]));
             world.run(millis(lag));
         }
         let verdicts = [d, f, g].map(|machine| world.verdict(machine));
@@ -202,7 +212,7 @@ fn interrupted() -> (World, [usize; 7]) {
     let (mut world, order @ [a, b, c, d, e, f, _]) = seven(1, None);
     [a, b, c].into_iter().for_each(|machine| world.at(machine).is_paused = true);
     world.cut_off(&[a, b, c]);
-    world.begin(f, recover(&[a, b, c]));
+    world.begin(f, force(&[a, b, c]));
     world.until(seconds(4), |it| {
         [d, e].iter().all(|voter| it.processes[voter].control.voter_id().is_none())
     });
@@ -214,8 +224,8 @@ fn interrupted() -> (World, [usize; 7]) {
 #[test]
 fn an_interrupted_recovery_can_be_run_again() {
     let (mut world, [a, b, c, d, _, f, g]) = interrupted();
-    assert!(matches!(world.command(d, recover(&[a, b, c])), Err(Refusal::Silent(_))));
-    assert_eq!(world.command(d, recover(&[a, b, c, f])), IN_DOUBT);
+    assert!(matches!(world.command(d, force(&[a, b, c])), Err(Refusal::Unnamed(_))));
+    assert_eq!(world.command(d, force(&[a, b, c, f])), IN_DOUBT);
     world.claim(g, "after");
 }
 
@@ -237,7 +247,8 @@ fn hosts_recover_from_the_loss_of_their_only_arbiter() {
     world.start(0);
     world.run(seconds(10));
     assert_eq!(world.leader(1), None);
-    assert_eq!(world.command(1, recover(&[])), IN_DOUBT);
+    assert_eq!(world.command(1, recover(&[])), UNHEARD);
+    assert!(!world.table(1).is_in_doubt);
     world.until(seconds(5), |world| world.is_settled() && world.leader(3) == Some(0));
     assert!(world.table(0).names.holder("before").is_some());
 }
@@ -248,7 +259,7 @@ fn a_recovery_is_not_whole_if_a_dead_node_may_have_made_one_before() {
     let voters = world.voters(0);
     let (sealer, [left, dead]) = (world.all_but(&voters)[0], voters.try_into().unwrap());
     world.kill(dead);
-    world.begin(sealer, recover(&[dead]));
+    world.begin(sealer, force(&[dead]));
     world.until(seconds(4), |world| world.processes[&left].control.voter_id().is_none());
     world.at(left).is_paused = true;
     assert_eq!(world.verdict(sealer), WHOLE);
@@ -257,7 +268,7 @@ fn a_recovery_is_not_whole_if_a_dead_node_may_have_made_one_before() {
     world.kill(sealer);
     world.at(left).inbox.clear();
     world.at(left).is_paused = false;
-    assert_eq!(world.command(left, recover(&[dead, sealer])), IN_DOUBT);
+    assert_eq!(world.command(left, force(&[dead, sealer])), IN_DOUBT);
 }
 
 #[test]
@@ -283,7 +294,7 @@ fn an_absent_keeper_that_is_the_only_survivor_can_recover() {
     world.at(2).is_paused = false;
     world.until(seconds(3), |world| world.table(2).view.absent.len() == 1);
     [0, 1].into_iter().for_each(|machine| world.kill(machine));
-    assert_eq!(world.command(2, recover(&[0, 1])), IN_DOUBT);
+    assert_eq!(world.command(2, force(&[0, 1])), IN_DOUBT);
     world.until(seconds(45), |world| world.processes[&2].id().is_some());
 }
 
@@ -292,7 +303,7 @@ fn two_hosts_after_a_false_death(seed: u64) -> World {
     let mut world = World::with_voters(seed, 2);
     world.cut(&[1], &[0, 2]);
     world.run(seconds(3));
-    assert_eq!(world.command(0, Command::RecoverWhole { without: vec![address(1)] }), WHOLE);
+    assert_eq!(world.command(0, force(&[1])), WHOLE);
     world.join = vec![address(0)];
     world.start(2);
     world.run(seconds(40));
@@ -370,7 +381,7 @@ fn hosts_that_were_left_out_and_went_on_join_the_recovered_log() {
         let others = world.all_but(&[e, g]);
         world.cut_off(&[e, g]);
         world.run(seconds(3 + seed * 5));
-        assert_eq!(world.command(e, recover(&others)), IN_DOUBT);
+        assert_eq!(world.command(e, force(&others)), IN_DOUBT);
         world.cuts.clear();
         world.run(seconds(seed % 2 * 10));
         assert!(seed % 2 == 0 || others.iter().all(|machine| world.leader(*machine).is_none()));
@@ -389,4 +400,97 @@ fn hosts_that_were_left_out_and_went_on_join_the_recovered_log() {
         let votes = |voter: &usize| world.processes[voter].control.voter_id().is_some();
         assert_eq!(world.voters(e).into_iter().filter(votes).count(), 5);
     }
+}
+
+#[test]
+fn neither_half_of_a_cut_cluster_recovers_on_an_operators_word() {
+    for half in 1..=2 {
+        let mut world = World::with_voters(1, half * 2);
+        let (one, other) = (Vec::from_iter(0..half), Vec::from_iter(half..half * 2));
+        world.cut_off(&one);
+        world.run(seconds(3));
+        for (side, named) in [(&one, &other), (&other, &one)] {
+            assert!(matches!(world.command(side[0], recover(named)), Err(Refusal::Silent(_))));
+        }
+        world.cuts.clear();
+        world.claim(0, "after");
+        assert_eq!((world.status(0).recoveries, world.expulsions()), (0, 0));
+    }
+}
+
+#[test]
+fn a_whole_recovery_needs_no_answer_from_a_host_or_from_a_few_voters() {
+    let mut world = World::new(1, None).launch(5, 4);
+    let (voters, sleeper) = (world.voters(0), world.all_but(&world.voters(0))[0]);
+    [sleeper, voters[3]].into_iter().for_each(|machine| world.at(machine).is_paused = true);
+    world.start(voters[2]);
+    world.run(seconds(5));
+    assert_eq!(world.command(voters[0], recover(&[])), WHOLE);
+    [sleeper, voters[3]].into_iter().for_each(|machine| world.at(machine).is_paused = false);
+    world.claim(sleeper, "after");
+    assert_eq!(world.expulsions(), 0);
+}
+
+#[test]
+fn a_new_arbiter_recovers_with_no_doubt_once_every_host_answers() {
+    let mut world = World::with_arbiter(1, 3);
+    world.cut(&[0, 3], &[1, 2]);
+    world.claim(3, "known to one host");
+    world.at(3).is_paused = true;
+    world.start(0);
+    world.cuts.clear();
+    world.run(seconds(2));
+    for _ in 0..3 {
+        assert_eq!(world.command(0, recover(&[3])), Err(Refusal::Silent(vec![world.name(3)])));
+    }
+    world.at(3).is_paused = false;
+    assert_eq!(world.command(0, recover(&[])), UNHEARD);
+    world.claim(1, "after");
+    assert!(world.table(1).names.holder("known to one host").is_some());
+    assert_eq!((world.table(1).is_in_doubt, world.expulsions()), (false, 0));
+}
+
+#[test]
+fn a_recovery_waits_for_a_host_that_joined_in_entries_which_no_other_has() {
+    let mut world = World::with_arbiter(1, 2);
+    world.cut(&[0, 3], &[1, 2]);
+    world.start(3);
+    world.until(seconds(5), |world| world.processes[&3].id().is_some());
+    world.claim(3, "known to the newcomer");
+    world.cuts.clear();
+    world.cut_off(&[3]);
+    world.start(0);
+    world.run(seconds(2));
+    assert_eq!(world.command(1, recover(&[])), Err(Refusal::Silent(vec![address(3)])));
+    world.cuts.clear();
+    assert_eq!(world.command(1, recover(&[])), UNHEARD);
+    assert!(world.table(1).names.holder("known to the newcomer").is_some());
+}
+
+/// The dead arbiter's last entries reach host 2 between its last report and the first entry of the new generation.
+#[test]
+fn a_sealed_host_applies_no_entry_that_was_still_on_its_way() {
+    let scene = |flaw| {
+        let mut world = World::new(1, flaw);
+        world.arbiters.insert(0);
+        let mut world = world.launch(3, 1);
+        world.cut(&[0], &[1]);
+        world.at(2).claim("late");
+        world.run(millis(1));
+        world.at(2).is_paused = true;
+        world.run(millis(100));
+        let late = std::mem::take(&mut world.at(2).inbox);
+        world.at(2).is_paused = false;
+        world.start(0);
+        world.cuts.clear();
+        world.run(seconds(2));
+        world.begin(1, recover(&[]));
+        world.until(seconds(5), |world| world.status(1).recoveries == 1);
+        world.at(2).inbox.extend(late);
+        world.run(seconds(5));
+        world.judge.violation = None;
+        world.expulsions()
+    };
+    assert_eq!(scene(None), 0);
+    assert_eq!(scene(Some(Flaw::ApplyWhenSealed)), 1);
 }

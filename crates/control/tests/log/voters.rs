@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use moorings_control::{Command, Outcome};
+use moorings_protocol::table::Loss;
 use moorings_protocol::{Change, Flaw, table::ToLog};
 
 use crate::{
@@ -491,8 +492,8 @@ fn a_death_at_any_moment_of_another_voters_leaving_loses_no_entry() {
             world.run(seconds(5));
             if moment > 0 && world.leader(0).is_none() {
                 let without = dead.into_iter().map(address).collect();
-                let outcome = world.command(0, Command::RecoverWhole { without });
-                assert_eq!(outcome, Ok(Outcome::Recovered { is_whole: true }));
+                let outcome = world.command(0, Command::Recover { without, is_forced: true });
+                assert_eq!(outcome, Ok(Outcome::Recovered(Loss::Nothing)));
             }
             world.claim(0, "after");
             assert!(world.table(0).names.holder("before").is_some());

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use moorings_control::{Command, Config, Control, Outcome, Refusal, Route, Status};
+use moorings_control::{Command, Config, Control, LatestMembers, Outcome, Refusal, Route, Status};
 use moorings_protocol::{Flaw, Profile, Settings, Time, table::Table, wire};
 
 use crate::{judge::Judge, process::Process};
@@ -45,6 +45,7 @@ pub struct World {
     pub judge: Judge,
     /// What each machine's processes have left for the next.
     pub outlived: BTreeMap<usize, BTreeSet<u64>>,
+    pub latest_members: BTreeMap<usize, LatestMembers>,
     flying: BTreeMap<Time, Vec<Flight>>,
     /// By number: the machine and store that dialled, and what it dialled.
     connections: Vec<(usize, u64, String)>,
@@ -78,6 +79,7 @@ impl World {
             largest_packet: 0,
             judge: Judge::default(),
             outlived: BTreeMap::new(),
+            latest_members: BTreeMap::new(),
             flying: BTreeMap::new(),
             connections: Vec::new(),
             numbers: BTreeMap::new(),
@@ -144,6 +146,7 @@ impl World {
             started_at,
             outlived,
             last_founded_at: None,
+            latest_members: self.latest_members.get(&machine).cloned(),
         }
     }
 
@@ -300,6 +303,8 @@ impl World {
                     .entry(machine)
                     .or_default()
                     .extend(process.control.outlived_generation());
+                let latest = process.control.latest_members(self.latest_members.get(&machine));
+                self.latest_members.extend(latest.map(|it| (machine, it)));
                 for (route, packet) in packets {
                     self.send(machine, store, route, packet);
                 }

@@ -3,6 +3,7 @@
 //! It has a thread of its own, so that a busy loop delays no vote. All its decisions are `Control`'s.
 
 mod last_cluster;
+mod latest_members;
 mod outlived;
 mod standing;
 pub mod stops;
@@ -10,7 +11,11 @@ mod thread;
 
 use std::{
     io,
-    sync::{Arc, Mutex, mpsc},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -22,8 +27,9 @@ use moorings_protocol::{
 use moorings_shm::boottime;
 use moorings_transport::{ControlEvent, Transport};
 
+use self::latest_members::LatestMembersFile;
 pub use self::{
-    standing::{Standing, with_trouble},
+    standing::{IS_FROZEN, Standing, with_trouble},
     thread::survives_panic,
 };
 use crate::{Config, Start};
@@ -56,6 +62,7 @@ pub enum News {
 pub struct Log {
     orders: mpsc::Sender<Order>,
     standing: Arc<Mutex<Standing>>,
+    is_frozen: Arc<AtomicBool>,
 }
 
 /// A [`Log`] whose thread has yet to start. The transport needs the one, and the thread the transport.
@@ -67,7 +74,10 @@ pub struct Unstarted {
 impl Unstarted {
     pub fn new() -> Self {
         let (sender, orders) = mpsc::channel();
-        Self { log: Log { orders: sender, standing: Arc::default() }, orders }
+        Self {
+            log: Log { orders: sender, standing: Arc::default(), is_frozen: Arc::default() },
+            orders,
+        }
     }
 
     pub fn start(
@@ -80,6 +90,7 @@ impl Unstarted {
         let outlived = outlived::Outlived::beside(&config.socket);
         let last_cluster =
             last_cluster::LastCluster::beside(&config.socket, &profile.address, &config.secret);
+        let members_file = LatestMembersFile::at(outlived::with_suffix(&config.socket, ".members"));
         let own = moorings_control::Config {
             profile,
             is_arbiter: config.is_arbiter,
@@ -89,6 +100,7 @@ impl Unstarted {
             started_at: UNIX_EPOCH.elapsed().unwrap_or_default(),
             outlived: outlived.generations.clone(),
             last_founded_at: last_cluster.founded_at,
+            latest_members: members_file.kept.clone(),
         };
         let seeds = thread::Seeds::new(&own);
         let control = match config.start {
@@ -99,7 +111,7 @@ impl Unstarted {
             control,
             seeds,
             outlived,
-            last_cluster,
+            (last_cluster, members_file),
             transport,
             Box::new(tell),
             &self.log,
@@ -151,7 +163,13 @@ impl Log {
     }
 
     pub fn standing(&self) -> Standing {
-        self.standing.lock().expect("nothing panics under this lock").clone()
+        let standing = self.standing.lock().expect("nothing panics under this lock").clone();
+        Standing { is_frozen: self.is_frozen.load(Ordering::Relaxed), ..standing }
+    }
+
+    /// Says whether that is news.
+    pub fn set_frozen(&self, is_frozen: bool) -> bool {
+        self.is_frozen.swap(is_frozen, Ordering::Relaxed) != is_frozen
     }
 
     fn order(&self, order: Order) {

@@ -1,20 +1,27 @@
 //! How the log stands, in words for operators and programs.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use moorings_control::{Party, Status};
 use moorings_ipc::{Failure, FailureKind};
 
 use super::RESIGN_WITHIN;
-use crate::report;
+use crate::{failures::not_a_member, report};
 
 const HAS_FAILED: &str = "this node's part in the log has failed, which is a bug in Moorings; it \
     keeps its memory, but follows the log no further";
+
+pub const IS_FROZEN: &str = "this node is frozen: the cluster went on without it, and it may have \
+    the last copies of some values. Run `moorings salvage DIR` here, and then restart it";
 
 #[derive(Clone, Default, PartialEq)]
 pub struct Standing {
     pub status: Status,
     pub is_in_doubt: bool,
+    /// The addresses of the nodes that the log knows to be frozen.
+    pub frozen: BTreeSet<String>,
+    /// Of this node. The loop says so, since the log may have no leader to tell.
+    pub is_frozen: bool,
     /// The thread has panicked, so that status is its last.
     pub has_failed: bool,
 }
@@ -41,6 +48,9 @@ impl Standing {
     /// Why this node gets nothing from the log, while it does not.
     pub fn trouble(&self) -> Option<String> {
         let Status { halt, has_cluster, leader, missing, stranger, .. } = &self.status;
+        if self.is_frozen {
+            return Some(IS_FROZEN.into());
+        }
         if self.has_failed {
             return Some(HAS_FAILED.into());
         }
@@ -59,8 +69,9 @@ impl Standing {
                     .into()
             }
             _ if self.status.is_left_out => {
-                "the cluster was recovered without this node, which keeps its memory until it can \
-                 follow; that may need `moorings recover --accept` on one of the others"
+                "the cluster was recovered without this node, which keeps its memory; don't stop it. \
+                 It joins again or freezes, which may need `moorings recover --accept` on one of \
+                 the others"
                     .into()
             }
             _ if missing.is_empty() => "the cluster's log has no leader just now".into(),
@@ -81,6 +92,13 @@ impl Standing {
         with_trouble(failure, self.trouble().as_deref())
     }
 
+    pub fn why_no_member(&self) -> Failure {
+        match self.is_frozen {
+            true => Failure::new(FailureKind::Unavailable, IS_FROZEN),
+            false => not_a_member(),
+        }
+    }
+
     pub fn report(&self) -> report::Log {
         let Status { voters, leader, missing, arbiters, weak_spot, .. } = &self.status;
         let ids = |parties: &[Party]| parties.iter().map(Party::to_string).collect();
@@ -91,6 +109,7 @@ impl Standing {
             arbiters: arbiters.iter().map(|it| (it.to_string(), it.address.clone())).collect(),
             join: self.status.join(),
             in_doubt: self.is_in_doubt,
+            frozen: self.frozen.clone(),
             log_stops_without: weak_spot.clone(),
             log_trouble: self.trouble(),
         }

@@ -12,11 +12,14 @@ use std::{
 };
 
 use moorings_control::{Config, Control, Halt, Output, Route};
+use moorings_protocol::table::Table;
 use moorings_shm::{READ_AWAKE_TIME_EVERY, boottime};
 use moorings_transport::{self as transport, ControlEvent, DialFailure, Transport};
 use tracing::{error, info, warn};
 
-use super::{Log, Order, Standing, Verdict, last_cluster::LastCluster, outlived::Outlived};
+use super::{
+    LatestMembersFile, Log, Order, Standing, Verdict, last_cluster::LastCluster, outlived::Outlived,
+};
 use crate::control::News;
 
 /// Taken between two polls, so that a flood of packets holds up no timer.
@@ -38,6 +41,7 @@ pub struct Driver {
     seeds: Seeds,
     outlived: Outlived,
     last_cluster: LastCluster,
+    members_file: LatestMembersFile,
     transport: Arc<Transport>,
     tell: Box<dyn Fn(Vec<News>) + Send>,
     standing: Arc<Mutex<Standing>>,
@@ -78,7 +82,7 @@ impl Driver {
         control: Control,
         seeds: Seeds,
         outlived: Outlived,
-        last_cluster: LastCluster,
+        (last_cluster, members_file): (LastCluster, LatestMembersFile),
         transport: Arc<Transport>,
         tell: Box<dyn Fn(Vec<News>) + Send>,
         log: &Log,
@@ -89,6 +93,7 @@ impl Driver {
             seeds,
             outlived,
             last_cluster,
+            members_file,
             transport,
             tell,
             standing,
@@ -166,6 +171,7 @@ impl Driver {
         if let Some(founded_at) = self.control.shared_founding() {
             self.last_cluster.set(founded_at);
         }
+        self.members_file.update(&self.control);
         for output in outputs {
             match output {
                 Output::Send(to, packet) => {
@@ -184,19 +190,24 @@ impl Driver {
                 Output::Changed => self.note_status(),
             }
         }
-        if self.is_in_doubt() != self.last.is_in_doubt {
+        let is_stale = |table: &Table| {
+            table.is_in_doubt != self.last.is_in_doubt
+                || table.liveness.opinions.frozen != self.last.frozen
+        };
+        if self.control.table().is_some_and(is_stale) {
             self.note_status();
         }
         (self.tell)(for_host);
     }
 
     fn note_status(&mut self) {
-        let (status, is_in_doubt) = (self.control.status(), self.is_in_doubt());
-        self.announce(Standing { status, is_in_doubt, has_failed: false });
-    }
-
-    fn is_in_doubt(&self) -> bool {
-        self.control.table().is_some_and(|table| table.is_in_doubt)
+        let table = self.control.table();
+        self.announce(Standing {
+            status: self.control.status(),
+            is_in_doubt: table.is_some_and(|table| table.is_in_doubt),
+            frozen: table.map(|it| it.liveness.opinions.frozen.clone()).unwrap_or_default(),
+            ..Standing::default()
+        });
     }
 
     fn announce(&mut self, standing: Standing) {
@@ -239,6 +250,9 @@ fn log_change(old: &Standing, new: &Standing) {
     }
     if now.is_counted_on && !before.is_counted_on {
         info!("this node stops once another has its vote; SIGQUIT (Ctrl-\\) stops it without that");
+    }
+    for address in new.frozen.difference(&old.frozen) {
+        warn!("the node at {address} is frozen with the last copies of some values");
     }
     if before.recoveries != now.recoveries && before.has_cluster {
         warn!("the log has been recovered");

@@ -7,7 +7,7 @@ use moorings_shm::boottime;
 use tracing::warn;
 
 use super::Dispatcher;
-use crate::report;
+use crate::{control::IS_FROZEN, report};
 
 impl Dispatcher {
     pub(super) fn on_log(&mut self, message: FromLog) {
@@ -21,6 +21,9 @@ impl Dispatcher {
         }
         if may_change_members {
             self.note_silences();
+            if self.log.set_frozen(self.host.is_frozen()) && self.host.is_frozen() {
+                warn!("{IS_FROZEN}");
+            }
         }
     }
 

@@ -109,22 +109,15 @@ impl Host {
         if let FromLog::Snapshot(new) = &input
             && let Some(old) = self.table.take_if(|old| new.departs_from(old))
         {
-            self.membership.note_places(&old.view, new);
-            self.membership.end(new);
+            self.membership.depart(old, new);
             if self.node.is_some() {
                 self.end_membership(HostEvent::Expelled);
             }
-            let me = self.membership.id_in(&new.view);
-            let was_keeper = |id| {
-                new.view.groups.get(&id).zip(me).is_some_and(|(it, me)| it.keepers.contains(&me))
-            };
-            let places = new.view.groups.keys().copied().filter(|id| was_keeper(*id));
-            self.membership.note_discarded(places.filter(|id| !self.store.has_replica(*id)));
-            self.store.end_unpublished(&new.published, was_keeper, self.now);
         }
         match (input, &mut self.table) {
             (FromLog::Snapshot(new), Some(table)) if new.index < table.index => {}
             (FromLog::Snapshot(new), table) => {
+                table.iter().for_each(|old| self.membership.look_for_own_death(old, &new));
                 (*table, self.upcoming_view) = (Some(*new), 0);
                 self.review_table(true);
                 self.events.push_back(HostEvent::Snapshot);
@@ -254,6 +247,9 @@ impl Host {
             Finding::Outside if is_new_view => self.membership.hurry(),
             Finding::Outside => {}
             Finding::Mismatch(why) => self.end_membership(HostEvent::Mismatch(why)),
+        }
+        if self.node.is_none() {
+            self.review_freeze();
         }
     }
 

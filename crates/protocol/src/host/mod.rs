@@ -5,6 +5,7 @@
 
 mod canvass;
 mod deposits;
+mod freezing;
 mod links;
 mod log;
 mod peers;
@@ -184,10 +185,12 @@ impl Host {
     /// until it says, which it does once no repair that could advance is left.
     pub fn await_backups(&mut self) -> Option<Result<(), Unrepaired>> {
         let (node, table) = (self.node.as_mut()?, self.table.as_ref()?);
-        match self.roll_call.suffices(table, &self.settings) {
+        let verdict = match self.roll_call.suffices(table, &self.settings) {
             true => self.roll_call.poll(self.now, &table.liveness),
             false => node.await_backups(self.reach.health(), &self.companions, &table.liveness),
-        }
+        };
+        let is_any_frozen = !table.liveness.opinions.frozen.is_empty();
+        verdict.map(|it| if is_any_frozen { Err(Unrepaired::Frozen) } else { it })
     }
 
     /// Sets the time, and does what is due. Call it before and after each burst of inputs.

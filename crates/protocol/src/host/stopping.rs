@@ -16,10 +16,14 @@ impl Host {
         verdict
     }
 
-    /// An absent keeper must join again first.
+    /// An absent keeper must join again first, and a frozen host must be salvaged.
     fn hand_over_as_outsider(&self) -> Result<(), LastCopies> {
         let values = self.store.value_count();
-        match values == 0 || self.has_left() && self.store.unrecorded.is_empty() {
+        let may_end = match &self.membership.freeze {
+            Some(freeze) => self.is_frozen() && freeze.is_salvaged(),
+            None => self.has_left() && self.store.unrecorded.is_empty(),
+        };
+        match values == 0 || may_end {
             true => Ok(()),
             false => Err(LastCopies { values, ..LastCopies::default() }),
         }

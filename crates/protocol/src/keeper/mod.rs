@@ -31,7 +31,6 @@
 mod damage;
 mod follower;
 mod following;
-mod going_back;
 mod holder_list;
 mod inquiries;
 mod inspect;
@@ -152,6 +151,16 @@ impl Store {
         self.keeper.replicas.values().flat_map(|replica| replica.values.that_are(Bytes::Here))
     }
 
+    pub(crate) fn groups_with_values(&self) -> Vec<GroupId> {
+        let replicas = self.keeper.replicas.iter();
+        replicas.filter(|(_, replica)| !replica.values.is_empty()).map(|(id, _)| *id).collect()
+    }
+
+    /// Forgets every copy, ticket and group.
+    pub(crate) fn empty(&mut self) {
+        (self.keeper, self.unrecorded) = Default::default();
+    }
+
     pub(crate) fn tickets(&self) -> Vec<(ValueId, TicketId)> {
         self.keeper.open_tickets(Time::ZERO).map(|(value, id, _)| (value, id)).collect()
     }
@@ -227,15 +236,10 @@ impl Keeper {
                     self.lose(cx, Handle { value, size, is_body: false });
                 }
             }
-            (Role::Owner(owner), Message::IsLost(value)) => {
-                let is_lost = match replica.values.get(&value) {
-                    Some(stored) => stored.bytes == Bytes::Lost,
-                    // Such a group is closed, so the value can't be on its way.
-                    None => cx.view().group_of(value).is_some_and(|group| group.has_gaps),
-                };
-                if is_lost {
-                    owner.answer_lost(cx, from, value);
-                }
+            (Role::Owner(owner), Message::IsLost(value))
+                if replica.values.get(&value).is_some_and(|stored| stored.bytes == Bytes::Lost) =>
+            {
+                owner.answer_lost(cx, from, value);
             }
             (Role::Follower(_), Message::Inventory { puts, page, .. }) => {
                 self.on_page(cx, group, None, &puts, page);

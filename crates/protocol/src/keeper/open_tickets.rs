@@ -26,8 +26,6 @@ pub(super) struct OpenTickets {
     entries: BTreeMap<EntryKey, Entry>,
     expiries: BTreeSet<(Time, ValueId, TicketId)>,
     by_ticket: BTreeSet<(TicketId, ValueId)>,
-    /// The values that have outlived a published ticket. A recovery may make its edition current again.
-    once_published: BTreeSet<ValueId>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -53,23 +51,9 @@ impl OpenTickets {
         self.expiries.extend(deadline.time().map(|at| (at, value, id)));
     }
 
-    /// Whether a published ticket has ever held the value here.
-    pub fn was_published(&self, value: ValueId) -> bool {
-        self.once_published.contains(&value)
-            || self.entries_of(value).any(|it| it.1.label.is_some())
-    }
-
-    /// Lets the published ticket `heir` hold a value.
-    pub fn share(&mut self, value: ValueId, heir: TicketId, name: Arc<str>, now: Time) {
-        let entry = Entry { since: now, deadline: Deadline::after(None, now), label: Some(name) };
-        self.entries.insert((value, heir), entry);
-        self.by_ticket.insert((heir, value));
-    }
-
     pub fn end(&mut self, value: ValueId, id: TicketId) {
         let Some(entry) = self.entries.remove(&(value, id)) else { return };
         self.by_ticket.remove(&(id, value));
-        self.once_published.extend(entry.label.is_some().then_some(value));
         if let Some(at) = entry.deadline.time() {
             assert!(self.expiries.remove(&(at, value, id)), "{id} had a time limit and no expiry");
         }
@@ -79,7 +63,6 @@ impl OpenTickets {
         for id in self.entries_of(value).map(|(key, _)| key.1).collect::<Vec<_>>() {
             self.end(value, id);
         }
-        self.once_published.remove(&value);
     }
 
     /// Ends those of the group's entries that the page would have named if its sender had them.
@@ -95,10 +78,6 @@ impl OpenTickets {
 
     pub fn end_group(&mut self, group: GroupId) {
         self.end_unnamed(group, None, &TicketPage::default());
-        let onward = self.once_published.range(ValueId::new(group, 0)..).copied();
-        for value in Vec::from_iter(onward.take_while(|value| value.group() == group)) {
-            self.once_published.remove(&value);
-        }
     }
 
     pub fn holds(&self, value: ValueId) -> bool {
@@ -151,7 +130,7 @@ impl OpenTickets {
     }
 
     pub fn len(&self) -> usize {
-        self.entries.len() + self.once_published.len()
+        self.entries.len()
     }
 
     fn entries_of(&self, value: ValueId) -> impl Iterator<Item = (&(ValueId, TicketId), &Entry)> {

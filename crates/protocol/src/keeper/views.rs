@@ -41,7 +41,7 @@ impl Keeper {
         self.offers.install(cx);
         // An unrecorded group may name this store by an earlier membership.
         let is_named = |id: &GroupId| {
-            view.groups.get(id).is_some_and(|group| group.names(me) || group.has_in_reserve(me))
+            view.groups.get(id).is_some_and(|group| group.names(me))
                 || cx.unrecorded().get(*id).is_some()
         };
         for id in self.replicas.keys().copied().filter(|id| !is_named(id)).collect::<Vec<_>>() {
@@ -81,7 +81,7 @@ impl Keeper {
         };
         let is_crowded = self.is_crowded();
         let change = |(&id, replica): (&GroupId, &Replica)| {
-            let group = Some(&view.groups[&id]).filter(|it| !it.has_in_reserve(cx.me()))?;
+            let group = &view.groups[&id];
             let repair = if is_stuck(group) { &mut last_resort } else { &mut repair };
             let step = if let Some(step) = replica.step_to_give_way(cx, group, health, is_crowded) {
                 Some(step)

@@ -3,8 +3,10 @@
 //! Invariants:
 //!
 //! - A host resigns only once it has ended its workers, and joins again only once that is in the view.
+//! - It asks for no join while it has a [`Freeze`], nor with an emptied store while the view counts on that.
 //! - It names as its predecessors only stores that its first read of the log showed at its own seat.
 
+pub mod freeze;
 mod lags;
 pub mod lease;
 pub mod probes;
@@ -14,11 +16,9 @@ pub mod silence;
 pub mod suspects;
 pub mod timing;
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use crate::{
-    Flaw, GroupId, Node, NodeId, Profile, Settings, Time, View,
-    membership::{lease::Lease, reach::Reach, rejoin::Rejoin},
+    Flaw, Node, NodeId, Profile, Settings, Time, View,
+    membership::{freeze::Freeze, lease::Lease, reach::Reach, rejoin::Rejoin},
     table::{Join, Renewal, Request, Table},
 };
 
@@ -63,10 +63,12 @@ pub(crate) struct Membership {
     /// As of the last view that had this host as a member. A drain that has finished outlasts an
     /// expulsion. Any other fails with its command, which alone would have undone it for want of hosts.
     is_drained: bool,
-    /// See [`Join::kept`]. A member discards what its view does not give it, so this ends with the join.
-    kept: BTreeMap<GroupId, u64>,
-    /// See [`Join::discarded`]. This too ends with the join.
-    discarded: BTreeSet<GroupId>,
+    /// See [`Join::former`].
+    former: Option<NodeId>,
+    /// From a false verdict until its copies are known not to be the last.
+    pub freeze: Option<Freeze>,
+    /// It has given up its copies since it was last a member.
+    is_emptied: bool,
     lease: Lease,
     next_request: Time,
 }
@@ -81,8 +83,9 @@ impl Membership {
             predecessors: None,
             rejoin: None,
             is_drained: false,
-            kept: BTreeMap::new(),
-            discarded: BTreeSet::new(),
+            former: None,
+            freeze: None,
+            is_emptied: false,
             lease: Lease::default(),
             next_request: Time::ZERO,
         }
@@ -148,7 +151,8 @@ impl Membership {
 
     /// The members that this host should try to reach, while it waits to join again.
     pub fn sought(&self, table: &Table) -> Vec<NodeId> {
-        let rejoin = self.rejoin.as_ref().filter(|_| self.intent == Intent::Stay);
+        let rejoin =
+            self.rejoin.as_ref().filter(|_| self.intent == Intent::Stay && self.freeze.is_none());
         rejoin.map_or(Vec::new(), |rejoin| rejoin.sought(table, self.profile.store))
     }
 
@@ -166,12 +170,11 @@ impl Membership {
             return Finding::Mismatch(Mismatch::Settings);
         }
         self.lease.note_time(&table.liveness);
-        if self.me.is_none() && self.intent == Intent::Stay {
+        if self.me.is_none() && self.intent == Intent::Stay && self.freeze.is_none() {
             let own = view.members.iter().find(|(_, member)| member.profile == self.profile);
             let Some((&me, _)) = own else { return Finding::Outside };
             (self.me, self.rejoin) = (Some(me), None);
-            self.kept.clear();
-            self.discarded.clear();
+            (self.former, self.is_emptied) = (Some(me), false);
             self.lease.reset(&table.liveness);
             self.hurry();
         }
@@ -192,19 +195,23 @@ impl Membership {
         Finding::Expelled
     }
 
-    /// This host is giving up the table with that view, for a recovered one.
-    pub fn note_places(&mut self, view: &View, new: &Table) {
-        let Some(me) = self.id_in(view).filter(|_| view.cluster == new.view.cluster) else {
-            return;
-        };
-        self.kept.extend(view.groups.iter().filter_map(|(id, group)| {
-            let as_reserve = group.reserves.iter().find(|(_, node)| *node == me).map(|it| it.0);
-            Some((*id, as_reserve.or(group.keepers.contains(&me).then_some(view.number))?))
-        }));
+    /// This host takes a recovered table, which lacks some entries of the old one.
+    pub fn depart(&mut self, old: Table, new: &Table) {
+        self.former = None;
+        self.freeze.get_or_insert_default().note_lost_table(old);
+        self.end(new);
     }
 
-    pub fn note_discarded(&mut self, groups: impl Iterator<Item = GroupId>) {
-        self.discarded = groups.collect();
+    /// `own` is the last table that it had before, or else the same.
+    pub fn look_for_own_death(&mut self, own: &Table, table: &Table) {
+        let is_dead = self.former.take_if(|id| !table.may_run(*id)).is_some();
+        if is_dead && self.intent != Intent::Leave {
+            self.freeze.get_or_insert_default().note_death(own);
+        }
+    }
+
+    pub fn note_emptied(&mut self) {
+        self.is_emptied = true;
     }
 
     /// If the table still has this host as a member, it resigns.
@@ -234,7 +241,13 @@ impl Membership {
         self.next_request = now + self.settings.renew_every();
         let known_as = self.me.or_else(|| self.id_in(&table.view));
         let mut requests = Vec::new();
+        if self.freeze.as_ref().is_some_and(|it| !it.last_groups().is_empty()) {
+            requests.push(Request::Frozen(self.profile.address.clone()));
+        }
         if let Some(node) = known_as {
+            if self.is_emptied {
+                return vec![Request::Emptied(node)];
+            }
             requests.push(match self.me.is_some() || table.view.has_expelled(node) {
                 true => Request::Renewal(self.renewal(node, reach, own)),
                 false => Request::Resign(node),
@@ -242,7 +255,9 @@ impl Membership {
         }
         let is_in_view = known_as.is_some_and(|node| !table.view.has_expelled(node));
         match self.intent {
-            Intent::Stay if !is_in_view => requests.extend(self.join(table).map(Request::Join)),
+            Intent::Stay if !is_in_view && self.freeze.is_none() => {
+                requests.extend(self.join(table).map(Request::Join))
+            }
             Intent::Leave => requests.push(Request::Leave { store: self.profile.store }),
             _ => {}
         }
@@ -269,8 +284,7 @@ impl Membership {
             departures: table.view.departures(),
             is_draining: self.is_drained,
             has_reached_members: self.sought(table).is_empty(),
-            kept: self.kept.clone(),
-            discarded: self.discarded.clone(),
+            former: self.former,
         })
     }
 }

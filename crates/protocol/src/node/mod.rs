@@ -254,7 +254,7 @@ impl Node {
     /// A source has said that it lacks a value that the driver is pulling. Call it every time.
     pub fn lacking(&mut self, value: ValueId, source: NodeId) {
         self.keeper.on_lacking(&mut self.cx, value, source);
-        self.copies.on_lacking(&mut self.cx, value, source);
+        self.copies.on_lacking(&mut self.cx, value);
         self.route_signals();
     }
 

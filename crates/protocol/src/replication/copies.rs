@@ -363,14 +363,7 @@ impl Copies {
     }
 
     /// A keeper has turned out to lack the value. Only the owner can say whether all of them do.
-    pub fn on_lacking(&mut self, cx: &mut Context, value: ValueId, source: NodeId) {
-        if cx.view().group_of(value).is_some_and(|group| group.has_in_reserve(source)) {
-            // A reserve need not have every value, so an absent keeper may still have this one.
-            if cx.view().is_down(value.group()) {
-                self.fail_fetches(cx, value, Reason::Down);
-            }
-            return;
-        }
+    pub fn on_lacking(&mut self, cx: &mut Context, value: ValueId) {
         if let Some(owner) = cx.view().owner_of(value).filter(|_| self.is_fetched(value)) {
             cx.tell(owner, Message::IsLost(value));
         }
@@ -442,12 +435,7 @@ impl Copies {
             Keeping::Awaited(Purpose::Repair) => {
                 cx.view().owner_of(value).into_iter().chain(keepers_to_ask(cx, value)).collect()
             }
-            _ => {
-                let group = cx.view().group_of(value);
-                let reserves = group.iter().flat_map(|it| it.reserves.iter().rev()).map(|it| it.1);
-                let reserves = reserves.filter(|node| *node != cx.me());
-                keepers_to_ask(cx, value).into_iter().chain(reserves).collect()
-            }
+            _ => keepers_to_ask(cx, value).into_iter().collect(),
         };
         let mut sources = Vec::new();
         for source in copy.arriving.iter().map(|(sender, _)| *sender).chain(keepers) {

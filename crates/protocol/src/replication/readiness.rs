@@ -49,6 +49,8 @@ pub struct Shortage {
 /// Why it is not safe to restart another node, and waiting would not make it so.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Unrepaired {
+    #[error("a node is frozen with the last copies of some values; see `moorings status`")]
+    Frozen,
     #[error("{0} values are short of a backup, since no host has room for them")]
     NoRoom(u64),
     #[error("{0} values are short of a backup, since too few hosts answer")]

@@ -3,8 +3,7 @@
 //! A view records decisions and makes almost none. It keeps these true, whatever is asked of it:
 //!
 //! - A group's owner is a member and one of its keepers. It has one whenever a keeper is a member.
-//! - A node becomes a keeper only when the group is made, by [`Step::Promote`], or as its best reserve
-//!   when its last keeper dies or forfeits.
+//! - A node becomes a keeper only when the group is made, or by [`Step::Promote`].
 //! - A keeper that is expelled keeps its place, and has it again when the same store returns.
 //! - A group's epoch moves whenever anyone that it names comes, goes or changes role, and whenever it
 //!   can take puts again.
@@ -41,7 +40,7 @@ pub struct View {
     pub copies: usize,
     pub encrypts_values: bool,
     pub members: IdMap<NodeId, Member>,
-    /// Nodes that were expelled, and are still keepers or reserves.
+    /// Nodes that were expelled, and are still keepers.
     pub absent: IdMap<NodeId, Profile>,
     pub groups: IdMap<GroupId, Group>,
     /// Groups whose keepers all died. Any other that is gone was retired, because it was empty.
@@ -90,11 +89,6 @@ pub struct Group {
     pub newcomer: Option<NodeId>,
     /// The view in which that member was named. Zero if there is none.
     pub newcomer_since: u64,
-    /// Nodes that were its keepers in views which a recovery lost, each with the last such view that it had.
-    /// They leave their copies as they are, and nothing waits for them. The last is the best.
-    pub reserves: Vec<(u64, NodeId)>,
-    /// A reserve has taken it over, so its keepers may have no record of a value that is held.
-    pub has_gaps: bool,
     /// Its first owner still owns it. Only that node puts values in it, so no id is repeated.
     pub is_open: bool,
     /// If it was opened for the puts that are aimed at one of its keepers, that node.
@@ -113,8 +107,6 @@ impl Group {
             keepers: SmallVec::from_slice(&keepers),
             newcomer: None,
             newcomer_since: 0,
-            reserves: Vec::new(),
-            has_gaps: false,
             is_open: true,
             aim,
             owner_since: since,
@@ -135,21 +127,6 @@ impl Group {
     #[inline]
     pub fn names(&self, node: NodeId) -> bool {
         self.keepers.iter().any(|keeper| keeper.0 == node.0) || self.newcomer == Some(node)
-    }
-
-    pub fn has_in_reserve(&self, node: NodeId) -> bool {
-        self.reserves.iter().any(|(_, reserve)| *reserve == node)
-    }
-
-    fn strike(&mut self, node: NodeId) {
-        self.keepers.retain(|keeper| *keeper != node);
-        self.reserves.retain(|(_, reserve)| *reserve != node);
-        if self.keepers.is_empty()
-            && let Some((_, best)) = self.reserves.pop()
-        {
-            self.keepers.push(best);
-            self.has_gaps = true;
-        }
     }
 
     /// Everyone that is named but the owner.
@@ -178,12 +155,6 @@ pub enum Change {
     Step { group: GroupId, epoch: u64, step: Step },
     /// A group that its owner has opened already. A keeper that the view has forgotten is absent again.
     Record(Arc<Opening>),
-    /// A joiner kept the group in that view, which a recovery has lost.
-    Reserve { group: GroupId, node: NodeId, view: u64 },
-    /// A keeper may have served the group, so its reserves are out of date.
-    Release(GroupId),
-    /// A joiner has discarded the group. If that has a reserve, the joiner loses its place.
-    Forfeit { group: GroupId, node: NodeId },
 }
 
 /// What a group's keepers can ask for it.
@@ -356,8 +327,7 @@ impl View {
             (!matches!(it, Change::Record(_)), matches!(it, Change::Step { .. }))
         });
         changes.into_iter().for_each(|change| next.apply(change));
-        let keepers = (next.groups.values())
-            .flat_map(|group| group.named().chain(group.reserves.iter().map(|(_, node)| *node)));
+        let keepers = next.groups.values().flat_map(Group::named);
         next.absent = keepers.filter_map(|it| Some((it, next.absent.get(&it)?.clone()))).collect();
         for joined in (self.next_node..next.next_node).map(NodeId) {
             let groups = placement::groups_for_a_join(&next, joined);
@@ -370,13 +340,13 @@ impl View {
     }
 
     /// A view past any that a recovery may have lost, as if all their nodes had died with their groups.
-    pub(crate) fn skipping_ids(&self) -> View {
-        let mut next = self.clone();
-        next.number += u64::from(IDS_SKIPPED);
+    pub(crate) fn skipping_ids(&self, skips: u8) -> View {
+        let (mut next, skipped) = (self.clone(), IDS_SKIPPED * u32::from(skips));
+        next.number += u64::from(skipped);
         next.barrier = next.number;
-        next.next_node = self.next_node.saturating_add(IDS_SKIPPED);
-        next.next_group = self.next_group.saturating_add(IDS_SKIPPED);
-        next.next_own_group = self.next_own_group.saturating_add(IDS_SKIPPED).min(OWN_IDS.end);
+        next.next_node = self.next_node.saturating_add(skipped);
+        next.next_group = self.next_group.saturating_add(skipped);
+        next.next_own_group = self.next_own_group.saturating_add(skipped).min(OWN_IDS.end);
         next.lost.insert_run(self.next_group..next.next_group);
         next.note_reporters();
         next
@@ -414,9 +384,6 @@ impl View {
             Change::Open(keepers) => self.open(keepers, None),
             Change::OpenAimed(keepers) => self.open(keepers.clone(), keepers.get(1).copied()),
             Change::Record(opening) => self.record(&opening),
-            Change::Reserve { group, node, view } => self.reserve(group, node, view),
-            Change::Release(group) => self.release(group),
-            Change::Forfeit { group, node } => self.forfeit(group, node),
             Change::Step { group, epoch, step } => {
                 // A request can come from a later view, whose epoch this one may be using too.
                 let is_known = epoch < self.number;
@@ -440,32 +407,8 @@ impl View {
         if let Some(old) = former {
             self.expel(old);
             self.edit_groups_naming(old, |group| {
-                let reserves = group.reserves.iter_mut().map(|(_, node)| node);
-                let places = group.keepers.iter_mut().chain(reserves);
-                places.filter(|k| **k == old).for_each(|k| *k = joiner);
+                group.keepers.iter_mut().filter(|k| **k == old).for_each(|k| *k = joiner);
             });
-        }
-    }
-
-    fn reserve(&mut self, id: GroupId, node: NodeId, view: u64) {
-        let is_new = |group: &Group| !group.names(node) && !group.has_in_reserve(node);
-        if self.members.contains_key(&node) && self.groups.get(&id).is_some_and(is_new) {
-            self.edit_group(id, |group| {
-                group.reserves.push((view, node));
-                group.reserves.sort_unstable();
-            });
-        }
-    }
-
-    fn release(&mut self, id: GroupId) {
-        if self.groups.contains_key(&id) {
-            self.edit_group(id, |group| group.reserves.clear());
-        }
-    }
-
-    fn forfeit(&mut self, id: GroupId, node: NodeId) {
-        if self.groups.get(&id).is_some_and(|group| !group.reserves.is_empty()) {
-            self.edit_group(id, |group| group.strike(node));
         }
     }
 
@@ -479,7 +422,7 @@ impl View {
 
     fn strike(&mut self, node: NodeId) {
         self.expel(node);
-        self.edit_groups_naming(node, |group| group.strike(node));
+        self.edit_groups_naming(node, |group| group.keepers.retain(|keeper| *keeper != node));
     }
 
     /// The node may have asked to retire its empty groups, which can now take puts again.
@@ -518,10 +461,6 @@ impl View {
     }
 
     fn take_step(&mut self, id: GroupId, step: Step) {
-        // Only a keeper that runs asks for one.
-        if !self.groups[&id].reserves.is_empty() {
-            self.release(id);
-        }
         match step {
             Step::Recruit(newcomer) => {
                 let keepers = &self.groups[&id].keepers;
@@ -548,7 +487,7 @@ impl View {
     }
 
     fn edit_groups_naming(&mut self, node: NodeId, edit: impl Fn(&mut Group)) {
-        let naming = self.groups.iter().filter(|(_, it)| it.names(node) || it.has_in_reserve(node));
+        let naming = self.groups.iter().filter(|(_, it)| it.names(node));
         for id in naming.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.edit_group(id, &edit);
         }
@@ -594,8 +533,6 @@ impl View {
                 && group.newcomer.is_none_or(|it| is_member(&it) && !group.keepers.contains(&it))
                 && group.keepers.iter().all(|k| is_member(k) || self.absent.contains_key(k))
                 && !group.keepers.is_empty()
-                && (group.reserves.iter())
-                    .all(|(_, it)| self.profile_of(*it).is_some() && !group.names(*it))
         };
         self.groups.iter().all(is_sound)
             && self.known().all(|(node, _)| node.0 > 0 && self.knows_node(node))

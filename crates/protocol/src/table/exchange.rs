@@ -1,15 +1,11 @@
 //! What a host and the log say to each other.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use super::{Entry, Op, ReadId, Stamp, Table};
-use crate::{Change, GroupId, NodeId, Profile};
+use crate::{Change, NodeId, Profile};
 
 /// Any of these may be lost, repeated or late. The host asks until the table shows that it is done.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -49,6 +45,10 @@ pub enum Request {
     Leave {
         store: u64,
     },
+    /// This node has given up its copies, and joins again once it has no place.
+    Emptied(NodeId),
+    /// The node at this address is frozen.
+    Frozen(String),
     /// See [`Table::order`].
     Order(Order),
 }
@@ -56,7 +56,7 @@ pub enum Request {
 impl Request {
     /// Whether a call waits for the entry, so that it should be fed to the asker at once.
     pub fn is_awaited(&self) -> bool {
-        !matches!(self, Self::Renewal(Renewal { lacks_lease: false, .. }))
+        !matches!(self, Self::Renewal(Renewal { lacks_lease: false, .. }) | Self::Frozen(_))
     }
 }
 
@@ -105,10 +105,8 @@ pub struct Join {
     pub is_draining: bool,
     /// If not, it has been expelled, and is let in only if no member runs.
     pub has_reached_members: bool,
-    /// The groups that it kept when it went back to a recovered log, each with the view that it had.
-    pub kept: BTreeMap<GroupId, u64>,
-    /// The groups that the recovered log counts on it for, and that it no longer has.
-    pub discarded: BTreeSet<GroupId>,
+    /// Its last id. The join is void once that is declared dead, since it may then have to freeze.
+    pub former: Option<NodeId>,
 }
 
 /// What one member asks of the view.

@@ -52,6 +52,8 @@ pub struct Opinions {
     pub accused: BTreeSet<NodeId>,
     /// Some keeper lacks a value, which no view shows.
     pub tell_of_damage: bool,
+    /// The addresses of the nodes that say that they are frozen.
+    pub frozen: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

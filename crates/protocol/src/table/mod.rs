@@ -7,7 +7,6 @@
 //! - A batch is applied once, however often it is sent.
 
 mod difference;
-mod dormant;
 mod exchange;
 mod liveness;
 pub mod names;
@@ -25,7 +24,7 @@ pub use proposer::{OpId, Proposer, ReadId};
 pub use sequencer::Sequencer;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Group, GroupId, NodeId, Settings, View};
+use crate::{ClusterId, NodeId, Settings, View};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Table {
@@ -40,7 +39,6 @@ pub struct Table {
     pub is_in_doubt: bool,
     /// The numbers that operators' recoveries have skipped.
     lost_views: Vec<Range<u64>>,
-    dormant: dormant::Dormant,
     /// The number of each member's last batch, and what came of it.
     receipts: BTreeMap<NodeId, (u64, Vec<OpResult>)>,
     /// How many requests for changes each member has had carried out.
@@ -59,12 +57,25 @@ pub enum Entry {
         settled: Vec<NodeId>,
     },
     Roster(roster::Change),
-    /// The first entry of a generation. Unless it is whole, the table is in doubt.
+    /// The first entry of a generation.
     Recovered {
-        is_whole: bool,
+        loss: Loss,
+        /// Unless it is whole, it skips this many stretches of ids.
+        skips: u8,
     },
     /// An operator has accepted what a recovery may have lost.
     Accepted,
+}
+
+/// What a recovery may have lost from the end of the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Loss {
+    /// It is whole.
+    Nothing,
+    /// Only entries that no host had applied, so no program has heard of them.
+    Unheard,
+    /// Entries that a host which is gone may have applied. The table is then in doubt.
+    MayBeHeard,
 }
 
 /// A change to a name.
@@ -109,7 +120,6 @@ impl Table {
             published: published::Published::default(),
             is_in_doubt: false,
             lost_views: Vec::new(),
-            dormant: dormant::Dormant::default(),
             receipts: BTreeMap::new(),
             settled: BTreeMap::new(),
         }
@@ -123,10 +133,7 @@ impl Table {
             Entry::Batches(batches) => {
                 batches.iter().for_each(|batch| self.apply_batch(batch, &mut effects));
             }
-            Entry::Beat(beat) => {
-                self.dormant.on_beat(beat, &self.view);
-                self.liveness.apply(beat, &self.view);
-            }
+            Entry::Beat(beat) => self.liveness.apply(beat, &self.view),
             Entry::View { difference, settled } => {
                 if let Some(view) = difference.applied_to(&self.view) {
                     settled.iter().for_each(|node| *self.settled.entry(*node).or_default() += 1);
@@ -135,12 +142,11 @@ impl Table {
                 }
             }
             Entry::Roster(change) => self.roster.apply(change),
-            Entry::Recovered { is_whole } => {
+            Entry::Recovered { loss, skips } => {
                 self.liveness.restart_silences();
-                if !is_whole {
-                    self.is_in_doubt = true;
-                    self.dormant.on_recovery(&self.view);
-                    let view = self.view.skipping_ids();
+                self.is_in_doubt |= *loss == Loss::MayBeHeard;
+                if *loss != Loss::Nothing {
+                    let view = self.view.skipping_ids(*skips);
                     self.lost_views.push(self.view.number.saturating_add(1)..view.number);
                     self.install(Arc::new(view), &mut effects);
                 }
@@ -166,30 +172,6 @@ impl Table {
         let fork = |parent| roster::fork_from(&self.roster.generations, parent);
         self.view.cluster != old.view.cluster
             || old.roster.generations.last().and_then(fork).is_some_and(|fork| fork < old.index)
-    }
-
-    /// Whether the process with this store may give this table up for one that departs from it.
-    ///
-    /// Lost views may have had it discard a group. While the new table still counts on it for that, it could
-    /// become the owner, and have the other keepers discard their copies too.
-    pub fn may_yield_to(&self, new: &Table, store: u64) -> bool {
-        let keeps = |view: &View, group: &Group| {
-            group.keepers.iter().any(|it| view.profile_of(*it).is_some_and(|it| it.store == store))
-        };
-        let could_overrule = |(id, group): (&GroupId, &Group)| {
-            group.keepers.len() > 1
-                && keeps(&new.view, group)
-                && self.view.groups.get(id).is_some_and(|own| !keeps(&self.view, own))
-        };
-        self.view.number < new.view.number && !new.view.groups.iter().any(could_overrule)
-    }
-
-    /// The groups that have reserves, and may have been served since those were keepers.
-    fn outdated_reserves(&self) -> impl Iterator<Item = GroupId> {
-        let groups =
-            (!self.lost_views.is_empty()).then_some(&self.view.groups).into_iter().flatten();
-        let reserved = groups.filter(|(_, group)| !group.reserves.is_empty());
-        reserved.map(|(id, _)| *id).filter(|id| !self.dormant.contains(*id))
     }
 
     pub fn changes_settled(&self, node: NodeId) -> u64 {
@@ -240,7 +222,6 @@ impl Table {
     fn install(&mut self, view: Arc<View>, effects: &mut Vec<Effect>) {
         let old = std::mem::replace(&mut self.view, view);
         self.liveness.install(&self.view);
-        self.dormant.on_view(&old, &self.view);
         let joiners = self.view.members.iter().filter(|(node, _)| !old.knows_node(**node));
         joiners.for_each(|(_, member)| self.roster.note_join(&member.profile));
         self.settled.retain(|node, _| self.view.members.contains_key(node));

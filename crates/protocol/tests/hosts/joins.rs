@@ -113,15 +113,8 @@ fn a_join_that_lands_after_its_process_has_died_does_not_strike_the_next() {
     hosts.run(seconds(1));
     let predecessors = vec![self::profile(1).store];
     let (is_draining, has_reached_members) = (false, true);
-    let late = Join {
-        profile,
-        predecessors,
-        departures,
-        is_draining,
-        has_reached_members,
-        kept: [].into(),
-        discarded: Default::default(),
-    };
+    let late =
+        Join { profile, predecessors, departures, is_draining, has_reached_members, former: None };
     hosts.log.ask(hosts.now, Request::Join(late));
     hosts.run(seconds(40));
     assert_eq!((hosts.members(), hosts.all[1].expulsions), (vec![1, 3, 4], 0));

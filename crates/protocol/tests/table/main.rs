@@ -1,7 +1,7 @@
 //! A panic in applying an entry would stop every node at once. No entry or request causes one.
 
-mod going_back;
 mod play;
+mod recoveries;
 
 use moorings_protocol::{
     Change, ClusterId, NodeId, Profile, Settings,

@@ -82,8 +82,7 @@ fn request(table: &Table, next: Move) -> Option<Request> {
     match next {
         Move::Request(request) => Some(request),
         Move::Join(profile, predecessors) => Some(Request::Join(Join {
-            kept: [].into(),
-            discarded: Default::default(),
+            former: None,
             is_draining: profile.token == 1,
             profile,
             predecessors,

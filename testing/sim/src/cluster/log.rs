@@ -8,10 +8,10 @@ use std::{
     time::Duration,
 };
 
-use moorings_control::{Command, Config, Control, Outcome, Output, Refusal, Route};
+use moorings_control::{Command, Config, Control, LatestMembers, Outcome, Output, Refusal, Route};
 use moorings_protocol::{
     ClusterId, GroupId, NodeId, Opening, Profile, Settings, Time, View,
-    table::{Entry, FromLog, Request, Table, ToLog, roster},
+    table::{Entry, FromLog, Loss, Request, Table, ToLog, roster},
 };
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -66,6 +66,7 @@ struct Place {
     /// What its processes have left for the next.
     outlived: Vec<u64>,
     last_founded_at: Option<Duration>,
+    latest_members: Option<LatestMembers>,
     clock_ahead: Duration,
     poll_at: Time,
     /// When its host gets the last thing that it has been given.
@@ -286,6 +287,7 @@ impl Cluster {
             started_at: self.now,
             outlived: self.log.places[place].outlived.clone(),
             last_founded_at: self.log.places[place].last_founded_at,
+            latest_members: self.log.places[place].latest_members.clone(),
         };
         let clock_ahead = Duration::from_millis(self.rng.u64(..1_000_000));
         let now = self.now + clock_ahead;
@@ -353,6 +355,9 @@ impl Cluster {
         it.outlived.extend(control.outlived_generation());
         it.outlived.dedup();
         it.last_founded_at = control.shared_founding().or(it.last_founded_at);
+        if let Some(latest) = control.latest_members(it.latest_members.as_ref()) {
+            it.latest_members = Some(latest);
+        }
         let next = control.next_timer().saturating_sub(it.clock_ahead);
         // A timer that stayed due would otherwise stop the clock.
         self.poll_control_at(place, next.max(now + Duration::from_micros(50)));
@@ -438,10 +443,12 @@ impl Cluster {
         };
         let differs = log.digests.get(&index).is_some_and(|it| *it != digest(entry));
         // If only the dead had applied a recovery, the next may begin with the same entry.
-        let lossy = Entry::Recovered { is_whole: false };
+        let is_lossy =
+            |it: &Entry| matches!(it, Entry::Recovered { loss, .. } if *loss != Loss::Nothing);
+        let before = log.first_table.as_ref().and_then(|first| index.checked_sub(first.index + 2));
         let is_second = matches!(**entry, Entry::Roster(roster::Change::Begin { .. }))
-            && log.digests.get(&(index - 1)) == Some(&digest(&lossy));
-        if differs && (**entry == lossy || is_second) {
+            && before.and_then(|at| log.entries.get(at as usize)).is_some_and(|it| is_lossy(it));
+        if differs && (is_lossy(entry) || is_second) {
             log.forget_from(index);
         }
         let table = log.table.as_mut().expect("a snapshot comes first");

@@ -167,6 +167,7 @@ pub struct Report {
     pub slowest_repair: Duration,
     /// Those that took an operator.
     pub recoveries: u64,
+    pub freezes: u64,
     /// Trials that ended early, because every member, keeper and voter had ended.
     pub died_out: u64,
     pub simulated: Duration,
@@ -188,6 +189,7 @@ impl std::ops::AddAssign for Report {
         self.waits_for_room += other.waits_for_room;
         self.slowest_repair = self.slowest_repair.max(other.slowest_repair);
         self.recoveries += other.recoveries;
+        self.freezes += other.freezes;
         self.died_out += other.died_out;
         self.simulated += other.simulated;
     }
@@ -572,6 +574,7 @@ impl Trial {
 
     /// Does what an operator would: starts workers, ends drains, and restarts what has left.
     fn tend(&mut self, machine: usize) -> Verdict {
+        self.restart_if_frozen(machine);
         if self.cluster.has_left(machine) {
             self.cluster.crash(machine);
             let at = self.cluster.now + crate::seconds_between(&mut self.rng, 0.1, 20.0);

@@ -1,9 +1,9 @@
-//! An operator who runs the real `recover` once most voters have died, and at no other time.
+//! An operator who runs the real `recover`: with force once most voters have died, and without it at any time.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use moorings_control::{Command, Outcome, Refusal};
-use moorings_protocol::Time;
+use moorings_protocol::{Host, Time};
 
 use super::Trial;
 use crate::{
@@ -14,6 +14,9 @@ use crate::{
 /// Longer than any machine stays down, so a recovery that needs no operator comes first.
 const NOTICED_AFTER: Duration = Duration::from_secs(80);
 const COMMAND_ENDS_WITHIN: Duration = Duration::from_secs(15);
+const SALVAGED_AFTER: Duration = Duration::from_secs(20);
+/// Once another keeper answers.
+const THAWS_WITHIN: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Operator {
@@ -23,6 +26,7 @@ pub(super) struct Operator {
     tries: usize,
     /// The addresses that the last refusal named, and whose processes have ended.
     also_dead: Vec<String>,
+    frozen_since: BTreeMap<usize, Time>,
 }
 
 impl Trial {
@@ -31,12 +35,12 @@ impl Trial {
         for outcome in std::mem::take(&mut self.cluster.log.outcomes) {
             self.log(format_args!("the operator is told {outcome:?}"));
             self.operator.busy_until = now;
-            self.report.recoveries += u64::from(matches!(outcome, Ok(Outcome::Recovered { .. })));
+            self.report.recoveries += u64::from(matches!(outcome, Ok(Outcome::Recovered(_))));
             let has_ended = |name: &&String| {
                 name.parse().is_ok_and(|place| self.cluster.has_commander_died_at(place))
             };
             self.operator.also_dead = match &outcome {
-                Err(Refusal::Silent(names)) => names.iter().filter(has_ended).cloned().collect(),
+                Err(Refusal::Unnamed(names)) => names.iter().filter(has_ended).cloned().collect(),
                 _ => Vec::new(),
             };
             let is_wrong = outcome == Err(Refusal::NoSurvivor) && self.cluster.has_survivor();
@@ -61,14 +65,32 @@ impl Trial {
             let place = self.operator.tries % self.cluster.arbiters().end;
             if let Some(mut without) = self.cluster.dead_as_named_at(place) {
                 without.extend(self.operator.also_dead.clone());
-                let command =
-                    if is_needed { Command::Recover { without } } else { Command::Accept };
+                let command = if is_needed {
+                    Command::Recover { without, is_forced: true }
+                } else {
+                    Command::Accept
+                };
                 self.log(format_args!("the operator runs {command:?} on {place}"));
                 self.cluster.command(place, command);
                 self.operator.busy_until = now + COMMAND_ENDS_WITHIN;
             }
         }
         Ok(())
+    }
+
+    /// A frozen node is given a while to thaw. Then it is salvaged, and started again.
+    pub(super) fn restart_if_frozen(&mut self, machine: usize) {
+        let now = self.cluster.now;
+        if !self.cluster.host(machine).is_some_and(Host::is_frozen) {
+            self.operator.frozen_since.remove(&machine);
+            return;
+        }
+        let since = *self.operator.frozen_since.entry(machine).or_insert(now);
+        self.report.freezes += u64::from(since == now);
+        self.note_trouble(Some(machine), now + THAWS_WITHIN, true);
+        if since + SALVAGED_AFTER <= now && self.cluster.can_spare(machine) {
+            self.crash(machine, now + Duration::from_secs(1));
+        }
     }
 
     /// Most voters' machines start again at once, so nothing proves their deaths. Never all machines do.

@@ -73,12 +73,6 @@ impl Cluster<'_> {
         let is_drained = |view: &View| view.groups.values().all(|group| !group.names(me));
         let mut had_targets_at = awake_time();
         let mut is_done = |view: &View| {
-            if view.groups.values().any(|group| group.has_in_reserve(me)) {
-                return Err(refused(
-                    "this host may have the last copies of values whose keepers a recovery left out; \
-                     bring those hosts back, or name each to `moorings expel --dead`",
-                ));
-            }
             let Some(spare) = targets(view, me).count().checked_sub(needed) else {
                 let message =
                     format!("draining needs {needed} other hosts to take the copies; add one");

@@ -4,7 +4,6 @@
 
 use std::{sync::Arc, thread, time::Duration};
 
-use moorings_control::{Command, Refusal};
 use moorings_ipc::{Failure, FailureKind};
 use moorings_protocol::{
     NodeId, Settings, View,
@@ -28,8 +27,6 @@ const EXPEL_WITHIN: Duration = Duration::from_secs(10);
 /// A renewal that was sent before a death has been heard within so many beats and so much cluster
 /// time. Neither will do alone, since beats can be far apart or very close.
 const LAST_RENEWAL_WITHIN: (u64, Duration) = (3, Duration::from_millis(1500));
-/// An election has ended by then, if the dead host was not needed for one.
-const RECOVER_AFTER: Duration = Duration::from_secs(2);
 
 impl Cluster<'_> {
     pub(super) fn expel(&self, host: &str, is_dead: bool, by: &Commander) -> Result<Expulsion> {
@@ -77,9 +74,7 @@ impl Cluster<'_> {
         let has_come_back = |view: &View| {
             view.members.iter().any(|(id, it)| *id != node && Some(it.profile.store) == store)
         };
-        let mut began = awake_time();
-        let (mut led_at, mut may_recover, mut is_sent) = (began, is_dead, false);
-        let mut first_heard_at = None;
+        let (began, mut is_sent, mut first_heard_at) = (awake_time(), false, None);
         loop {
             let look = move |table: &Table| {
                 let renews = !table.liveness.has_lapsed(node, &table.view);
@@ -115,18 +110,11 @@ impl Cluster<'_> {
                 return Err(if renews { still_renews(node) } else { answers(node) });
             }
             if began + EXPEL_WITHIN <= now || !by.waits() {
-                return Err(unconfirmed(is_sent));
+                return Err(self.log.standing().explain(unconfirmed(is_sent)));
             }
             if has_leader {
                 self.log.send(ToLog::Request(order));
-                (led_at, is_sent) = (now, true);
-            } else if may_recover && led_at + RECOVER_AFTER <= now {
-                may_recover = false;
-                match self.log.command(Command::RecoverWhole { without: vec![node.to_string()] }) {
-                    Some(Ok(_) | Err(Refusal::HasLeader)) => began = awake_time(),
-                    Some(Err(Refusal::Answers(_))) => return Err(answers(node)),
-                    _ => {}
-                }
+                is_sent = true;
             }
             thread::sleep(
                 Settings { expel_after: view.expel_after, ..Settings::default() }

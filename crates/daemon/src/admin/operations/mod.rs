@@ -68,8 +68,8 @@ pub fn perform(
     commander.check_waits()?;
     match operation {
         Operation::Init { voters } => voting::init(log, voters).map(text),
-        Operation::Recover { without } => {
-            voting::recover(log, Command::Recover { without }).map(text)
+        Operation::Recover { without, is_forced } => {
+            voting::recover(log, Command::Recover { without, is_forced }).map(text)
         }
         Operation::Accept => voting::accept(inbox, log).map(text),
         Operation::Status => reach()?.status().map(text),
@@ -142,7 +142,8 @@ struct Cluster<'a> {
 impl<'a> Cluster<'a> {
     fn reach(inbox: &'a Inbox, log: &'a Log) -> Result<Self> {
         let found = inbox.ask(Input::Membership);
-        found.map(|(me, view)| Self { inbox, log, me, view }).ok_or_else(not_a_member)
+        let cluster = found.map(|(me, view)| Self { inbox, log, me, view });
+        cluster.ok_or_else(|| log.standing().why_no_member())
     }
 
     /// Fails once the membership in which the command began has ended.

@@ -26,7 +26,8 @@ pub fn init(log: &Log, voters: usize) -> Result<Founded> {
 
 /// For a recovery, or for the acceptance of one.
 pub fn recover(log: &Log, command: Command) -> Result<Recovered> {
-    let gone = if let Command::Recover { without } = &command { Some(without.len()) } else { None };
+    let gone =
+        if let Command::Recover { without, .. } = &command { Some(without.len()) } else { None };
     carry_out(log, command)?;
     gone.inspect(|gone| await_voters(log, *gone));
     Ok(Recovered { in_doubt: log.standing().is_in_doubt })

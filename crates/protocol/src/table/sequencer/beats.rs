@@ -37,6 +37,8 @@ pub(super) struct Beats {
     calm: Duration,
     next: Option<Next>,
     poll: Poll,
+    /// When each frozen node was last heard, by its address.
+    frozen: BTreeMap<String, Time>,
     ran_at: Time,
     /// Since then the leader has run without a break, and heard no member.
     lonely_since: Time,
@@ -67,6 +69,7 @@ impl Beats {
             calm: Duration::ZERO,
             next: None,
             poll: Poll::default(),
+            frozen: BTreeMap::new(),
             ran_at: now,
             lonely_since: now,
             deposed: None,
@@ -128,6 +131,10 @@ impl Beats {
         }
     }
 
+    pub fn hear_of_freeze(&mut self, now: Time, address: String) {
+        self.frozen.insert(address, now);
+    }
+
     pub fn next_timer(&self) -> Option<Time> {
         let next = self.next.as_ref()?;
         let interval = self.timing.interval();
@@ -154,6 +161,8 @@ impl Beats {
         let heard = take(&mut next.heard);
         let mut opinions = self.poll.count(now, &self.settings, table, &heard);
         opinions.accused = accused();
+        self.frozen.retain(|_, at| now <= *at + self.timing.freshness());
+        opinions.frozen = self.frozen.keys().cloned().collect();
         let missed = table.liveness.lapsed(&table.view).filter(|node| !heard.contains_key(node));
         let excuses_the_reached = missed.count() * 2 > table.view.members.len()
             && !self.settings.has(Flaw::ExpelInMinority);

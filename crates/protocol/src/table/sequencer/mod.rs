@@ -65,6 +65,8 @@ impl Sequencer {
             Request::Join(_) => {}
             Request::Changes(changes) => self.views.ask_for(table, changes),
             Request::Resign(node) => self.views.decide(Change::Expel(node)),
+            Request::Emptied(node) => self.views.decide(Change::Dead(node)),
+            Request::Frozen(address) => self.beats.hear_of_freeze(now, address),
             Request::Leave { store } => self.views.leave(&table.view, store),
             Request::Order(order) => {
                 // Its next repeat can then show that it is fresh, even if no host runs.

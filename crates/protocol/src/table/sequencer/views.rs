@@ -3,6 +3,7 @@
 //! Invariants:
 //!
 //! - A join is carried out once at most, and never after its sender has left.
+//! - Nor after its sender was declared dead, unless that has seen so.
 //! - A join strikes only stores that it names, and that had its seat and address.
 //! - Each number of a member's changes is carried out once at most.
 
@@ -101,9 +102,9 @@ impl Views {
             Change::Dead(node) => table.may_run(*node),
             _ => false,
         });
-        // Ahead of any death, which would make one of them a keeper.
-        changes.splice(..0, table.outdated_reserves().map(Change::Release));
-        changes.extend(self.take_joins(table));
+        let is_dead = |node| !table.may_run(node) || changes.contains(&Change::Dead(node));
+        self.joins.retain(|_, join| !join.former.is_some_and(is_dead));
+        changes.extend(self.take_joins(view));
 
         let mut settled = Vec::new();
         let is_resting = now < self.aimed_rest_until;
@@ -147,15 +148,15 @@ impl Views {
 
     /// If nobody has left since a join was asked for, and its store is no member, it has not been
     /// carried out. Its sender asks again in each view.
-    fn take_joins(&mut self, Table { view, dormant, .. }: &Table) -> Vec<Change> {
+    fn take_joins(&mut self, view: &View) -> Vec<Change> {
         self.joins.retain(|store, join| {
             (join.departures == view.departures() || self.settings.has(Flaw::StaleJoin))
                 && view.members.values().all(|member| member.profile.store != *store)
         });
-        let (mut changes, mut forfeits) = (Vec::new(), Vec::new());
+        let mut changes = Vec::new();
         let joins = std::iter::from_fn(|| self.joins.pop_first()).take(MOST_JOINS);
         for (id, (_, join)) in (view.next_joiner().0..).zip(joins) {
-            let Join { profile, predecessors, is_draining, kept, discarded, .. } = join;
+            let Join { profile, predecessors, is_draining, .. } = join;
             let struck = view.known().filter(|(_, old)| {
                 let is_proven = predecessors.contains(&old.store) && old.seat == profile.seat;
                 (old.address == profile.address && old.store != profile.store)
@@ -163,27 +164,16 @@ impl Views {
             });
             changes.extend(struck.map(|(node, _)| Change::Dead(node)));
             changes.push(Change::Join(profile));
-            let kept = kept.into_iter().filter(|(group, view)| dormant.admits(*group, *view));
-            changes.extend(kept.map(|(group, view)| Change::Reserve {
-                group,
-                node: NodeId(id),
-                view,
-            }));
             changes.extend(is_draining.then_some(Change::Drain(NodeId(id))));
-            let forfeit = |group| Change::Forfeit { group, node: NodeId(id) };
-            forfeits.extend(discarded.into_iter().map(forfeit));
         }
-        // A reserve may be joining in the same view.
-        changes.append(&mut forfeits);
         changes
     }
 }
 
-/// Joins, expulsions, deaths and reserves have requests and rules of their own.
+/// Joins, expulsions and deaths have requests and rules of their own.
 fn is_allowed(view: &View, change: &Change) -> bool {
     match change {
         Change::Join(_) | Change::Expel(_) | Change::Dead(_) => false,
-        Change::Reserve { .. } | Change::Release(_) | Change::Forfeit { .. } => false,
         Change::Undrain(node) => view.can_undrain(*node),
         _ => true,
     }

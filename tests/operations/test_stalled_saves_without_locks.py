@@ -6,6 +6,7 @@ import subprocess
 import psutil
 import pytest
 
+import moorings
 from support import MOORINGS, eventually
 from support.checkpointed_jobs import Job
 from support.toolchain import need
@@ -13,15 +14,16 @@ from support.toolchain import need
 
 @pytest.mark.slow
 @pytest.mark.parametrize("fate, day", [("resume", 2), ("kill", 1)])
-def test_with_no_locks_a_job_does_not_start_from_before_a_stalled_save(tmp_path, fate, day):
+def test_with_no_locks_a_job_does_not_start_from_before_a_stalled_save(start, tmp_path, fate, day):
     need("strace")
     trace = ["strace", "-f", "-o/dev/null", "-etrace=flock,fsync", "-einject=flock:error=ENOSYS"]
     disk = [*trace, "--seccomp-bpf"]
     # The sync of its folder, which is all that comes before the rename.
     stalling = [*trace, "-einject=fsync:signal=STOP:when=4"]
     (folder := tmp_path / "saves").mkdir()
-    with Job(tmp_path / "other", tmp_path / "first") as first:
-        node = next(it for it in first.node(0).cmdline() if it.endswith(".sock"))
+    # The save is not expelled while it is suspended, so it can only succeed when it resumes.
+    with moorings.connect(node := start(2, expel_after=300).nodes[0].address) as worker:
+        worker.publish("ocean", (1, []))
         with psutil.Popen([*stalling, MOORINGS, "save", f"--node={node}", folder]) as tracer:
             eventually(lambda: any(folder.glob("partial-*/manifest.json")), 60)
             (saver,) = tracer.children()

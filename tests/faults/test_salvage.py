@@ -1,16 +1,19 @@
-"""`moorings salvage`, on a cluster that has lost its log's leader."""
+"""`moorings salvage`, on a cluster that has lost its log's leader, and on frozen nodes."""
 
 import json
 import os
 import re
+import signal
+import subprocess
 
 import numpy as np
 import pytest
 
 import moorings
 from moorings_check import disk
-from support import MB, await_empty, command, eventually, noise, sample_save
-from support.faults import keepers, paused
+from support import MB, MOORINGS, await_empty, await_stats, command, eventually, noise, sample_save
+from support.faults import declare_dead, keepers, paused
+from support.recoveries import is_frozen
 
 
 @pytest.fixture
@@ -171,3 +174,73 @@ def test_a_run_that_goes_on_from_it_removes_no_earlier_save(a, cluster, folder, 
     salvage(folder, cluster.nodes[0])
     load(folder).save(earlier)
     assert (earlier / "save-000001").exists()
+
+
+def freeze(node, here, meanwhile=lambda: None):
+    with paused(node.pid):
+        declare_dead(node.id, here)
+        meanwhile()
+    eventually(lambda: is_frozen(node), 20)
+
+
+@pytest.mark.slow
+def test_a_frozen_node_gives_its_names_as_they_were_and_the_rest_by_id(
+    start, connect, folder, load, tmp_path
+):
+    cluster = start(3, copies=1, memory=16 * MB, spill_directory=tmp_path / "spill")
+    survivor, writer = map(connect, cluster.nodes[:2])
+    writer.publish("mesh", writer.put(noise(MB, 1)))
+    writer.publish("state", writer.put(noise(MB, 2)))
+    survivor.publish("elsewhere", survivor.put(noise(MB, 3)))
+    held = [writer.put(noise(5 * MB, seed)) for seed in range(6)]
+    assert writer.lookup("elsewhere")
+    freeze(
+        frozen := cluster.nodes[1], cluster.nodes[0], lambda: survivor.publish("state", "afresh")
+    )
+
+    assert "now counts as salvaged" in salvage(folder, frozen)
+    assert (worker := load(folder)).lookup("state") == "afresh"
+    for name, seed in ("mesh", 1), ("elsewhere", 3):
+        assert np.array_equal(worker.lookup(name).fetch(), noise(MB, seed))
+    assert worker.load(folder / "aside-000001") == ["state"]
+    assert np.array_equal(worker.lookup("state").fetch(), noise(MB, 2))
+    assert len(os.listdir(folder / "last-copies")) == len(held)
+    for seed, handle in enumerate(held):
+        found = np.fromfile(folder / "last-copies" / f"{handle.id}.bin", np.uint8)
+        assert np.array_equal(found, noise(5 * MB, seed))
+    os.kill(frozen.pid, signal.SIGTERM)
+    eventually(lambda: not frozen.running)
+
+
+@pytest.mark.slow
+def test_a_member_salvages_from_a_frozen_node_which_stays_frozen(start, connect, folder, load):
+    here, frozen, _ = start(3, copies=1).nodes
+    (writer := connect(frozen)).publish("sst", writer.put(noise(MB, 1)))
+    freeze(frozen, here)
+    await_stats(connect(here), frozen=[frozen.listen])
+    assert "counts as salvaged" not in salvage(folder, here)
+    assert np.array_equal(load(folder).lookup("sst").fetch(), noise(MB, 1))
+    assert_does_not_stop(frozen)
+
+
+@pytest.mark.slow
+def test_a_frozen_node_is_not_salvaged_while_a_last_copy_is_unwritten(
+    start, connect, folder, tmp_path
+):
+    here, frozen, _ = start(3, copies=1, memory=16 * MB, spill_directory=tmp_path / "spill").nodes
+    writer = connect(frozen)
+    held = [writer.put(noise(5 * MB)) for _ in range(6)]
+    freeze(frozen, here)
+    words = ["prlimit", f"--fsize={MB}", MOORINGS, "salvage", "--node", frozen.address]
+    assert subprocess.run([*words, tmp_path / "small"]).returncode
+    assert not (tmp_path / "small" / "last-copies").exists()
+    assert disk.damage(frozen.pid, tmp_path / "spill", 0.1)
+    assert "does not count as salvaged" in salvage(folder, frozen, 3)
+    assert 0 < len(os.listdir(folder / "last-copies")) < len(held)
+    assert_does_not_stop(frozen)
+
+
+def assert_does_not_stop(frozen):
+    os.kill(frozen.pid, signal.SIGTERM)
+    eventually(lambda: "still has what may be the last copies" in frozen.log.read_text())
+    assert frozen.running and is_frozen(frozen)

@@ -32,8 +32,7 @@ impl Salvage {
         let salvaged = salvage(Some(&self.node.socket()), &self.directory)?;
         // It has been done, even if nobody reads this.
         _ = writeln!(io::stdout(), "{}", report(&salvaged).join("\n"));
-        if !salvaged.incomplete.is_empty()
-            || salvaged.last_copies.is_some_and(|it| !it.unreadable.is_empty())
+        if !salvaged.incomplete.is_empty() || salvaged.last_copies.is_some_and(|it| !it.is_salvaged)
         {
             process::exit(INCOMPLETE);
         }
@@ -50,7 +49,9 @@ fn report(Salvaged { saved, incomplete, last_copies, silent }: &Salvaged) -> Vec
     lines.extend(
         incomplete.iter().map(|(name, why)| format!("NOT salvaged: {name:?}, since {why}")),
     );
-    if let Some(LastCopies { earlier, folder, written, nbytes, unreadable }) = last_copies {
+    if let Some(LastCopies { earlier, folder, written, nbytes, unreadable, is_salvaged }) =
+        last_copies
+    {
         lines.extend(earlier.iter().map(|it| {
             let path = it.path.display();
             format!(
@@ -64,10 +65,10 @@ fn report(Salvaged { saved, incomplete, last_copies, silent }: &Salvaged) -> Vec
         }
         lines
             .extend(unreadable.iter().map(|why| format!("NOT salvaged: a last copy, since {why}")));
-        lines.push(match unreadable.is_empty() {
+        lines.push(match is_salvaged {
             true => "this frozen node now counts as salvaged, and may be stopped".into(),
             false => {
-                "this frozen node does not count as salvaged; check its disk, and salvage again"
+                "this frozen node does not count as salvaged; salvage again, to another directory"
                     .into()
             }
         });

@@ -8,11 +8,11 @@ use moorings_protocol::{
     table::{FromLog, ReadId, ToLog},
 };
 use moorings_shm::awake_time;
-use moorings_transport::{Peer, Transport};
+use moorings_transport::{Event, Peer, Transport};
 
 use crate::{
     Config, Stopper,
-    admin::{asking::ANSWER_WITHIN, survey::Question},
+    admin::{asking::ANSWER_WITHIN, salvage, survey::Question},
     control::Log,
     inbox::{Inbox, Input},
     listener::Listener,
@@ -106,6 +106,9 @@ impl Arbiter {
             Input::Log(FromLog::Read(answered)) => {
                 let done = self.readers.extract_if(.., |(read, _)| *read <= answered);
                 done.for_each(|(_, reply)| _ = reply.send(()));
+            }
+            Input::Transport(Event::TableWanted { question, answer }) => {
+                salvage::answer(&self.log, None, &question, answer);
             }
             Input::Ask { nodes, question, reply } => self.ask(&nodes, &question, &reply),
             Input::SoundOut(nodes, reply) => {

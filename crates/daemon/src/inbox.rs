@@ -10,10 +10,10 @@ use std::{
 
 use mio::{Poll, Waker};
 use moorings_ipc::{Failure, Outcome};
-use moorings_protocol::{CallId, Change, NodeId, SentMail, View, table::FromLog};
+use moorings_protocol::{CallId, Change, NodeId, SentMail, ValueId, View, table::FromLog};
 
 use crate::{
-    admin::survey::Question,
+    admin::{salvage::Kept, survey::Question},
     commander::Commander,
     control::News,
     poller::Source,
@@ -56,6 +56,10 @@ pub enum Input {
     SentMail(mpsc::Sender<SentMail>),
     /// Zero once that has arrived, and until then how much mail there is in all.
     Undelivered(SentMail, mpsc::Sender<usize>),
+    /// Gets no reply unless the node is frozen.
+    Frozen(mpsc::Sender<Kept>),
+    /// These of its last copies are on a disk.
+    Salvaged(BTreeSet<ValueId>),
     Order(Change),
     /// The command that gave this order has ended.
     Withdraw(Change),

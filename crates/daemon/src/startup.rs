@@ -13,7 +13,6 @@ use moorings_transport::{self as transport, Event, Transport};
 
 use crate::{
     Config,
-    admin::salvage,
     control::Unstarted,
     inbox::{Inbox, Input},
 };
@@ -33,7 +32,6 @@ pub fn open_port(
     };
     let transport = Transport::start(own, move |event| match event {
         Event::Control(event) => log.on_wire(event),
-        Event::TableWanted { question, answer } => salvage::answer(&log, &question, answer),
         event => inbox.send(Input::Transport(event)),
     })?;
     let profile = Profile {

@@ -27,6 +27,14 @@ pub struct Frozen {
 pub enum Request {
     /// The answer is an `Option<Body>`, which is absent if no store has given these bytes.
     Read { value: ValueId, offset: u64, len: u64 },
-    /// All is on the disk. The answer is a `Vec<String>`: the addresses that have not answered.
+    /// All is on the disk. The answer is an [`Ending`].
     End { has_last_copies: bool },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ending {
+    /// The addresses that have not answered.
+    pub silent: Vec<String>,
+    /// The node was frozen, and has no last copy that has not been written.
+    pub is_salvaged: bool,
 }

@@ -12,10 +12,10 @@ use std::{
 
 use moorings_ipc::{
     Failure, frame,
-    salvage::{MOST_READ_BYTES, Remains, Request},
+    salvage::{Ending, Frozen, MOST_READ_BYTES, Remains, Request},
 };
 use moorings_protocol::{
-    Body, ClusterId, Handle, ValueId, View,
+    Body, ClusterId, Handle, Host, ValueId, View,
     table::{
         Table,
         roster::{Generation, fork_from},
@@ -24,7 +24,12 @@ use moorings_protocol::{
 use moorings_transport::{Answerer, OpenStore, Transport};
 use serde::{Deserialize, Serialize};
 
-use crate::{control::Log, failures::refused, inbox::Inbox, listener::framed};
+use crate::{
+    control::Log,
+    failures::refused,
+    inbox::{Inbox, Input},
+    listener::framed,
+};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
 
@@ -65,28 +70,63 @@ struct Extract {
 }
 
 impl Extract {
-    fn of(table: &Table, with_names: bool) -> Self {
-        let Table { view, roster, liveness, published, index, .. } = table;
+    /// It has names only if the table is further on than that position.
+    fn of(table: &Table, after: Option<&Position>) -> Self {
+        let Table { view, roster, liveness, index, .. } = table;
         let members = view.members.values().map(|member| &member.profile);
         let voters = roster.voters.values().map(|voter| &voter.profile);
         let known =
             members.chain(view.absent.values()).chain(roster.arbiters.values()).chain(voters);
-        let others = liveness.strays().values().chain(&roster.left_out);
-        let names = || published.editions("").map(|(name, it)| (name.into(), it.body)).collect();
+        let others =
+            liveness.strays().values().chain(&roster.left_out).chain(&liveness.opinions.frozen);
         Self {
             addresses: known.map(|it| &it.address).chain(others).cloned().collect(),
-            names: with_names.then(|| (*index, names())),
+            names: after.is_none_or(|it| it.leads_to(table)).then(|| (*index, names_in(table))),
+        }
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.addresses.extend(other.addresses);
+        if other.names.as_ref().map(|it| it.0) > self.names.as_ref().map(|it| it.0) {
+            self.names = other.names;
         }
     }
 }
 
-/// For another node's salvage. A node with no table, or with another cluster's, gives no answer.
-pub fn answer(log: &Log, question: &[u8], answerer: Answerer) {
+fn names_in(table: &Table) -> Vec<(String, Handle)> {
+    table.published.editions("").map(|(name, it)| (name.into(), it.body)).collect()
+}
+
+/// What only the loop of a frozen node has. Its log's thread follows the cluster that went on without it.
+pub struct Kept {
+    table: Table,
+    last_copies: Vec<Handle>,
+}
+
+impl Kept {
+    pub fn by(host: &Host) -> Option<Self> {
+        let table = host.own_table().filter(|_| host.is_frozen())?.clone();
+        Some(Self { table, last_copies: host.last_copies() })
+    }
+}
+
+/// Another keeper may have gone since the salvage began, and so have left this node more last copies.
+pub fn has_all(written: &BTreeSet<ValueId>, last_copies: &[Handle]) -> bool {
+    last_copies.iter().all(|it| written.contains(&it.value))
+}
+
+/// For another node's salvage. A node with no table of that cluster gives no answer.
+pub fn answer(log: &Log, frozen: Option<&Table>, question: &[u8], answerer: Answerer) {
     let Ok(asker) = postcard::from_bytes::<Position>(question) else { return };
+    let extract = move |table: &Table| {
+        (table.view.cluster == asker.cluster).then(|| Extract::of(table, Some(&asker)))
+    };
+    let kept = frozen.and_then(&extract);
     log.look_later(move |table| {
-        if table.view.cluster == asker.cluster {
-            let extract = Extract::of(table, asker.leads_to(table));
-            answerer.send(postcard::to_stdvec(&extract).expect("an extract is plain data"));
+        let mut both = kept.into_iter().chain(extract(table));
+        if let Some(mut all) = both.next() {
+            both.for_each(|it| all.merge(it));
+            answerer.send(postcard::to_stdvec(&all).expect("an extract is plain data"));
         }
     });
 }
@@ -98,11 +138,11 @@ pub fn serve(
     log: &Log,
     transport: &Transport,
 ) -> io::Result<()> {
-    let (remains, mut stores) = match survey(log, transport) {
+    let (remains, mut stores) = match survey(inbox.ask(Input::Frozen), log, transport) {
         Ok(found) => found,
         Err(failure) => return stream.write_all(&framed(&Err::<(), _>(failure))),
     };
-    let _ = inbox;
+    let listed = remains.frozen.iter().flat_map(|it| &it.last_copies).map(|it| it.value).collect();
     // The command's disk may take any time.
     stream.set_read_timeout(None).and(stream.set_write_timeout(None))?;
     stream.write_all(&framed(&Ok::<_, Failure>(remains)))?;
@@ -113,8 +153,16 @@ pub fn serve(
                 let bytes = stores.read(value, offset, len.min(MOST_READ_BYTES));
                 stream.write_all(&framed(&Ok::<_, Failure>(bytes)))?;
             }
-            Some(Request::End { has_last_copies: _ }) => {
-                return stream.write_all(&framed(&Ok::<_, Failure>(stores.silent)));
+            Some(Request::End { has_last_copies }) => {
+                let is_salvaged = has_last_copies
+                    && inbox.ask(Input::Frozen).is_none_or(|it| has_all(&listed, &it.last_copies));
+                // First, since a node that has been told to stop does so at once.
+                let ending = Ending { silent: stores.silent, is_salvaged };
+                stream.write_all(&framed(&Ok::<_, Failure>(ending)))?;
+                if is_salvaged {
+                    inbox.send(Input::Salvaged(listed));
+                }
+                return Ok(());
             }
             None => match stream.read(&mut piece)? {
                 0 => return Ok(()),
@@ -124,34 +172,40 @@ pub fn serve(
     }
 }
 
-/// Asks all that this node's table names, and then all that theirs do.
-fn survey<'a>(log: &Log, transport: &'a Transport) -> Result<(Remains, Stores<'a>), Failure> {
-    let own = log.look(|table| (Position::of(table), Extract::of(table, true), table.view.clone()));
-    let (position, own, view) = own.ok_or_else(|| {
+/// Asks this node and all that its table names, and then all that theirs do.
+fn survey<'a>(
+    kept: Option<Kept>,
+    log: &Log,
+    transport: &'a Transport,
+) -> Result<(Remains, Stores<'a>), Failure> {
+    let start = |table: &Table| (Position::of(table), Extract::of(table, None), table.view.clone());
+    let own = kept.as_ref().map(|it| start(&it.table)).or_else(|| log.look(start));
+    let (position, mut found, view) = own.ok_or_else(|| {
         refused("this node has no table of names; run this on another of the cluster's hosts")
     })?;
     let question = postcard::to_stdvec(&position).expect("a position is plain data");
-    let mut stores = Stores::new(transport, view);
-    let (mut furthest, mut known) = (own.names, own.addresses);
-    let mut unasked = Vec::from_iter(known.iter().cloned());
-    while !unasked.is_empty() {
-        let answers = transport.ask_for_tables(&unasked, &question, ANSWER_WITHIN);
-        for (address, answer) in std::mem::take(&mut unasked).into_iter().zip(answers) {
-            let Some(Extract { addresses, names }) =
-                answer.and_then(|it| postcard::from_bytes(&it).ok())
-            else {
-                stores.silent.push(address);
-                continue;
-            };
-            stores.answering.insert(address, None);
-            unasked.extend(addresses.into_iter().filter(|it| known.insert(it.clone())));
-            if names.as_ref().map(|it| it.0) > furthest.as_ref().map(|it| it.0) {
-                furthest = names;
+    let (mut stores, mut asked) = (Stores::new(transport, view), BTreeSet::new());
+    found.addresses.insert(stores.own.clone());
+    while let unasked @ [_, ..] = &Vec::from_iter(&found.addresses - &asked)[..] {
+        let answers = transport.ask_for_tables(unasked, &question, ANSWER_WITHIN);
+        for (address, answer) in unasked.iter().cloned().zip(answers) {
+            asked.insert(address.clone());
+            match answer.and_then(|it| postcard::from_bytes(&it).ok()) {
+                Some(extract) => {
+                    found.merge(extract);
+                    stores.answering.insert(address, None);
+                }
+                None => stores.silent.push(address),
             }
         }
     }
-    let names = furthest.unwrap_or_default().1;
-    Ok((Remains { cluster: position.cluster, names, frozen: None }, stores))
+    let names = found.names.unwrap_or_default().1;
+    let frozen = kept.map(|Kept { table, last_copies }| {
+        let mut earlier_names = names_in(&table);
+        earlier_names.retain(|it| names.binary_search(it).is_err());
+        Frozen { last_copies, earlier_names }
+    });
+    Ok((Remains { cluster: position.cluster, names, frozen }, stores))
 }
 
 struct Stores<'a> {

@@ -10,6 +10,7 @@ use crate::{
     admin::{
         asking::ANSWER_WITHIN,
         operations,
+        salvage::{self, Kept},
         survey::{self, Question},
     },
     inbox::Input,
@@ -72,6 +73,14 @@ impl Dispatcher {
                 let has_delivered = self.host.has_delivered(&mail);
                 _ = reply.send(if has_delivered { 0 } else { self.host.undelivered_mail().max(1) });
             }
+            Input::Frozen(reply) => {
+                Kept::by(&self.host).into_iter().for_each(|it| _ = reply.send(it))
+            }
+            Input::Salvaged(written) => {
+                if salvage::has_all(&written, &self.host.last_copies()) {
+                    self.host.note_salvaged();
+                }
+            }
             Input::Order(change) => self.host.order(change),
             Input::Withdraw(change) => self.host.withdraw(&change),
             Input::TakePlacesBack(before) => {
@@ -100,7 +109,11 @@ impl Dispatcher {
                 peers::ask_to_dial(&mut self.host, peer, lane);
             }
             transport::Event::Reached { peer } => self.host.on_reached(peer),
-            transport::Event::Control(_) | transport::Event::TableWanted { .. } => {
+            transport::Event::TableWanted { question, answer } => {
+                let frozen = self.host.own_table().filter(|_| self.host.is_frozen());
+                salvage::answer(&self.log, frozen, &question, answer);
+            }
+            transport::Event::Control(_) => {
                 unreachable!("it goes straight to the log's thread")
             }
             transport::Event::Pulled { pull, blob } => {

@@ -11,7 +11,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use moorings_ipc::salvage::{Frozen, Remains};
+use moorings_ipc::salvage::{Ending, Frozen, Remains};
 use moorings_types::{self as protocol, ClusterId, ValueId};
 use rustc_hash::FxHashSet;
 
@@ -51,8 +51,9 @@ pub struct LastCopies {
     pub folder: PathBuf,
     pub written: usize,
     pub nbytes: u64,
-    /// The node counts as salvaged only if there are none.
     pub unreadable: Vec<Error>,
+    /// None was unreadable, and the node has come by no more meanwhile.
+    pub is_salvaged: bool,
 }
 
 /// Saves every published name that the hosts which still answer can complete. Only this host needs
@@ -65,7 +66,9 @@ pub fn salvage(address: Option<&Path>, directory: &Path) -> Result<Salvaged> {
     let (saved, incomplete) = salvage.save(names, Unfinished::commit)?;
     let last_copies = frozen.map(|it| salvage.write_last_copies(it)).transpose()?;
     let has_last_copies = last_copies.as_ref().is_some_and(|it| it.unreadable.is_empty());
-    Ok(Salvaged { saved, incomplete, last_copies, silent: salvage.source.end(has_last_copies)? })
+    let Ending { silent, is_salvaged } = salvage.source.end(has_last_copies)?;
+    let last_copies = last_copies.map(|it| LastCopies { is_salvaged, ..it });
+    Ok(Salvaged { saved, incomplete, last_copies, silent })
 }
 
 struct Salvage {

@@ -4,7 +4,7 @@ use std::{ops::Range, path::PathBuf, sync::Arc};
 
 use moorings_ipc::{
     Purpose,
-    salvage::{MOST_READ_BYTES, Remains, Request},
+    salvage::{Ending, MOST_READ_BYTES, Remains, Request},
 };
 use moorings_shm::Connection;
 use moorings_types::{Body, ValueId};
@@ -48,8 +48,7 @@ impl Source {
         Ok(bytes)
     }
 
-    /// Gives the addresses that have not answered.
-    pub fn end(self, has_last_copies: bool) -> Result<Vec<String>> {
+    pub fn end(self, has_last_copies: bool) -> Result<Ending> {
         self.ask(&Request::End { has_last_copies })
     }
 

@@ -14,7 +14,7 @@ import pickle
 import types
 from typing import Any, NamedTuple
 
-from . import _notebook, _signals
+from . import _constructors, _lazy, _notebook, _signals
 
 # The ways in which a class or an instance can change how it is taken apart.
 HOOKS = (
@@ -93,7 +93,7 @@ def plan_for(value: Any) -> Plan | None:
     with _signals.suppress(pickle.PicklingError, TypeError, AttributeError):
         if type(cls) is enum.EnumType:
             return _plan_for_member(cls)
-        if type(cls) not in (type, abc.ABCMeta):
+        if type(cls) not in (type, abc.ABCMeta) or _lazy.reducer_for(cls):
             return None
         return _plan(cls, [], is_called=True) if cls in CALLED else _plan_for_instance(value)
     return None  # Pickle will say what is wrong.
@@ -125,7 +125,9 @@ def _plan_for_instance(value: Any) -> Plan | None:
     fields = tuple(key for key in list(vars(value) if has_dict else ()) if type(key) is str)
     if any(field in HOOKS for field in fields):
         return None
-    value.__reduce_ex__(5)  # Refuses a class that keeps part of its state in C.
+    # The reduction also refuses a class that keeps part of its state in C.
+    if _constructors.misfit_in(value.__reduce_ex__(5)):
+        return None
     return _plan(cls, hooks, fields, is_tuple=is_tuple, has_dict=has_dict, get_slots=get_slots)
 
 

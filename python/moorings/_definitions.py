@@ -30,7 +30,7 @@ from cloudpickle.cloudpickle import (
     _make_skeleton_enum,
 )
 
-from . import _notebook, _pickling, _signals
+from . import _lazy, _notebook, _pickling, _signals
 from ._namesakes import (
     CACHED,
     MAIN,
@@ -68,13 +68,15 @@ class Pickler(cloudpickle.Pickler):
     def __init__(self, file: Any, buffer_callback: Any, collector: Collector) -> None:
         self.persistent_id = collector.persistent_id
         is_value = buffer_callback is not None
-        self.reduce_array = _pickling.reduce_array if is_value else _pickling.reduce_faithfully
+        self.reduce_data = _pickling.reduce_in_value if is_value else _pickling.reduce_in_body
         self.is_script = not _notebook.is_interactive()
         self.copies: dict[Any, Copied] = {}
         super().__init__(file, 5, buffer_callback)
 
     def reducer_override(self, value: Any) -> Any:
-        if (reduced := self.reduce_array(value)) is not NotImplemented:
+        # cloudpickle has its own ways with some of the standard library's classes.
+        is_ours = type(value) is memoryview or type(value) not in self.dispatch_table
+        if is_ours and (reduced := self.reduce_data(value)) is not NotImplemented:
             return reduced
         if type(value) is types.CodeType:
             return code, (PYTHON, *self.dispatch_table[types.CodeType](value)[1])
@@ -129,6 +131,8 @@ class Trial(cloudpickle.Pickler):
         return 0 if type(value) is Handle else None
 
     def reducer_override(self, value: Any) -> Any:
+        if _lazy.is_refused(value):
+            raise pickle.PicklingError(_lazy.refusal(value))
         return reduce_cache(value) or super().reducer_override(value)
 
 

@@ -8,10 +8,8 @@ Saved values call `restore` and `set_writable_state` by name, and have `Origin.m
 
 from __future__ import annotations
 
-import functools
 import importlib
 import sys
-import weakref
 from array import ArrayType
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -21,7 +19,7 @@ from ._native import Buffer, Piece, retype_dlpack
 from .errors import Refused
 
 if TYPE_CHECKING:
-    from collections.abc import Sequence
+    from collections.abc import Callable
 
     from numpy.typing import NDArray
 
@@ -50,9 +48,6 @@ JAX_ALIGNMENT = 64
 MOST_RESIZABLE_BYTES = 16 << 10
 # Arrow pads each buffer to a multiple of this.
 ARROW_PADDING = 64
-
-# The classes, by `id`, that `reduce` need not look at again.
-_no_arrays: dict[int, weakref.ref[type]] = {}
 
 
 class Origin(NamedTuple):
@@ -386,22 +381,20 @@ def writable(array: NDArray[Any]) -> NDArray[Any]:
     return numpy.ndarray(array.shape, array.dtype, memory, offset, array.strides)
 
 
-def reduce(value: Any) -> Any:
-    """How to pickle an object inside a value, if it is another library's array."""
-    cls = type(value)
-    if (key := id(cls)) in _no_arrays:
-        return NotImplemented
+def reducer_for(cls: type) -> Callable[[Any], Any] | None:
+    """How to pickle its instances inside a value, if they are another library's arrays."""
     if issubclass(cls, loaded("pyarrow", "Array")):
-        return reduce_arrow(value)
-    if cls is loaded("torch", "UntypedStorage"):
-        return reduce_storage(value)
+        return reduce_arrow
     if speaks_dlpack(cls):
-        parts = take_apart(value)
-        return (restore, (parts[0], parts[1].mark())) if parts else NotImplemented
+        return reduce_exporter
     if issubclass(cls, (loaded("scipy.sparse", "sparray"), loaded("scipy.sparse", "spmatrix"))):
-        return reduce_sparse(value)
-    _no_arrays[key] = weakref.ref(cls, functools.partial(_no_arrays.pop, key))
-    return NotImplemented
+        return reduce_sparse
+    return None
+
+
+def reduce_exporter(value: Any) -> Any:
+    parts = take_apart(value)
+    return (restore, (parts[0], parts[1].mark())) if parts else NotImplemented
 
 
 def reduce_storage(storage: Any) -> Any:

@@ -226,5 +226,6 @@ def test_dlpack_gives_the_fetched_array(a, order):
     handle.drop()
     assert np.array_equal(array, GRID)
     for value in b"tide", MASKED["C"]():
-        with pytest.raises(moorings.Refused, match="not a plain array"):
+        with pytest.raises(moorings.Refused, match="not a plain array") as raised:
             np.from_dlpack(a.put(value))
+        assert isinstance(raised.value, BufferError)

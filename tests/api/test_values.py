@@ -1,5 +1,6 @@
 """What comes out is what went in."""
 
+import array
 import copyreg
 import pickle
 import subprocess
@@ -91,6 +92,21 @@ def test_bytes_come_back_as_a_read_only_memoryview(a, b, value):
     assert isinstance(view, memoryview) and view.readonly
     assert (view, handle.nbytes) == (value, len(value))
     assert handle.fetch_rows(1, 3) == bytes(value)[1:3]
+
+
+def test_any_other_buffer_keeps_its_format_and_shape(a):
+    records = np.array([(1, 2.5)], [("step", "i4"), ("sst", ">f8")])
+    grids = GRID, GRID.T, GRID[::2], GRID[:0], GRID.astype("u1"), np.array(1.5), records
+    for view in memoryview(array.array("d", [1.5, 2.5])), *map(memoryview, grids):
+        a.send(a, [view])
+        inside = a.put([view]).fetch()[0], a.put([view, lambda: 0]).fetch()[0], a.recv().body[0]
+        assert all(type(each) is memoryview for each in inside)
+        for got in a.put(view).fetch(), a.put(pickle.PickleBuffer(view)).fetch(), *inside:
+            np.testing.assert_array_equal(got, np.asarray(view), strict=True)
+    assert a.put([memoryview(b"tide")]).fetch() == [b"tide"]
+    for value in (pointers := memoryview(bytes(8)).cast("P")), [pointers]:
+        with pytest.raises(moorings.Refused, match="format 'P'"):
+            a.put(value)
 
 
 def test_other_objects_come_back_equal(a, b):

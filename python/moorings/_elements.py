@@ -2,7 +2,7 @@
 
 Where NumPy wants one element, as in a list or in `flags[i] = handle`, it calls `bool`, `str` or
 `complex` on the handle itself. A handle to an array of no dimensions then gives its element, and
-one to any other single element has no truth. A handle has no `__int__` or `__float__`, since pandas
+one to any other single element has no truth. One to a scalar or a text gives its text. A handle has no `__int__` or `__float__`, since pandas
 would then take it for a scalar.
 """
 
@@ -11,16 +11,19 @@ from __future__ import annotations
 import datetime
 import math
 import numbers
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NoReturn
 
 from . import _comparisons
 from ._native import Handle
 from ._pickling import pickling_module
-from ._values import is_scalar, layout
+from ._values import is_scalar, is_text, layout
 from .errors import Refused
 
 if TYPE_CHECKING:
     from ._global_array import GlobalArray
+
+# The kinds of dtype that have an element which is unequal to itself, or may hold one.
+KINDS_WITH_NAN = "fcmMOVT"
 
 
 def convert(handle: Handle | GlobalArray, meta: bytes, kind: type) -> Any:
@@ -30,7 +33,10 @@ def convert(handle: Handle | GlobalArray, meta: bytes, kind: type) -> Any:
         return None
     shape = layout(meta).shape
     if shape == ():
-        return _only_element(handle, kind)
+        return _convert_array(handle, handle, kind)
+    if kind is str and isinstance(handle, Handle) and (is_scalar(meta) or is_text(meta)):
+        element = handle.fetch()
+        return _convert_array(handle, element, str) if isinstance(element, bytes) else str(element)
     if kind is bool and (is_scalar(meta) if shape is None else math.prod(shape) == 1):
         name, read = _words_for(handle)
         raise TypeError(
@@ -47,10 +53,10 @@ def _words_for(handle: Handle | GlobalArray) -> tuple[str, str]:
     return "this global array", "g[...]"
 
 
-def _only_element(handle: Handle | GlobalArray, kind: type) -> Any:
+def _convert_array(handle: Handle | GlobalArray, elements: Any, kind: type) -> Any:
     import numpy
 
-    array = numpy.asarray(handle)
+    array = numpy.asarray(elements)
     dtype = array.dtype
     if kind is bool and dtype.kind != "V":
         return bool(array)
@@ -75,6 +81,58 @@ def compare(
             f"stand for its elements; compare {read}"
         )
     return NotImplemented  # NumPy's own arrays and numbers go on to fetch it.
+
+
+def compare_with_itself(
+    stored: Any, meta: bytes, name: str = "a handle", read: str = "handle.fetch()"
+) -> Any:
+    """`x == x` may ask whether it is the same value, or which of its elements are no NaN."""
+    advice = f"{name} is compared with itself, which says nothing of its elements; compare {read}"
+    shape, dtype, *_ = layout(meta)
+    if shape is not None and math.prod(shape) != 1:
+        return Sameness(True, advice)
+    if is_scalar(meta):
+        element = stored.fetch()
+    elif shape is not None and dtype.kind in KINDS_WITH_NAN:
+        element = stored[...]
+    else:
+        return True
+    if element != element:
+        raise TypeError(f"the element is not a number, and {advice}")
+    return True
+
+
+class Sameness:
+    """The truth of `handle == handle` for an array. It can't be taken for a mask."""
+
+    def __init__(self, truth: bool, advice: str) -> None:
+        self._truth, self._advice = truth, advice
+
+    def __bool__(self) -> bool:
+        return self._truth
+
+    def __eq__(self, other: object) -> Any:
+        return other == self._truth if isinstance(other, int | Sameness) else NotImplemented
+
+    def __hash__(self) -> int:
+        return hash(self._truth)
+
+    def __radd__(self, count: object) -> Any:
+        """For `sum(each == handle for each in handles)`."""
+        return count + self._truth if isinstance(count, int) else NotImplemented
+
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> NoReturn:
+        raise TypeError(self._advice)
+
+    def __repr__(self) -> str:
+        return repr(self._truth)
+
+
+def negate(answer: Any) -> Any:
+    """`!=` from `==`. Python's own way would keep only the truth of a `Sameness`."""
+    if type(answer) is Sameness:
+        return Sameness(not answer, answer._advice)
+    return answer if answer is NotImplemented else not answer
 
 
 def check_unequal(meta: bytes) -> None:

@@ -148,9 +148,14 @@ class GlobalArray:
         return _values.describe(self.shape, self.dtype, False)
 
     def __eq__(self, other: object) -> Any:
+        if other is self:
+            return _elements.compare_with_itself(self, self._described, "a global array", "g[...]")
         if isinstance(other, GlobalArray | _native.Handle):
             _elements.check_unequal(self._described)
         return _elements.compare(self._described, other, "a global array", "g[...]")
+
+    def __ne__(self, other: object) -> Any:
+        return _elements.negate(self.__eq__(other))
 
     def __bool__(self) -> bool:
         return _elements.convert(self, self._described, bool) is not False

@@ -260,15 +260,47 @@ def test_a_handle_to_any_other_single_element_is_neither_true_nor_false(a, b, va
             # NumPy puts an error of its own around what looks like a sequence's.
             assert "handle.fetch()" in str(raised.value.__cause__ or raised.value)
         assert type(each.fetch()) is type(value) and each.fetch() == value
-        assert str(each) == repr(each)
+        assert str(each) == (repr(each) if isinstance(value, np.ndarray) else str(value))
     assert not flags[0]
 
 
-def test_numpy_stores_any_object_in_an_array_of_text_as_it_prints(a):
-    for each in object(), a.put(np.str_("sea")):
-        names = np.zeros(1, "U99")
-        names[0] = each
-        assert names[0] == repr(each)
+@pytest.mark.parametrize("dtype", ["U40", "S40"])
+def test_an_array_of_text_takes_a_handle_to_a_scalar_or_a_text_for_its_value(a, dtype):
+    numpys = np.str_("sea"), np.bytes_(b"sea"), np.float32(0.1), np.datetime64(5, "D")
+    for value in "sea", "", -7, 1.5, True, *numpys:
+        names = np.zeros(2, dtype)
+        names[0], names[1] = value, (handle := a.put(value))
+        assert names[0] == names[1] and repr(handle).startswith("<Handle")
+    with pytest.raises(moorings.Refused, match="fetch"):
+        str(a.put(np.bytes_(b"\xff")))
+
+
+def test_a_handle_to_one_nan_is_not_compared_with_itself(a):
+    numpys = np.float32("nan"), np.datetime64("NaT"), np.array(np.nan), np.full((1, 1), np.nan)
+    for value in float("nan"), complex(0, np.nan), np.array([np.nan], object), *numpys:
+        handle, _, _, late = with_its_stand_ins(a, value)
+        for compare in operator.eq, operator.ne:
+            with pytest.raises(TypeError, match="not a number"):
+                compare(handle, handle)
+        assert handle == late and handle in [handle] and {handle: 1}[handle]
+
+
+def test_any_other_single_value_is_equal_to_itself(a):
+    for value in 1.5, 7, np.array(1.5), np.ones(1, int), np.ma.masked_all(1), "nan", b"", [np.nan]:
+        handle = a.put(value)
+        assert (handle == handle) is True and (handle != handle) is False
+
+
+def test_an_array_that_is_compared_with_itself_gives_a_truth_but_no_mask(a):
+    sst = np.array([10.0, np.nan, 20.0])
+    for stored in *with_its_stand_ins(a, sst), moorings.GlobalArray((3,), [((0,), a.put(sst))]):
+        same, differs = stored == stored, stored != stored
+        assert same and not differs and (same, differs) == (True, False)
+        assert sum(each == stored for each in (stored, None, stored)) == 2
+        for mask in same, differs:
+            for use in np.any, sst.__getitem__, sst.__mul__, lambda it: np.where(it, 0, sst):
+                with pytest.raises(TypeError, match="compared with itself"):
+                    use(mask)
 
 
 def test_masking_land_by_comparing_a_handle_is_refused(a):
@@ -346,11 +378,16 @@ def test_what_a_handle_answers_does_not_depend_on_who_has_asked_for_its_array(a)
 
 
 @pytest.mark.parametrize(
-    "value", [np.zeros(2), np.zeros(0), np.ma.zeros(2), b"", "", [], None], ids=repr
+    "value", [np.zeros(2), np.zeros(0), np.ma.zeros(2), b"", [], None], ids=repr
 )
 def test_any_other_handle_is_true_and_prints_as_a_handle_without_a_fetch(a, value):
     (handle := a.put(value)).drop()
     assert handle and str(handle) == repr(handle)
+
+
+def test_a_handle_to_an_empty_text_is_true_without_a_fetch(a):
+    (handle := a.put("")).drop()
+    assert handle and handle.shape is None
 
 
 def test_pandas_takes_a_handle_for_its_array(a):

@@ -46,7 +46,6 @@ def test_a_lazy_variable_that_cannot_be_read_is_not_called_unequal(cluster, a):
     pytest.raises(moorings.Error, lazy.load)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 856")
 def test_an_array_of_text_does_not_take_a_handles_printed_form_for_its_value(a):
     names = np.zeros(1, "U99")
     with contextlib.suppress(TypeError, moorings.Refused):
@@ -54,7 +53,6 @@ def test_an_array_of_text_does_not_take_a_handles_printed_form_for_its_value(a):
         demand(names[0] == "sea", names[0])
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 421")
 def test_a_handle_to_nan_does_not_pass_for_a_number(a):
     handle = a.put(np.array(np.nan))
     with contextlib.suppress(TypeError):

@@ -37,3 +37,5 @@ A narrower contract did not end this, so it is in the known issues again. There 
 `test_a_fetched_object_keeps_its_class_when_a_later_version_is_fetched`, in `tests/integrations/test_silent_misreadings.py`, is expected to fail.
 
 **Given up.** The two attempts and the argument above still hold, and no third was made. Telling editions apart needs a digest of the class, which made equal classes unequal in six bugs. `test_an_older_instance_follows_the_latest_load_as_with_plain_cloudpickle` shows the same with no Moorings.
+
+**Looked at again.** [Nine bugs that seemed beyond a fix](../what-stays-unfixed.md) has one more attempt, and why it stands.

@@ -74,3 +74,5 @@ A narrower contract did not end this, so it is in the known issues again. The ho
 
 **Given up.** Each attempt above still freed values early, or filled the store. What is left to try is to keep a value whose handle is collected while an exception is being raised.
 But `pickle.loads(data)` and `pickle.loads(socket.recv(n))` look the same to a handle. After an interruption the first must keep its value, and the second, whose bytes are gone, would keep it for good. `worker.loads` takes the late side, and says so.
+
+**Looked at again.** [Nine bugs that seemed beyond a fix](../what-stays-unfixed.md) has one more attempt, and why it stands.

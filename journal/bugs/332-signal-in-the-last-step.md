@@ -85,3 +85,5 @@ A narrower contract did not end this, so it is in the known issues again. The un
 **Cost.** A small `send` takes 1.28 µs for 0.58, and its `recv` 1.16 for 0.49. Those are the best of 50 rounds, on a busy machine.
 
 **Given up** for a call through `functools.partial`, `*args` or `**kwargs`, which is the expected failure. Python throws that result away outside any code of ours, and the four series of attempts above each caused further bugs.
+
+**Looked at again.** [Nine bugs that seemed beyond a fix](../what-stays-unfixed.md) has one more attempt, and why it stands.

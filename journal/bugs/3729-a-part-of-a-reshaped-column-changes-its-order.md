@@ -12,3 +12,5 @@ cf8c3f30 has it too. Since the fix of bug 3371 was undone, it covers any row or 
 
 **Test.** `test_a_strided_part_of_a_reshaped_column_keeps_c_order` in `tests/api/test_reshaped_columns.py`, an expected failure.
 So are two cases in `tests/integrations/test_strided_columns_for_fortran.py`.
+
+**Looked at again.** [Nine bugs that seemed beyond a fix](../what-stays-unfixed.md) has one more attempt, and why it stands.

@@ -10,3 +10,5 @@
 Each ended this crash, and left others of its kind. Each also harmed arrays that have nothing to do with SciPy. [Guessing pivots](../guessing-pivots.md) has the figures. Fetch with `writable=True`.
 
 **Test.** `test_scipy_solves_with_a_slice_of_a_flattened_stack` in `tests/api/test_guessing_pivots.py` is expected to fail.
+
+**Looked at again.** [Nine bugs that seemed beyond a fix](../what-stays-unfixed.md) has one more attempt, and why it stands.

@@ -36,3 +36,13 @@ One case is left in which a handle passes in silence for its element. Handles ar
 `test_a_handle_to_nan_does_not_pass_for_a_number`, in `tests/integrations/test_silent_misreadings.py`, is expected to fail.
 
 **Given up.** No fix is possible. `x != x` makes the same call, with the same operands, as `if newest != last:` does when nothing has changed. The reference promises that handles to one value are equal, so that must be False, and must not raise.
+
+## Fixed
+
+The two callers make the same call, but they need different answers only if the element is NaN. So a handle that is compared with the very same object fetches a single element that could be one, and raises if it is. Two handles to
+one value, and lookups in lists and dicts, fetch nothing.
+
+For a larger array `handle != handle` was a plain False, which `np.where` spread over every element. Its answer now has the same truth, and raises where NumPy would take it for a mask. It also equals its `bool`, and can be counted by `sum`,
+since `sum(each == handle for each in handles)` meets it by chance. Global arrays, and the stand-ins of pools and Dask, follow the same rule.
+
+The cost is that `(handle == handle) is True` no longer holds for an array. The tests are beside `test_a_handle_to_one_nan_is_not_compared_with_itself`, in `tests/integrations/test_numpy.py`.

@@ -30,3 +30,10 @@ A narrower contract did not end this, so it is in the known issues again. `bool`
 `test_an_array_of_text_does_not_take_a_handles_printed_form_for_its_value`, in `tests/integrations/test_silent_misreadings.py`, is expected to fail.
 
 **Given up.** NumPy calls `str(handle)`, just as `print(handle)` does, which must describe the handle with no fetch. The one attempt to tell those callers apart caused bug 1530. No further attempt was made. NumPy stores any other object's printed form too.
+
+## Fixed
+
+The argument assumed that `print(handle)` must describe the handle. It already did not for an array of no dimensions, and `repr` does that job. So `str` of a handle to a number, a NumPy scalar or a text now fetches it and gives its element,
+whoever asks. A text is known by a new mark in its description. It could not share the scalars' mark, which also makes `bool` raise. A text in a save from before has no mark, and prints as a handle.
+
+The cost is that `print(handle)` of those values can wait, and raises once the handle is dropped. The tests that recorded the printed form now demand the element, in `tests/integrations/test_numpy.py`.

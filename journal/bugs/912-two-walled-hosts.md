@@ -45,3 +45,5 @@ A host that is paused, or too busy to answer a survey in 1 s, counts as slow unt
 **Attacked again.** A tester of the second fix saw its four tests pass 3 runs of 3, and fail on the code before. Nothing was lost and no sound host was shut off among 20 hosts on five cores with pauses, a closed port, a death and a drain (2 runs), and a repair still crossed a one-way firewall between racks within 10 s (4 runs). But padding waited behind the node's own fetches, so a busy node took sound hosts for walled off: its repair stayed behind the wall, and a second death lost every value (bug 1561, 3 of 3 runs). Sixty hosts were not tried.
 
 **Attacked again.** A tester of the third fix found bugs 1610 and 1611, and the part that caused them was undone; their scripts then passed twice each. A tester of what stays paused three of six hosts, and then killed or paused the backup and expelled it. In nine runs a ticket call returned in 0.1 s, and none of the values was lost, though in six the owner was killed 5 s later. Drains, full hosts, racks and cuts long enough for an expulsion were not tried on what stays.
+
+**Looked at again.** [Nine bugs that seemed beyond a fix](../what-stays-unfixed.md) has one more attempt, and why it stands.

@@ -135,11 +135,12 @@ def test_what_only_selects_from_the_store_stays_lazy(a, tmp_path):
     for lazy in stored, tiled.to_dask(), tiled.to_xarray(("t", "x")):
         for part, expected in (lazy, SST), (lazy[1:].T, SST[1:].T):
             handle = a.put(part)
-            assert handle.nbytes < expected.nbytes and np.array_equal(handle.fetch(), expected)
+            assert handle.nbytes < expected.nbytes
+            assert np.array_equal(np.asarray(handle.fetch()), expected)
     np.save(path := tmp_path / "bias.npy", 1)
     corrected = a.put(tiled.to_dask().map_blocks(lambda block: block + np.load(path)))
     np.save(path, 2)
-    assert np.array_equal(corrected.fetch(), SST + 1)
+    assert np.array_equal(corrected.fetch().compute(), SST + 1)
 
 
 def test_a_cluster_of_dasks_may_do_the_reading(a):

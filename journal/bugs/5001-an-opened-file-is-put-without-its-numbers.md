@@ -1,0 +1,11 @@
+# 5001: an opened file is put and saved without its numbers
+
+**Found by** a model that used Moorings as an ocean group would.
+
+**How it showed.** `put(xr.open_dataset(path))` stored only the path. Once the file was written again the same handle gave other numbers, and once it was removed a confirmed save had none.
+
+**Cause.** A put stored the object's own pickle, and that of a lazy object is a recipe.
+
+**Fix.** Objects of xarray and Dask's arrays are read, and the other lazy kinds are refused. [A stored object does not depend on a file](../lazy-objects.md) has the options.
+
+**Test.** `tests/integrations/test_lazy_objects.py`. h5py and netCDF4 are not among the tests' packages, and were tried once, with h5py 3.16, netCDF4 1.7 and h5netcdf 1.9.

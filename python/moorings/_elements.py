@@ -2,8 +2,8 @@
 
 Where NumPy wants one element, as in a list or in `flags[i] = handle`, it calls `bool`, `str` or
 `complex` on the handle itself. A handle to an array of no dimensions then gives its element, and
-one to any other single element has no truth. One to a scalar or a text gives its text. A handle has no `__int__` or `__float__`, since pandas
-would then take it for a scalar.
+one to any other single element has no truth. One to a scalar or a text gives its text. A handle
+has no `__int__` or `__float__`, since pandas would then take it for a scalar.
 """
 
 from __future__ import annotations

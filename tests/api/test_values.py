@@ -1,7 +1,7 @@
 """What comes out is what went in."""
 
-import array
 import copyreg
+import ctypes
 import pickle
 import subprocess
 import sys
@@ -97,7 +97,7 @@ def test_bytes_come_back_as_a_read_only_memoryview(a, b, value):
 def test_any_other_buffer_keeps_its_format_and_shape(a):
     records = np.array([(1, 2.5)], [("step", "i4"), ("sst", ">f8")])
     grids = GRID, GRID.T, GRID[::2], GRID[:0], GRID.astype("u1"), np.array(1.5), records
-    for view in memoryview(array.array("d", [1.5, 2.5])), *map(memoryview, grids):
+    for view in memoryview((ctypes.c_double * 2)(1.5, 2.5)), *map(memoryview, grids):
         a.send(a, [view])
         inside = a.put([view]).fetch()[0], a.put([view, lambda: 0]).fetch()[0], a.recv().body[0]
         assert all(type(each) is memoryview for each in inside)

@@ -28,5 +28,5 @@ It objects if a voter has a leader in the old generation, or the log forks. 200 
 
 ## What is left
 
-If the successor has another `--socket`, or its folder was emptied, it recalls nothing. The returning host then recovers alone, unless a node of the later generation reaches either in time.
+The file now [outlasts a reboot](notes-for-a-successor.md). If the successor's disk was wiped, it recalls nothing. The returning host then recovers alone, unless a node of the later generation reaches either in time.
 That takes a false `--dead` or `--without`, as do two clusters whose voters were only cut apart. It is [bug 3864](bugs/3864-an-emptied-folder-lets-a-generation-fork.md).

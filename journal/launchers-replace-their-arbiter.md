@@ -18,6 +18,11 @@ The loop ends when the successor prints its ready line, and not by reading `reco
 
 A recovery took 3.5 s from the kill, of which 3 s is the survey that `recover` always waits out.
 
+## Trial
+
+24 jobs of two to six hosts ran `tests/programs/ring_of_days.py` under `--checkpoint`, four at a time on three cores. Each had its arbiter killed three times, with gaps aimed at the moment at which a recovery ends, and the last just before the save.
+23 ended right, with every name saved as it was last published. In the other, two successors in a row were killed just before they had recovered. The log stood still for over 10 s, and a `lookup` ran out of its default time. None gave a wrong answer or fell into doubt.
+
 ## A host that ends with the arbiter
 
 Before, such a job failed at once. With only the rule above it would hang until its time limit, since the dead host never answers. The launcher has seen that process end, but may not force.

@@ -17,8 +17,9 @@ from support.toolchain import Toolchain  # noqa: E402
 
 @pytest.fixture(scope="session", autouse=True)
 def settings_folder(tmp_path_factory):
-    """Nodes that are given no secret make one here, and not in the user's home."""
+    """Nodes that are given no secret make one here, and leave their notes here too."""
     os.environ["XDG_CONFIG_HOME"] = str(tmp_path_factory.mktemp("settings"))
+    os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))
 
 
 def pytest_xdist_auto_num_workers():

@@ -2,6 +2,7 @@
 
 import contextlib
 import select
+import shutil
 import signal
 import socket
 import subprocess
@@ -25,6 +26,7 @@ def scene(control=False):
             f"--join=127.0.0.1:{port}",
             f"--socket={folder}/{name}",
             "--memory=32MiB",
+            f"--state-directory={folder}/state",
             f"--secret-file={secret}",
         ]
         node = stack.enter_context(subprocess.Popen(words, stdout=subprocess.PIPE))
@@ -58,7 +60,9 @@ def scene(control=False):
             time.sleep(2 if node is nodes[0] else 0)
             node.kill() if control or node is nodes[0] else node.terminate()
             node.wait(70)
-        Path(folder, "seed.cluster").unlink()  # As in a reboot, so only the inviter can hold back.
+        # As with a wiped disk, so only the inviter can hold back.
+        Path(folder, "seed.cluster").unlink()
+        shutil.rmtree(f"{folder}/state")
         if not select.select([launch("seed").stdout], [], [], 6)[0]:
             return None
         with moorings.connect(f"{folder}/seed") as worker:

@@ -1,6 +1,7 @@
 """Nodes that were paused while an operator recovered the cluster, or founded another."""
 
 import contextlib
+import shutil
 import subprocess
 import time
 from types import SimpleNamespace
@@ -30,13 +31,15 @@ def test_an_acceptance_that_succeeds_ends_the_doubt(start, connect):
     [
         "before",
         "in the restart",
+        "in a reboot",
         pytest.param(
-            "in a reboot",
+            "after a wipe",
             marks=pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3863"),
         ),
     ],
 )
-def test_a_node_of_an_earlier_cluster_captures_no_restarted_node(tmp_path, wakes):
+def test_a_node_of_an_earlier_cluster_captures_no_restarted_node(tmp_path, monkeypatch, wakes):
+    monkeypatch.setenv("XDG_STATE_HOME", str(state := tmp_path / "state"))
     port = free_port()
 
     def launch(name):
@@ -73,6 +76,8 @@ def test_a_node_of_an_earlier_cluster_captures_no_restarted_node(tmp_path, wakes
             end(seed)
             for file in [] if wakes == "in the restart" else tmp_path.glob("seed.*"):
                 file.unlink()
+            if wakes == "after a wipe":
+                shutil.rmtree(state)
             restarted = launch("seed")
             asleep.close()
             time.sleep(3)

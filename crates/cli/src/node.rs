@@ -99,6 +99,10 @@ pub struct Options {
     /// should be on a local disk. Nothing stays there once the node has ended.
     #[arg(long, value_name = "DIR", value_parser = path())]
     spill_directory: Option<PathBuf>,
+    /// Where this node remembers its cluster through a reboot, in a few small files. Nodes can
+    /// share it [default: ~/.local/state/moorings, if --listen has a port]
+    #[arg(long, value_name = "DIR", value_parser = path())]
+    state_directory: Option<PathBuf>,
     /// How many nodes on this machine share that default.
     #[arg(long, default_value = "1", hide = true)]
     nodes_here: NonZeroU64,
@@ -341,8 +345,13 @@ impl Options {
             "--ticket-ttl must be over 0 s; leave it out for no deadline"
         );
         let (listen, memory_bytes) = (spelling::listen(&self.listen)?, self.memory_bytes()?);
+        // Nothing takes the place of a launcher's node after a reboot, or of one whose port is chance.
+        let has_successors = listen.port() != 0 && !self.exit_with_stdin;
+        let usual =
+            || spelling::users_folder("XDG_STATE_HOME", ".local/state").filter(|_| has_successors);
         Ok(Config {
             listen,
+            state_directory: self.state_directory.or_else(usual),
             advertise: self.advertise,
             secret: secret::read(secret_file)?,
             join: self.join,

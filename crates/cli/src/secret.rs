@@ -1,7 +1,6 @@
 //! The file with the cluster's secret. Whoever can read it can run code in every worker.
 
 use std::{
-    env,
     fs::{DirBuilder, File},
     io::{ErrorKind, Read, Write},
     os::unix::fs::{DirBuilderExt, MetadataExt},
@@ -38,11 +37,8 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
 
 /// The file that this user's nodes share when they are given none. The first of them makes it.
 pub fn users_own() -> Result<PathBuf> {
-    let settings = (env::var_os("XDG_CONFIG_HOME").map(PathBuf::from))
-        .filter(|path| path.is_absolute())
-        .or_else(|| Some(env::home_dir()?.join(".config")))
+    let folder = crate::spelling::users_folder("XDG_CONFIG_HOME", ".config")
         .context("there is no home directory to keep a secret in; give --secret-file")?;
-    let folder = settings.join("moorings");
     let path = folder.join("secret");
     if !path.exists() {
         make(&folder, &path).with_context(|| {

@@ -91,3 +91,9 @@ fn log_level(word: &str) -> Result<LevelFilter> {
         },
     })
 }
+
+/// Moorings' own folder in the one that this variable names, or else in the home directory.
+pub fn users_folder(variable: &str, in_home: &str) -> Option<PathBuf> {
+    let named = env::var_os(variable).map(PathBuf::from).filter(|path| path.is_absolute());
+    Some(named.or_else(|| Some(env::home_dir()?.join(in_home)))?.join("moorings"))
+}

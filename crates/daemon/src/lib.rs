@@ -58,6 +58,8 @@ pub struct Config {
     pub is_arbiter: bool,
     /// Where workers connect.
     pub socket: PathBuf,
+    /// Where it remembers its cluster through a reboot.
+    pub state_directory: Option<PathBuf>,
     pub memory_bytes: u64,
     /// How much of that is kept ready from the start, and never given back.
     pub reserve_bytes: u64,

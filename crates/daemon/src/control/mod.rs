@@ -4,6 +4,7 @@
 
 mod last_cluster;
 mod latest_members;
+mod notes;
 mod outlived;
 mod standing;
 pub mod stops;
@@ -87,10 +88,10 @@ impl Unstarted {
         transport: Arc<Transport>,
         tell: impl Fn(Vec<News>) + Send + 'static,
     ) -> io::Result<Log> {
-        let outlived = outlived::Outlived::beside(&config.socket);
-        let last_cluster =
-            last_cluster::LastCluster::beside(&config.socket, &profile.address, &config.secret);
-        let members_file = LatestMembersFile::at(outlived::with_suffix(&config.socket, ".members"));
+        let notes = notes::Notes::new(config, &profile.address);
+        let outlived = outlived::Outlived::new(notes.open(".recovered")?);
+        let last_cluster = last_cluster::LastCluster::new(notes.open(".cluster")?);
+        let members_file = LatestMembersFile::new(notes.open(".members")?);
         let own = moorings_control::Config {
             profile,
             is_arbiter: config.is_arbiter,
@@ -116,7 +117,12 @@ impl Unstarted {
             Box::new(tell),
             &self.log,
         );
-        std::thread::Builder::new().name("control".into()).spawn(|| driver.run(self.orders))?;
+        let folder_lock = notes.lock_folder();
+        let run = move || {
+            let _kept = folder_lock;
+            driver.run(self.orders);
+        };
+        std::thread::Builder::new().name("control".into()).spawn(run)?;
         Ok(self.log)
     }
 }

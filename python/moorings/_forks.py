@@ -16,7 +16,7 @@ from types import FrameType
 _IMPORTED_BY_CALLS = [
     *("concurrent.futures", "inspect", "json", "pickletools", "numpy", "numpy.ma"),
     *("moorings._classes", "moorings._definitions", "moorings._pools", "moorings._slabs"),
-    *("moorings._elements", "moorings._put_future"),
+    *("moorings._elements", "moorings._put_future", "moorings._unread"),
 ]
 _UNPACKERS = "moorings._foreign", "moorings._pickling"
 

@@ -59,20 +59,28 @@ def before_ticket(handle: Handle) -> None:
 
 def after_ticket(made: tuple[bytes, str]) -> None:
     """It is given the ticket and its maker's address."""
-    tickets_in_message(sys._getframe().f_back).append(made)
+    if frame := _message_frame(sys._getframe().f_back):
+        from . import _unread
+
+        tickets_in_message(frame).append(made)
+        _unread.note(frame.f_locals["obj"], made)
 
 
 def tickets_in_message(frame: FrameType | None) -> list[tuple[bytes, str]]:
-    """Those so far in the pickle that this frame is making, if an error would leave it unsent.
+    """Those so far in the pickle that this frame is making, if an error would leave it unsent."""
+    frame = _message_frame(frame)
+    return vars(frame.f_locals["buf"]).setdefault(_NAME, []) if frame else []
 
-    That is sure only of `multiprocessing`'s own pickler, with no code of the program's in between.
+
+def _message_frame(frame: FrameType | None) -> FrameType | None:
+    """That of `multiprocessing`'s own pickler, if no code of the program's is in between.
+
+    Otherwise a ticket need not be in the message.
     """
     while frame and frame.f_globals.get("__name__") in _OWN_REDUCERS:
         frame = frame.f_back
-    if not frame or (frame.f_globals.get("__name__"), frame.f_code.co_name) != _PICKLER:
-        return []
-    tickets: list[tuple[bytes, str]] = vars(frame.f_locals["buf"]).setdefault(_NAME, [])
-    return tickets
+    is_pickler = frame and (frame.f_globals.get("__name__"), frame.f_code.co_name) == _PICKLER
+    return frame if is_pickler else None
 
 
 def before_drop(handle: Handle) -> None:

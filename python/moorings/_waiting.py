@@ -60,9 +60,13 @@ def feeders_arguments(thread: Any) -> tuple[Any, ...]:
     return _arguments(thread, "Queue._feed")
 
 
+def task_handlers_arguments(thread: Any) -> tuple[Any, ...]:
+    return _arguments(thread, "Pool._handle_tasks")
+
+
 def _jobs_of(thread: Any) -> queue.SimpleQueue[Any] | None:
     """What a pool of processes has yet to begin pickling, if it has unfinished work."""
-    if arguments := _arguments(thread, "Pool._handle_tasks"):
+    if arguments := task_handlers_arguments(thread):
         jobs, _, results, _, unfinished = arguments
         if unfinished and type(results) is not queue.SimpleQueue:
             return jobs

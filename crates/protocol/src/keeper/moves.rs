@@ -6,7 +6,8 @@
 //! Invariants:
 //!
 //! - A move is a repair, so a keeper goes only once its successor has everything. One that meets any trouble is called off.
-//! - The taker ends less full than the giver began, by the groups that each is a keeper of. So moves end unless puts go on.
+//! - The taker ends less full than the giver began, by the groups that each is a keeper of. A repair that is stuck counts
+//!   too, but only once on each host. So moves end unless puts go on.
 //! - A host asks the same few others each time, and less often while that is of no use.
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
@@ -56,6 +57,8 @@ pub(super) struct Moves {
     /// Present while this host needs room.
     giving: Option<Giving>,
     put_waits_until: Time,
+    /// Each group that has been unable even to overdraw this host, with the view in which that turn began.
+    made_way_for: BTreeMap<GroupId, u64>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -130,7 +133,13 @@ impl Keeper {
         let giving = self.moves.giving.take();
         let Some(need) = self.need(cx).filter(|_| !health.is_isolated) else { return };
         let giving = giving.unwrap_or_else(|| Giving::new(cx, NEEDED_FOR));
-        self.moves.giving = Some(self.go_on_giving(cx, health, need, giving));
+        let giving = self.go_on_giving(cx, health, need, giving);
+        if let (Stage::Moving(..), Some((id, turn))) = (&giving.stage, self.stuck_repair(cx)) {
+            let is_short = |id| cx.view().groups.get(&id).is_some_and(|it| it.newcomer.is_some());
+            self.moves.made_way_for.retain(|id, _| is_short(*id));
+            self.moves.made_way_for.insert(id, turn);
+        }
+        self.moves.giving = Some(giving);
     }
 
     pub(super) fn on_room_for_a_move(&mut self, cx: &mut Context, from: NodeId, room: Occupancy) {
@@ -140,6 +149,18 @@ impl Keeper {
                 cx.want_view();
             }
         }
+    }
+
+    /// A group that has no room here though it may overdraw, with the view in which this turn began. It counts as
+    /// kept, so that others leave for it. That is for one turn only, or hosts would take turns to move the same groups.
+    fn stuck_repair(&self, cx: &Context) -> Option<(GroupId, u64)> {
+        self.replicas.iter().find_map(|(&id, replica)| {
+            let turn = cx.view().groups.get(&id)?.newcomer_since;
+            let is_stuck = replica.may_overdraw
+                && matches!(&replica.role, Role::Follower(it) if it.has_said_no_room());
+            let is_first = self.moves.made_way_for.get(&id).is_none_or(|first| *first == turn);
+            (is_stuck && is_first).then_some((id, turn))
+        })
     }
 
     /// A host that spills has none.
@@ -214,7 +235,9 @@ impl Keeper {
         giving: &Giving,
         answers: &BTreeMap<NodeId, Option<Occupancy>>,
     ) -> Option<(GroupId, NodeId)> {
-        let (kept_bytes, store_bytes) = (self.bytes_as_keeper(cx), cx.settings().capacity);
+        let awaited = self.stuck_repair(cx).map_or(0, |(id, _)| self.replicas[&id].values.bytes());
+        let kept_bytes = self.bytes_as_keeper(cx).saturating_add(awaited);
+        let store_bytes = cx.settings().capacity;
         let own = Occupancy { kept_bytes, store_bytes, ..Occupancy::default() }.share_with(0);
         let below_share = own.saturating_sub(if need == Need::Laden { LEAST_GAIN } else { 0 });
         let mut choices = Vec::new();

@@ -160,8 +160,8 @@ pub fn status(target: &Target) -> Result<()> {
         } else if !status.irreplaceable.is_empty() {
             writeln!(
                 out,
-                "no room to repair the loss of {}; keep less, add a host, or give the nodes more \
-                 --memory or a --spill-directory",
+                "no room to repair the loss of {} within --memory; keep less, add a host, or give \
+                 the nodes more --memory or a --spill-directory",
                 status.irreplaceable.join(" or ")
             )?;
         }

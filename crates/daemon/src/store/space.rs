@@ -35,7 +35,7 @@ pub struct Space {
     /// What was given as [`Room::Reserved`], each with its size in whole pages.
     reserved: Vec<(WeakBlob, u64)>,
     limits: Limits,
-    /// What a store may take of its job's share, which nothing may be measuring.
+    /// What a store may take of its job's share, if no control group measures that.
     most_of_the_job: u64,
     /// The last answer of [`admission::Space::most_possible`], and until when that stands.
     most_possible: (u64, Time),
@@ -43,13 +43,13 @@ pub struct Space {
 
 impl Space {
     pub fn new(store: Store, config: &Config) -> Self {
-        Self {
-            store,
-            reserved: Vec::new(),
-            limits: Limits::of_this_process(),
-            most_of_the_job: Limits::most_resident(config.job_bytes / 2),
-            most_possible: Default::default(),
-        }
+        let limits = Limits::of_this_process();
+        let most_of_the_job = match limits.of_control_groups() <= config.job_bytes {
+            true => u64::MAX,
+            false => Limits::most_resident(config.job_bytes / 2),
+        };
+        let (reserved, most_possible) = Default::default();
+        Self { store, reserved, limits, most_of_the_job, most_possible }
     }
 
     pub fn usage(&self) -> Usage {

@@ -57,18 +57,19 @@ def test_repairs_make_way_for_each_other(start, connect):
     side_by_side(attempt, ORDERS)
 
 
-def lay_out(start, connect, places, stores=(32, 32, 32, 32)):
+def lay_out(start, connect, places, stores=(32, 32, 32, 32), **settings):
     """Gives a worker of the second host, the nodes, and what each name means."""
-    nodes, values = start_in_turn(start, [{"memory": it * MB} for it in stores]), {}
+    nodes, values = start_in_turn(start, [{"memory": it * MB} for it in stores], **settings), {}
     for number, (owner, backup, megabytes) in enumerate(places):
         values[str(number)] = bytes([number + 1]) * (megabytes * MB)
         publish_on(nodes[owner], nodes[backup], str(number), values[str(number)])
     return connect(nodes[1]), nodes, values
 
 
+@pytest.mark.parametrize("job", [{}, {"job_memory": 32 * MB}], ids=["overdraft", "moves"])
 @pytest.mark.parametrize("second", [0, 2])
-def test_a_death_after_groups_have_made_way_loses_nothing(start, connect, second):
-    worker, nodes, values = lay_out(start, connect, [(0, 2, 4), (2, 0, 15), (1, 3, 15)])
+def test_a_death_after_groups_have_made_way_loses_nothing(start, connect, second, job):
+    worker, nodes, values = lay_out(start, connect, [(0, 2, 4), (2, 0, 15), (1, 3, 15)], **job)
     nodes[3].kill()
     demand_soon(lambda: not worker.stats()["under_replicated"], 25, "values lack a backup")
     handles = {name: worker.lookup(name) for name in values}

@@ -29,7 +29,7 @@ impl Keeper {
     }
 
     pub fn on_no_room(&mut self, cx: &mut Context, value: ValueId) {
-        if self.makes_room_for(cx, value.group()) {
+        if self.makes_room_for(cx, value.group()) || self.makes_way_for(cx, value.group()) {
             return;
         }
         self.owner(value.group()).into_iter().for_each(|owner| owner.inquiries.on_no_room(value));

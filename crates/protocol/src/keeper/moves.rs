@@ -57,6 +57,8 @@ pub(super) struct Moves {
     /// Present while this host needs room.
     giving: Option<Giving>,
     put_waits_until: Time,
+    /// A copy that has moved may stay as a spare. By then a repair has had that evicted.
+    room_is_back_at: Time,
     /// Each group that has been unable even to overdraw this host, with the view in which that turn began.
     made_way_for: BTreeMap<GroupId, u64>,
 }
@@ -98,6 +100,10 @@ impl Giving {
         }
     }
 
+    fn is_resting(&self) -> bool {
+        matches!(self.stage, Stage::Resting { .. }) && !self.rest.is_zero()
+    }
+
     fn rest_longer(&mut self, now: Time) {
         self.stage = Stage::Resting { since: now };
         self.rest = (self.rest * 2).clamp(FIRST_REST, LONGEST_REST);
@@ -131,15 +137,32 @@ impl Keeper {
 
     pub fn review_moves(&mut self, cx: &mut Context, health: &Health) {
         let giving = self.moves.giving.take();
+        if let Some(Giving { stage: Stage::Moving(..), .. }) = giving {
+            self.moves.room_is_back_at = cx.now() + NEEDED_FOR;
+        }
         let Some(need) = self.need(cx).filter(|_| !health.is_isolated) else { return };
         let giving = giving.unwrap_or_else(|| Giving::new(cx, NEEDED_FOR));
-        let giving = self.go_on_giving(cx, health, need, giving);
-        if let (Stage::Moving(..), Some((id, turn))) = (&giving.stage, self.stuck_repair(cx)) {
-            let is_short = |id| cx.view().groups.get(&id).is_some_and(|it| it.newcomer.is_some());
-            self.moves.made_way_for.retain(|id, _| is_short(*id));
-            self.moves.made_way_for.insert(id, turn);
+        self.moves.giving = Some(self.go_on_giving(cx, health, need, giving));
+    }
+
+    /// For a repair that has no room here. If it may overdraw, the job has no memory for that, so other groups leave for it.
+    /// They do in one turn only, or hosts would take turns to move the same ones. Returns whether some may yet.
+    pub(super) fn makes_way_for(&mut self, cx: &mut Context, id: GroupId) -> bool {
+        let view = cx.view().clone();
+        let may_try = self.overdraft_for(id).is_some() && !self.is_crowded();
+        let Some(group) = view.groups.get(&id).filter(|_| may_try) else { return false };
+        let moves = &mut self.moves;
+        if !moves.made_way_for.contains_key(&id) {
+            let is_short = |id| view.groups.get(&id).is_some_and(|it| it.newcomer.is_some());
+            moves.made_way_for.retain(|id, _| is_short(*id));
+            moves.made_way_for.insert(id, group.newcomer_since);
+            moves.giving.take_if(|it| it.is_resting());
+            moves.giving.get_or_insert_with(|| Giving::new(cx, Duration::ZERO));
+            cx.want_view();
         }
-        self.moves.giving = Some(giving);
+        let is_giving = moves.giving.as_ref().is_some_and(|it| !it.is_resting());
+        moves.made_way_for[&id] == group.newcomer_since
+            && (is_giving || cx.now() < moves.room_is_back_at)
     }
 
     pub(super) fn on_room_for_a_move(&mut self, cx: &mut Context, from: NodeId, room: Occupancy) {
@@ -151,16 +174,9 @@ impl Keeper {
         }
     }
 
-    /// A group that has no room here though it may overdraw, with the view in which this turn began. It counts as
-    /// kept, so that others leave for it. That is for one turn only, or hosts would take turns to move the same groups.
-    fn stuck_repair(&self, cx: &Context) -> Option<(GroupId, u64)> {
-        self.replicas.iter().find_map(|(&id, replica)| {
-            let turn = cx.view().groups.get(&id)?.newcomer_since;
-            let is_stuck = replica.may_overdraw
-                && matches!(&replica.role, Role::Follower(it) if it.has_said_no_room());
-            let is_first = self.moves.made_way_for.get(&id).is_none_or(|first| *first == turn);
-            (is_stuck && is_first).then_some((id, turn))
-        })
+    fn is_making_way_for(&self, cx: &Context, id: GroupId) -> bool {
+        let turn = cx.view().groups.get(&id).map(|group| &group.newcomer_since);
+        self.moves.made_way_for.get(&id).is_some_and(|first| Some(first) == turn)
     }
 
     /// A host that spills has none.
@@ -199,6 +215,8 @@ impl Keeper {
                     hosts.iter().for_each(|host| cx.tell(*host, Message::AskRoom));
                     let answers = hosts.into_iter().map(|host| (host, None)).collect();
                     giving.stage = Stage::Asking { since: now, answers };
+                } else if giving.rest.is_zero() {
+                    giving.rest_longer(now);
                 }
             }
             Stage::Asking { since, answers } => {
@@ -235,8 +253,9 @@ impl Keeper {
         giving: &Giving,
         answers: &BTreeMap<NodeId, Option<Occupancy>>,
     ) -> Option<(GroupId, NodeId)> {
-        let awaited = self.stuck_repair(cx).map_or(0, |(id, _)| self.replicas[&id].values.bytes());
-        let kept_bytes = self.bytes_as_keeper(cx).saturating_add(awaited);
+        let stuck = self.replicas.iter().filter(|(id, _)| self.is_making_way_for(cx, **id));
+        let stuck_bytes = stuck.map(|(_, replica)| replica.values.bytes());
+        let kept_bytes = stuck_bytes.fold(self.bytes_as_keeper(cx), u64::saturating_add);
         let store_bytes = cx.settings().capacity;
         let own = Occupancy { kept_bytes, store_bytes, ..Occupancy::default() }.share_with(0);
         let below_share = own.saturating_sub(if need == Need::Laden { LEAST_GAIN } else { 0 });
@@ -277,8 +296,11 @@ impl Keeper {
         self.replicas.iter().any(|(id, replica)| {
             let newcomer = cx.view().groups.get(id).and_then(|group| group.newcomer);
             newcomer.is_some_and(|node| match &replica.role {
-                Role::Owner(_) => !replica.full_until.contains_key(&node),
-                Role::Follower(follower) => node == cx.me() && !follower.has_said_no_room(),
+                Role::Owner(_) => !(replica.full_until.contains_key(&node) || replica.may_overdraw),
+                Role::Follower(follower) => {
+                    node == cx.me()
+                        && !(follower.has_said_no_room() || self.is_making_way_for(cx, *id))
+                }
                 Role::None => false,
             })
         })

@@ -42,8 +42,10 @@ impl Keeper {
         }
         offers.waiting.retain(|_, (_, until)| now < *until);
         offers.taken.take_if(|(_, until)| *until <= now);
-        let is_free = offers.taken.is_none() && offers.closed_until <= now;
-        is_free && !offers.waiting.is_empty() && !self.is_crowded() && !self.is_repairing(cx)
+        let is_due =
+            offers.taken.is_none() && offers.closed_until <= now && !offers.waiting.is_empty();
+        let awaits_room = || self.replicas.keys().any(|id| self.overdraft_for(*id).is_some());
+        is_due && !(self.is_crowded() || self.is_repairing(cx) || awaits_room())
     }
 
     /// That of the fullest host.

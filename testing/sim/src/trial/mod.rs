@@ -392,7 +392,7 @@ impl Trial {
         self.oracle.check_healed(&self.cluster)?;
         self.oracle.check_covered(&self.cluster)?;
         self.outlast_dead_members()?;
-        self.check_groups_are_whole(|_| false)
+        self.check_groups_become_whole()
     }
 
     /// A process whose join landed after its successor's first read is struck by nobody, and may be a

@@ -3,7 +3,7 @@
 //! It goes by the bytes that each host has, and not by who refused what: a group may be short, or
 //! its ticket calls wait, only if no member has had room for it throughout the last 15 s.
 
-use moorings_protocol::{Group, GroupId, NodeId};
+use moorings_protocol::{Group, GroupId, NodeId, View};
 
 use super::Trial;
 use crate::oracle::{Goal, RECLAIM_WITHIN, Verdict};
@@ -24,6 +24,25 @@ impl Trial {
         self.oracle.check_groups_are_whole(&self.cluster, |id, group| {
             has_time(group) || group.newcomer.is_some() && self.fits_no_other(id, group)
         })
+    }
+
+    /// A full host may begin a move at any time. So a tight trial's group that has all its keepers may have a
+    /// newcomer, but not the same one 15 s later.
+    pub(super) fn check_groups_become_whole(&mut self) -> Verdict {
+        let (view, is_tight) = (self.cluster.log.view.clone(), self.shape.is_tight());
+        let is_moving = |view: &View, group: &Group| {
+            is_tight
+                && group.newcomer.is_some()
+                && group.keepers.len() == view.copies
+                && group.keepers.iter().all(|keeper| view.is_staying(*keeper))
+        };
+        let verdict = self.check_groups_are_whole(|_| false);
+        if verdict.is_ok() || self.check_groups_are_whole(|it| is_moving(&view, it)).is_err() {
+            return verdict;
+        }
+        self.wait_for_calm(self.cluster.now)?;
+        let later = &self.cluster.log.view;
+        self.check_groups_are_whole(|it| is_moving(later, it) && it.newcomer_since > view.number)
     }
 
     /// A keeper confirms only bytes that it has, and is dropped only for a replacement. So if

@@ -83,9 +83,13 @@ fn lose_a_host(seed: u64, memory: fn(u64) -> Memory) -> Ending {
     }
 }
 
+fn layouts() -> u64 {
+    std::env::var("LAYOUTS").map_or(300, |count| count.parse().unwrap())
+}
+
 /// The seeds that stay short of a copy, though the packer has room for them.
 fn short_seeds(memory: fn(u64) -> Memory) -> Vec<u64> {
-    let count = std::env::var("LAYOUTS").map_or(300, |count| count.parse().unwrap());
+    let count = layouts();
     let endings: Vec<_> = (0..count).into_par_iter().map(|it| lose_a_host(it, memory)).collect();
     let seeds = |ending| Vec::from_iter((0..count).filter(|it| endings[*it as usize] == ending));
     let (judged, short) = (count - seeds(Ending::TooTight).len() as u64, seeds(Ending::Short));
@@ -104,9 +108,13 @@ fn so_does_one_on_default_memory() {
     assert_eq!(short_seeds(by_default), []);
 }
 
+/// Bug 3981. Even so no value may be lost, and the moves must stop.
 #[test]
-fn with_no_memory_to_overdraw_some_stay_short_but_lose_nothing_and_stand_still() {
-    assert_ne!(short_seeds(with_none_to_spare), []);
+#[should_panic(expected = "these stay short")]
+fn so_does_one_whose_job_has_no_memory_to_spare() {
+    let seeds = short_seeds(with_none_to_spare);
+    assert!(seeds.len() as u64 * 25 <= layouts(), "moves have got worse: {seeds:?}");
+    assert!(seeds.is_empty(), "these stay short: {seeds:?}");
 }
 
 /// All but the last host are filled until they refuse puts, and then that one joins.

@@ -18,5 +18,5 @@ The rules are the old ones, with one change. A value was put in line again each 
 `--crowded` gives every simulated node the real `Admission`, and has arrays fill stores up to the capacity or to the limit for fetches. Fetches, backups,
 prefetches, repairs and evictions all go through it, and at the end every store's count must be zero. It is a switch, since older seeds must replay as they did.
 
-Its puts still take no room: a trial's workers hold what they like, so a refused put would need an excuse in the oracle. The rules for puts, bodies and disks
+Puts take room only in [its tight layouts](overdrafts-and-moves.md). In trials they take none: a trial's workers hold what they like, so a refused put would need an excuse in the oracle. The rules for puts, bodies and disks
 are run by `protocol/tests/admission.rs`. The line of puts itself is still the daemon's index of calls by age.

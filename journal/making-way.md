@@ -1,5 +1,7 @@
 # Making way for a repair
 
+Superseded by [overdrafts and moves](overdrafts-and-moves.md).
+
 A group is repaired whole, onto one host. In [bug 3506](bugs/3506-repairs-take-each-others-room.md) the hosts had room enough between them, and no single one had.
 
 ## The rule

@@ -36,6 +36,6 @@ An owner can't simply drop its backup. It might be told to stop while that step 
 
 ## What is left
 
-- Backups that are there already don't move. So a host whose own workers keep over half of its store can still get `StoreFull` beside emptier hosts.
+- Backups that were there already didn't move, so a host could get `StoreFull` beside emptier ones. [They do now](overdrafts-and-moves.md).
 - A group that fits nowhere is lost whole, though part of it would fit.
 - A drained host is not used, even for last copies. Its operator has been told that it can be switched off.

@@ -8,4 +8,7 @@
 
 **Given up.** One of the two must fail, unless a host passes the bound of bug 3122. Nothing has been confirmed.
 
-**Test.** The last case of `test_two_hosts_on_default_memory_do_not_wait_for_each_other`, in `tests/operations/test_puts_on_default_memory.py`, is expected to fail.
+**Fix.** One fails, and after 0.1 s. The host that joined first tells the other that only its own put is in the way, and can't give way. If the other finds the same, its put raises `StoreFull`, and the first is saved.
+A timer alone would have needed no message. But the later host can't tell whether the other's put is a blocking one, which gives way after 2 s, so it would have had to wait longer than that.
+
+**Test.** `test_of_two_puts_that_cannot_give_way_one_fails_at_once_and_the_other_is_saved`, in `tests/operations/test_puts_on_default_memory.py`. It replaces a case that expected both puts to be saved, which no store of that size can do.

@@ -9,7 +9,11 @@
 **Given up.** The fix of bug 3881 was the attempt, and this test still fails with it. There one host can tell that its moves will be enough. With several, each would move groups before it knew that the others could.
 That needs one planner that knows every group's size, which was not built.
 
-**Test.** `test_a_host_makes_way_for_two_groups_of_another`, in `tests/faults/test_room_among_repairs.py`, is expected to fail.
+**Fix.** The planner is gone. A group that fits nowhere [overdraws its newcomer](../overdrafts-and-moves.md), as far as the job has memory free.
+
+**What is left.** In a job with no memory free beyond its stores, groups move out of the way one at a time. That leaves 2% of tight layouts short, where the planner left 0.6%.
+
+**Test.** `test_a_host_makes_way_for_two_groups_of_another`, in `tests/faults/test_room_among_repairs.py`, passes. `so_does_one_whose_job_has_no_memory_to_spare`, in `testing/sim/tests/layouts/main.rs`, is expected to fail.
 
 **A lead.** Of 12 random tight layouts, 3 stayed short of a backup, both with the fix of bug 3881 and without it. In those a `lookup` timed out 45 s after the death, even of a value with both its keepers.
 That showed with and without the fix when 16 clusters ran at once, and never with 3. The cause is not known, and the harness was not ruled out.

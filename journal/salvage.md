@@ -23,6 +23,21 @@ These were weighed on paper. Only the last was built.
   Writing it as version 1, which has no lineage at all, was the first thought. But that has no outline, and would be [in doubt](saves-in-doubt.md) beside any later save.
 - **A frozen node writes a second save.** The furthest table of a host that was declared dead is the live cluster's. A program that met the loss has probably started afresh and published the name again, so the precious state would have come out as nameless bytes. Its own table still says what they are.
 
+## What was tried
+
+These are single runs of a quick build, on three cores of a busy machine, with three nodes as processes.
+
+| case | outcome |
+| --- | --- |
+| One value of 600 MiB, from another host | 1.2 s. An ordinary `save` of it took 0.5 s. |
+| The same, with its source killed part of the way | 1.3 s, and every byte right |
+| The same, with its source paused, under `--encrypt-values` | 14 s, most of it one wait, and every byte right |
+| 3,003 names, a nest 3,000 deep and an object of 20 MiB | 3.5 s, and all right |
+| A name that is replaced without pause, in a live cluster | It is listed as left out. |
+| Two of three voters killed while a name is replaced without pause, 40 times | 33 gave the last confirmed object, and 7 the one that was under way. None gave an older one, or none. |
+
+It is half as fast as a save of one value, and does not grow with the hosts. Several runs at once would mend that, but a salvage is rare, so it was left simple.
+
 ## What it does not do
 
 - It goes by applied entries. One that was committed, but that no survivor had heard was committed, is not in any table. The command says who did not answer.

@@ -17,6 +17,9 @@ The argument is sound, but it forgets a third answer. A load can be refused.
 
 The cost is the second column: a directory that loaded correctly now needs one `rm`, or a load by path. The save that causes this says so at once.
 
+The random histories now check that no load lacks a name that is in doubt, and half of them begin with saves of version 1. The last release fails 6 of 40 that begin empty, and 5 of 6 that begin so.
+With the rule, 100 of each kind pass. So about one random history in seven meets the new refusal, though those change names and directories far more freely than real jobs do.
+
 ## Where the doubt is kept
 
 The first plan was to work it out from the directory alone, with no change to the format. That fails for a save that is replaced only in part. Whether its maker's later save was *here* or elsewhere

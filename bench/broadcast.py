@@ -30,8 +30,9 @@ def start_node(host: int, options: argparse.Namespace, folder: Path) -> subproce
         {joining} --socket {folder}/{host}.sock
         --secret-file {folder}/secret --exit-with-stdin
     """
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
-    node = subprocess.Popen(command.split(), **pipes)
+    pipe = subprocess.PIPE
+    node = subprocess.Popen(command.split(), stdin=pipe, stdout=pipe, stderr=subprocess.DEVNULL)
+    assert node.stdout
     node.stdout.readline()
     return node
 

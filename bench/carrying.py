@@ -9,6 +9,7 @@ import multiprocessing
 import random
 import sys
 import time
+from typing import Any
 
 import moorings
 
@@ -19,7 +20,8 @@ SIZES, READING = (8 << 10, 1 << 20), (1, 0.05)
 def play(address, index, size, reading, keeps, ready, results):
     with moorings.connect(address, name=f"player-{index}") as worker:
         others = [f"player-{other}" for other in range(HOSTS) if other != index]
-        noise, kept, hops = random.Random(0).randbytes(size + 4096), [], 0
+        noise, hops = random.Random(0).randbytes(size + 4096), 0
+        kept: list[moorings.Handle] = []
 
         def start():
             offset = random.randrange(4096)
@@ -49,7 +51,8 @@ def play(address, index, size, reading, keeps, ready, results):
 
 
 def handoffs_per_s(cluster, *case):
-    ready, results = multiprocessing.Barrier(HOSTS), multiprocessing.SimpleQueue()
+    ready = multiprocessing.Barrier(HOSTS)
+    results: multiprocessing.SimpleQueue = multiprocessing.SimpleQueue()
     players = [
         multiprocessing.Process(target=play, args=(node.address, index, *case, ready, results))
         for index, node in enumerate(cluster.nodes)
@@ -63,7 +66,7 @@ def handoffs_per_s(cluster, *case):
 
 
 if __name__ == "__main__":
-    settings = {"carry_limit": int(sys.argv[1])} if sys.argv[1:] else {}
+    settings: dict[str, Any] = {"carry_limit": int(sys.argv[1])} if sys.argv[1:] else {}
     with moorings.LocalCluster(hosts=HOSTS, **settings) as cluster:
         for case in itertools.product(SIZES, READING, (False, True)):
             print(

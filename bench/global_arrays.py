@@ -35,7 +35,8 @@ def compare(loop, reader, array, field):
         "asyncio": lambda *arguments: loop.run(read(*arguments)),
     }
     for name, index in READS.items():
-        out, times = np.empty_like(field[index]), {way: [] for way in ways}
+        out = np.empty_like(field[index])
+        times: dict[str, list[float]] = {way: [] for way in ways}
         for way in [*ways] * 5:
             out[...] = 0
             start = time.perf_counter()

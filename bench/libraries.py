@@ -39,7 +39,7 @@ def one_round(worker: moorings.Worker, array: object, source: np.ndarray) -> np.
         moments.append(time.perf_counter())
         np.asarray(fetched).max()
         moments.append(time.perf_counter())
-    assert type(fetched) is type(array) and np.array_equal(fetched, source)
+    assert type(fetched) is type(array) and np.array_equal(np.asarray(fetched), source)
     return np.diff(moments) * 1e3
 
 
@@ -48,7 +48,7 @@ def main(megabytes: list[float]) -> bool:
     with moorings.LocalCluster(2, memory=int(max(*megabytes, 16) * 8 * MB)) as cluster:
         worker = moorings.connect(cluster.nodes[0].address)
         for size, (when, pause) in itertools.product(megabytes, PAUSES.items()):
-            rounds = {name: [] for name in LIBRARIES}
+            rounds: dict[str, list] = {name: [] for name in LIBRARIES}
             for _ in range(ROUNDS):
                 source = np.random.default_rng().random(int(size * MB / 4), np.float32)
                 for name in np.random.permutation(list(LIBRARIES)):

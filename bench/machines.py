@@ -116,7 +116,7 @@ def running_node(options: argparse.Namespace, team: Team, path: str) -> Iterator
         subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=log) as node,
     ):
         try:
-            ready = team.share(bool(node.stdout.readline()))
+            ready = team.share(bool(node.stdout and node.stdout.readline()))
             if not all(ready):
                 sys.exit(f"The node of machine {ready.index(False)} did not start. See its log.")
             if team.rank == 0:

@@ -27,7 +27,7 @@ SETTLE_SECONDS = 1.5
 
 
 def small_values(worker, count):
-    handles = []
+    handles: list[moorings.Handle] = []
     while left := min(count - len(handles), PUTS_AT_ONCE):
         saving = [worker.put_async(b"small") for _ in range(left)]
         handles += [future.result() for future in saving]

@@ -19,6 +19,7 @@ import sys
 import threading
 import time
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -123,7 +124,7 @@ def stopped(node):
 
 
 def keepers_by_value(node):
-    words = [Path(sys.executable).with_name("moorings"), "ls", "--json", "--limit=1000000"]
+    words = [str(Path(sys.executable).with_name("moorings")), "ls", "--json", "--limit=1000000"]
     listed = json.loads(subprocess.check_output([*words, f"--node={node.address}"]))["values"]
     return {value["id"]: (value["owner"], *value["backups"]) for value in listed}
 
@@ -156,7 +157,7 @@ def choose_probes(workers, holder, candidates, asked):
         owner, *backups = keepers[handle.id]
         return "owner" if victim.id == owner else "backup" if victim.id in backups else "neither"
 
-    found = collections.defaultdict(dict)
+    found: dict[Any, dict] = collections.defaultdict(dict)
     for worker, handle, *inner in plain + nests:
         if all(role(part) == role(handle) for part in inner):
             kind = f"{'container' if inner else 'plain'}, {role(handle)}"

@@ -25,8 +25,8 @@ def ways(array):
 
 with moorings.LocalCluster(2, memory="2GiB", copies=1) as cluster:
     maker, reader = (moorings.connect(node.address) for node in cluster.nodes)
-    for order in "CF":
-        array = np.random.rand(np.prod(SHAPE)).reshape(SHAPE, order=order)
+    for order in "C", "F":
+        array = np.random.rand(int(np.prod(SHAPE))).reshape(SHAPE, order=order)
         for name, index, fetch in ways(array):
             times_ms = []
             for _ in range(REPEATS):

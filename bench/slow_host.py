@@ -76,10 +76,10 @@ class Server:
                 if host not in self.lines:
                     self.lines[host] = Line(socket.create_connection((host, self.port)))
                 self.lines[host].say("take raw")
-                self.lines[host].stream.sendall(self.expected)
+                self.lines[host].stream.sendall(self.expected.data)
                 self.lines[host].hear()
             case ["take raw"]:
-                line.stream.recv_into(self.room, self.room.nbytes, socket.MSG_WAITALL)
+                line.stream.recv_into(self.room.data, self.room.nbytes, socket.MSG_WAITALL)
                 self.got = self.room
                 self.got.sum()
             case ["compare"]:
@@ -98,7 +98,7 @@ def serve(options: argparse.Namespace) -> None:
 def order_all(lines: list[Line], *order) -> list:
     for line in lines:
         line.say(*order)
-    return [line.hear()[0] for line in lines]
+    return [line.hear()[0] for line in lines]  # type: ignore[index]
 
 
 def deliver(producer: Line, consumers: list[Line], timed: list[Line], size: int, how: str) -> float:

@@ -34,11 +34,12 @@ def start_host(host: int, options: argparse.Namespace, folder: Path) -> list[sub
     limit(host, options.mbit)
     inside, socket = ["ip", "netns", "exec", f"h{host}"], f"{folder}/{host}.sock"
     joining = "--join 10.9.0.1:7000" if host else "--found --voters 1"
-    node = f"""
+    command = f"""
         {options.binary} node --listen 10.9.0.{host + 1}:7000 --memory 2GB --socket {socket}
         {joining} --secret-file {folder}/secret
     """
-    node = subprocess.Popen([*inside, *node.split()], stdout=subprocess.PIPE)
+    node = subprocess.Popen([*inside, *command.split()], stdout=subprocess.PIPE)
+    assert node.stdout
     node.stdout.readline()
     environment = os.environ | {"MOORINGS_NODE": socket}
     return [node, subprocess.Popen([*inside, *MEASURE, "serve"], env=environment)]

@@ -12,6 +12,7 @@ import os
 import subprocess
 import sys
 import time
+from typing import Any
 
 import numpy as np
 
@@ -126,13 +127,14 @@ def be_a_rank(options):
     with moorings.mpi.connect(comm, address) as team:
         rest(comm)
         began = time.monotonic()
-        ways = {"plan": (team.plan(*own[0], slices[1]), team.plan(*own[1], slices[0]))}
+        plans = [team.plan(own[side][0], own[side][1], slices[1 - side]) for side in (0, 1)]
+        ways: dict[str, Any] = {"plan": plans}
         planning = time.monotonic() - began
         ways["Alltoallv"] = Alltoallv(comm, model, patches), Alltoallv(comm, patches, model)
-        times = {name: [] for name in ways if options.only in (None, name)}
+        times: dict[str, list] = {name: [] for name in ways if options.only in (None, name)}
         for turn, name in enumerate([*times] * (options.rounds + 1)):
             np.add(numbers[0], turn, out=arrays[0])
-            times[name].append(timed(comm, *ways[name], arrays))
+            times[name].append(timed(comm, ways[name][0], ways[name][1], arrays))
             assert np.array_equal(arrays[1], numbers[1] + turn)
             assert np.array_equal(arrays[2], arrays[0])
         rest(comm)

@@ -41,7 +41,7 @@ def consume(worker: moorings.Worker, port: int) -> None:
             expected, room = array_of(seed, size), np.ones(size // 8, np.uint64)
             line.sendall(b"r")
             if way == "raw":
-                line.recv_into(room, size, socket.MSG_WAITALL)
+                line.recv_into(room.data, size, socket.MSG_WAITALL)
                 array = room
             else:
                 with worker.recv(timeout=600).body as handle:
@@ -59,7 +59,7 @@ def exchange(worker: moorings.Worker, line: socket.socket, way: str, size: int) 
     line.recv(1)
     began = time.perf_counter()
     if way == "raw":
-        line.sendall(array)
+        line.sendall(array.data)
     else:
         with worker.put(array, to="consumer" if way == "aimed" else None) as handle:
             worker.send("consumer", handle)

@@ -22,7 +22,7 @@ from timing import sleep_until
 class RayPlayer(Player):
     def meet(self, actors: list) -> None:
         self.deliver_to = [actor.deliver for actor in actors]
-        self.kept = []
+        self.kept: list = []
 
     def put(self, array, note):
         reference = ray.put(array)

@@ -1,6 +1,7 @@
 """The pair on Moorings: a put, a handoff and a fetch."""
 
 import multiprocessing
+from typing import Any
 
 from pair import Consumer, Work, main, produce
 
@@ -19,7 +20,7 @@ def consume(work: Work, address: str) -> None:
             worker.send("producer", ended)
 
 
-def run(work: Work, fused: bool = False, poll: bool = False, **aim: str) -> dict:
+def run(work: Work, fused: bool = False, poll: bool = False, **aim: Any) -> dict:
     def exchange(array) -> float:
         if fused:
             worker.send("consumer", worker.put_async(array, **aim))

@@ -15,13 +15,13 @@ def consume(work: Work, address: tuple) -> None:
     with socket.create_connection(address) as line, line.makefile("rb") as incoming:
         line.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         for _ in work.plan():
-            incoming.readinto(buffer)
+            incoming.readinto(buffer)  # type: ignore[arg-type]
             line.sendall(MOMENT.pack(consumer.read(buffer)))
 
 
 def run(work: Work) -> dict:
     def exchange(array: np.ndarray) -> float:
-        line.sendall(array)
+        line.sendall(array)  # type: ignore[arg-type]
         return MOMENT.unpack(line.recv(MOMENT.size, socket.MSG_WAITALL))[0]
 
     with socket.create_server(("127.0.0.1", 0)) as listener:

@@ -87,6 +87,7 @@ class Player:
 
     def keep_schedule(self, origin: float) -> None:
         work = self.work
+        assert work.handoffs_per_s is not None
         handoffs = starts(self.rng, work.handoffs_per_s / work.workers, 0, work.end_s)
         exchanges = exchange_starts(work)[self.index :: work.workers]
         events = [(at, HANDOFF) for at in handoffs] + [(at, EXCHANGE) for at in exchanges]

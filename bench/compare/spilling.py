@@ -40,7 +40,11 @@ def on_ray(words: list[str], scratch: str) -> dict:
     work |= {"memory_bytes": given.memory, "keep_s": given.keep, "duration_s": given.duration}
     (file := Path(scratch, "work.json")).write_text(json.dumps(work))
     paths = os.pathsep.join(map(str, [HERE, ROOT / "bench/workloads/moorings_bench"]))
-    command = [ROOT / ".tools/peers/bin/python", HERE / "bytes_ray.py", f'{{"file": "{file}"}}']
+    command: list[str | Path] = [
+        ROOT / ".tools/peers/bin/python",
+        HERE / "bytes_ray.py",
+        f'{{"file": "{file}"}}',
+    ]
     output = subprocess.check_output(command, env=os.environ | {"PYTHONPATH": paths})
     found = json.loads(output.splitlines()[-1])
 

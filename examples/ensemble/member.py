@@ -33,7 +33,8 @@ class Assimilators:
 
     def run(self, tasks):
         """Holds the tasks' handles until all are answered, so that any can be given out again."""
-        given, answers = {}, {}
+        given: dict = {}
+        answers: dict = {}
         while len(answers) < len(tasks):
             for task, handles in tasks.items():
                 while task not in answers and given.get(task) not in self.ids:

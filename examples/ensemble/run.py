@@ -21,9 +21,10 @@ PYTHON_MEMBERS, FORTRAN_MEMBERS = 2, 4
 
 @contextlib.contextmanager
 def assimilator(node, *flags):
-    words = [sys.executable, HERE / "assimilator.py", *flags]
+    words = [sys.executable, str(HERE / "assimilator.py"), *flags]
     env = os.environ | {"MOORINGS_NODE": node.address}
     with subprocess.Popen(words, env=env, stdout=subprocess.PIPE, text=True) as process:
+        assert process.stdout
         try:
             yield process.stdout.readline().strip()
         finally:

@@ -17,6 +17,10 @@ const PROMISES: &str = "the promises hold";
 /// A breadth-first search keeps whole states, so it is given up after this many steps.
 const MOST_STEPS_BREADTH_FIRST: usize = 2_000_000;
 
+/// Each thread works out again what the others have remembered, so many gain little. A large
+/// machine is better used by several searches at once.
+const MOST_THREADS: usize = 4;
+
 /// A broken promise, in words.
 pub type Violation = String;
 
@@ -71,7 +75,8 @@ pub fn threads() -> usize {
 pub fn search<M: Model>(start: M) -> Report {
     let began = Instant::now();
     let checker = |start| {
-        stateright::Model::checker(Search { start, at_rest: AtomicU64::new(0) }).threads(threads())
+        stateright::Model::checker(Search { start, at_rest: AtomicU64::new(0) })
+            .threads(threads().min(MOST_THREADS))
     };
     let deep = checker(start.clone()).spawn_dfs().join();
     let (states, took) = (deep.unique_state_count() as u64, began.elapsed());

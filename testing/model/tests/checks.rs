@@ -5,7 +5,7 @@
 
 mod starts;
 
-use std::{io::Write, sync::Mutex};
+use std::io::Write;
 
 use moorings_model::{
     Budget, Exploration, Kind, LeaseFaults, Leases, Links, NameFaults, NestFlaw, Published, Report,
@@ -95,9 +95,6 @@ macro_rules! published {
 
 impl Check {
     fn run(&self, part: &str, planted: Planted) -> Report {
-        // One search takes every core.
-        static TURN: Mutex<()> = Mutex::new(());
-        let _turn = TURN.lock();
         let report = self.1(planted);
         let bounds = self.0.split_whitespace().collect::<Vec<_>>().join(" ").replace(" :", ":");
         let summary = report.to_string();

@@ -14,17 +14,16 @@ PYTHON ?= python3
 PREFIX ?= $(HOME)/.local
 DIST ?= dist
 BIN := .venv/bin
-RELEASE := $(or $(CARGO_TARGET_DIR),target)$(addprefix /,$(CARGO_BUILD_TARGET))/release
+TARGET := $(or $(CARGO_TARGET_DIR),target)
+RELEASE := $(TARGET)$(addprefix /,$(CARGO_BUILD_TARGET))/release
 PYTEST := $(BIN)/python -m pytest
 TEST_RUST := cargo test --workspace --exclude moorings-model --exclude moorings-sim --no-fail-fast
 # tests/conftest.py goes by the cores.
 JOBS := auto
 # Neighbouring tests are alike in length, so they are dealt out one at a time.
 SIDE_BY_SIDE := -n $(JOBS) --dist load --maxschedchunk 1
-# Whatever a run leaves out, for want of a tool, cores or memory, adds a line to this file.
-test: export LEFT_OUT := $(CURDIR)/.tools/left-out.txt
-report_left_out = echo "The simulator's seeds and the checker's load were sized by the cores."; \
-	if [ -s "$$LEFT_OUT" ]; then echo "Left out:"; sort -u "$$LEFT_OUT"; else echo "No test was left out."; fi
+# Runs the Python tests that have these marks, and records how long each took.
+pytest = $(PYTEST) --junit-xml build/test/$@.xml -m "$(1)"
 
 # Replaces a file by renaming, so that a program that is running from it is not disturbed.
 replace = cmp -s $(1) $(2) || { cp $(1) $(2).new && mv $(2).new $(2); }
@@ -33,9 +32,9 @@ require = $(BIN)/python -c 'import tomllib; \
 	print(*tomllib.load(open("pyproject.toml", "rb"))$(1), sep="\n")' > $@.new && \
 	$(@D)/bin/pip install --quiet --disable-pip-version-check -r $@.new && mv $@.new $@
 
-.PHONY: audit build compare demo test quick lint test-rust test-python test-heavy clean
-.PHONY: compare-sizes compare-load library header install test-model test-sim test-package prepare
-.PHONY: deny dist site
+.PHONY: audit build compare demo test quick lint clean compare-sizes compare-load library header
+.PHONY: install deny dist site tools build-tests test-model test-sim test-rust test-package
+.PHONY: test-expected test-slow test-fast test-heavy
 .NOTPARALLEL:
 
 # The Python packages are used where they lie, so an edit to one needs no build.
@@ -91,50 +90,57 @@ compare-sizes: build .tools/peers/requirements.txt
 compare-load: build .tools/peers/requirements.txt
 	.tools/peers/bin/python bench/compare/compare.py $(COMPARE)
 
-# First all that only computes, side by side. Then whatever has time limits, with nothing beside it.
 test: .venv/requirements-test.txt
-	@mkdir -p .tools && : > "$$LEFT_OUT"
-	echo test-model test-sim test-package prepare | xargs -n 1 -P 4 $(MAKE) --no-print-directory
-	@$(MAKE) --no-print-directory --keep-going test-rust test-python test-heavy; \
-		status=$$?; $(report_left_out); exit $$status
+	@$(BIN)/python scripts/run_tests.py
 
 quick: lint build library test-rust
 	cargo run --profile test -p moorings-sim -- seeds --count 100
 	$(PYTEST) $(SIDE_BY_SIDE) -m "not slow and not heavy"
 
+# Builds in one folder wait for each other, so Clippy and the model checks have their own.
 lint: .venv/requirements-test.txt
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets -- -D warnings
 	$(BIN)/ruff format --check
 	$(BIN)/ruff check
 	$(BIN)/mypy
+	for example in examples/*/; do $(BIN)/mypy $$example || exit; done
+	cargo clippy --target-dir $(TARGET)/lint --workspace --all-targets -- -D warnings
 
-# They take every core that the builds leave.
-test-model test-sim: test-%:
-	cargo test -p moorings-$* --no-run
-	nice cargo test -p moorings-$* --no-fail-fast
+# The next two take every core that the builds leave.
+test-model:
+	cargo test --target-dir $(TARGET)/model -p moorings-model --no-run
+	nice cargo test --target-dir $(TARGET)/model -p moorings-model --no-fail-fast
 
-# Builds all that the later tests would. tests/faults/test_check.py breaks the last on purpose.
-prepare: lint deny site
+test-sim:
+	cargo test -p moorings-sim --no-run
+	nice cargo test -p moorings-sim --no-fail-fast
+
+# tests/faults/test_check.py breaks the last on purpose.
+build-tests:
 	$(TEST_RUST) --no-run
 	cargo build --profile test -p moorings-cli
 
 test-rust:
 	$(TEST_RUST)
 
-test-package test-python test-heavy: build library .venv/requirements-test.txt
-prepare test-python: .tools/other-python/requirements.txt .tools/open-mpi-5/bin/mpirun
-prepare test-python: .tools/mpich/bin/mpirun
-prepare test-python: .tools/libraries/requirements.txt .tools/oldest-numpy/requirements.txt
+tools: .tools/other-python/requirements.txt .tools/open-mpi-5/bin/mpirun .tools/mpich/bin/mpirun
+tools: .tools/libraries/requirements.txt .tools/oldest-numpy/requirements.txt
 
-test-package:
-	$(PYTEST) -m builds
+# Between them these run each Python test once. They need `make build library tools` first.
+test-expected:
+	$(call pytest,xfail and not heavy) $(SIDE_BY_SIDE)
 
-test-python:
-	$(PYTEST) $(SIDE_BY_SIDE) -m "not heavy"
+test-slow:
+	$(call pytest,slow and not xfail and not heavy) $(SIDE_BY_SIDE)
+
+test-fast:
+	$(call pytest,not slow and not xfail and not heavy) $(SIDE_BY_SIDE)
 
 test-heavy:
-	$(PYTEST) -m "heavy and not builds"
+	$(call pytest,heavy and not builds)
+
+test-package:
+	$(call pytest,heavy and builds)
 
 # Without a second Python, the tests that need it say that they were left out. With CI=true they fail.
 .tools/other-python/requirements.txt: pyproject.toml | $(BIN)/python

@@ -1,4 +1,5 @@
 import contextlib
+import fcntl
 import os
 import signal
 import subprocess
@@ -115,8 +116,13 @@ def python(request):
 
 
 @pytest.fixture(scope="session")
-def tools(tmp_path_factory):
-    """Compilers and mpirun, with the C library and the Fortran modules installed."""
-    prefix = tmp_path_factory.mktemp("prefix")
-    subprocess.run(["make", "-s", "-C", ROOT, "install", f"PREFIX={prefix}"], check=True)
+def tools(tmp_path_factory, worker_id):
+    """Compilers and mpirun, with the C library and the Fortran modules installed once for a run."""
+    own = tmp_path_factory.getbasetemp()
+    prefix = (own if worker_id == "master" else own.parent) / "prefix"
+    with open(prefix.with_suffix(".lock"), "a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not (done := prefix.with_suffix(".done")).exists():
+            subprocess.run(["make", "-s", "-C", ROOT, "install", f"PREFIX={prefix}"], check=True)
+            done.touch()
     return Toolchain(prefix)

@@ -1,0 +1,142 @@
+"""The order of `make test`. journal/test-schedule.md has the figures behind it.
+
+A step is a target of the Makefile. Its output is in build/test/STEP.log, and is shown when it ends.
+The stages run one after another. A stage's lanes run at once, and a lane's steps in turn.
+"""
+
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[1]
+sys.path.insert(0, str(ROOT / "tests"))
+
+from support import CORES  # noqa: E402
+
+REPORTS = ROOT / "build" / "test"
+# Whatever a run leaves out, for want of a tool, cores or memory, adds a line to this file.
+LEFT_OUT = REPORTS / "left-out.txt"
+
+GIB = 1 << 30
+BUILDS_BYTES = 12 * GIB
+SCRATCH_BYTES = 5 * GIB
+
+# Once one of these has failed, no step begins. Any other failure ends nothing.
+GATES = {"build", "library", "build-tests", "lint", "test-expected"}
+
+# A slow test uses about a sixth of a core, another Python test half of one, and a Rust test one.
+# So half of the cores are left for bursts.
+SLOW_AT_ONCE = min(CORES, 32)
+FAST_AT_ONCE = SLOW_AT_ONCE * 5 // 8
+RUST_AT_ONCE = FAST_AT_ONCE // 2
+
+Lane = list[str]
+
+
+def stages() -> list[list[Lane]]:
+    """Work that only computes never runs beside tests with time limits, which it would fail."""
+    with_limits = [["test-expected", "test-rust", "test-slow", "test-fast"]]
+    if CORES >= 16:
+        slow, fast = f"JOBS={SLOW_AT_ONCE}", f"JOBS={FAST_AT_ONCE}"
+        rust = f"RUST_TEST_THREADS={RUST_AT_ONCE}"
+        with_limits = [
+            [f"test-slow {slow}"],
+            [f"test-expected {fast}", f"test-rust {rust}", f"test-fast {fast}"],
+        ]
+    return [
+        [
+            ["build", "library"],
+            ["build-tests"],
+            ["lint", "deny", "site"],
+            ["tools"],
+            ["test-model"],
+        ],
+        with_limits,
+        [["test-heavy"]],
+        [["test-package"], ["test-sim"]],
+    ]
+
+
+def check_disk() -> None:
+    folders = [ROOT / os.environ.get("CARGO_TARGET_DIR", "target"), ROOT / ".tools"]
+    sizes = subprocess.run(["du", "-scD", "-B1", *folders], capture_output=True, text=True).stdout
+    to_build = max(BUILDS_BYTES - int(sizes.split()[-2]), 0)
+    for folder, needed in (ROOT, to_build + SCRATCH_BYTES), (tempfile.gettempdir(), SCRATCH_BYTES):
+        if (free := shutil.disk_usage(folder).free) < needed:
+            sys.exit(
+                f"The tests need {needed / GIB:.1f} GiB of free disk in {folder}, "
+                f"which has {free / GIB:.1f}."
+            )
+
+
+class Run:
+    def __init__(self) -> None:
+        self.began = time.monotonic()
+        self.printing = threading.Lock()
+        self.times: list[str] = []
+        self.failed: set[str] = set()
+        self.not_run: list[str] = []
+        self.is_interrupted = False
+
+    def clock(self) -> str:
+        minutes, seconds = divmod(round(time.monotonic() - self.began), 60)
+        return f"{minutes:2}:{seconds:02}"
+
+    def follow(self, lane: Lane) -> None:
+        for target, *variables in map(str.split, lane):
+            if self.is_interrupted or self.failed & GATES and not os.environ.get("KEEP_GOING"):
+                self.not_run.append(target)
+            else:
+                self.take(target, variables)
+
+    def take(self, target: str, variables: list[str]) -> None:
+        log, began = REPORTS / f"{target}.log", self.clock()
+        with self.printing:
+            print(f"{began}  {target} has begun", flush=True)
+        with log.open("w") as output:
+            words = ["make", "--no-print-directory", target, *variables]
+            status = subprocess.call(words, cwd=ROOT, stdout=output, stderr=output)
+        if status:
+            self.failed.add(target)
+        line = f"{began} to {self.clock()}  {target} {'FAILED' if status else 'passed'}"
+        with self.printing:
+            self.times.append(line)
+            print(log.read_text(errors="replace") + line, flush=True)
+
+    def report(self) -> None:
+        times = "\n".join(sorted(self.times))
+        (REPORTS / "times.txt").write_text(times + "\n")
+        print(f"\n{times}\nThe logs, and the time of each Python test, are in {REPORTS}.")
+        print("The simulator's seeds and the checker's load were sized by the cores.")
+        left_out = sorted(set(LEFT_OUT.read_text().splitlines()))
+        if self.not_run:
+            left_out.append(f"{', '.join(self.not_run)}: KEEP_GOING=1 runs them after a failure")
+        print("\n".join(["Left out:", *left_out]) if left_out else "No test was left out.")
+
+
+def main() -> int:
+    check_disk()
+    shutil.rmtree(REPORTS, ignore_errors=True)
+    REPORTS.mkdir(parents=True)
+    LEFT_OUT.touch()
+    os.environ["LEFT_OUT"] = str(LEFT_OUT)
+    run = Run()
+    for lanes in stages():
+        with ThreadPoolExecutor(len(lanes)) as pool:
+            try:
+                list(pool.map(run.follow, lanes))
+            except KeyboardInterrupt:
+                run.is_interrupted = True
+                return 130
+    run.report()
+    return 1 if run.failed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -177,10 +177,13 @@ impl Cluster {
         roster.sets().iter().any(|set| set.iter().filter(runs).count() * 2 <= set.len())
     }
 
-    /// Whether any member, absent keeper, arbiter or voter still runs.
+    /// Whether any member, absent keeper, arbiter or voter still runs. A joiner whose join only the dead
+    /// have read has never served, and nobody can know of it.
     pub fn has_survivor(&self) -> bool {
+        let tables = self.log.places.iter().filter_map(|it| it.control.as_ref()?.table());
+        let is_known = |store| tables.clone().flat_map(parties).any(|it| it.1 == store);
         let mut parties = self.log.table.iter().flat_map(parties);
-        parties.any(|(_, store)| self.stores.contains(&Some(store)))
+        parties.any(|(_, store)| self.stores.contains(&Some(store)) && is_known(store))
     }
 
     /// Whether the group is unrecorded, and never will be: its opener has ended, no member that runs has heard

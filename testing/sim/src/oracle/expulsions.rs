@@ -99,17 +99,19 @@ impl Oracle {
             let running = cluster.node(cluster.log.machine_of(node)).map(Node::id);
             if running == Some(node) {
                 self.have_run.insert(node);
-            } else if self.have_run.contains(&node) && cluster.is_alive(node) && !self.is_lost(node)
-            {
-                let leased = self.leased_at.get(&node).copied().unwrap_or_default();
-                self.check_deserves_expulsion(
-                    cluster,
-                    &cluster.log.view,
-                    node,
-                    leased.max(self.joined_at[&node]),
-                )?;
-                self.lost.insert(node);
+            } else if self.have_run.contains(&node) {
+                self.check_own_end(cluster, node)?;
             }
+        }
+        Ok(())
+    }
+
+    fn check_own_end(&mut self, cluster: &Cluster, node: NodeId) -> Verdict {
+        let view = &cluster.log.view;
+        if view.members.contains_key(&node) && cluster.is_alive(node) && !self.is_lost(node) {
+            let leased = self.leased_at.get(&node).copied().unwrap_or_default();
+            self.check_deserves_expulsion(cluster, view, node, leased.max(self.joined_at[&node]))?;
+            self.lost.insert(node);
         }
         Ok(())
     }
@@ -233,6 +235,9 @@ impl Oracle {
             ensure!(is_new, SilentExpelled, "{node} was used twice");
             self.note_return(cluster, *node);
             self.joined_at.insert(*node, cluster.now);
+            if !cluster.is_alive(*node) {
+                self.lost.insert(*node);
+            }
         }
         for &node in before.members.keys().filter(|node| !view.members.contains_key(node)) {
             // A process can ask to join and crash before it hears, so it never was anybody.
@@ -292,8 +297,12 @@ impl Oracle {
 
     pub(super) fn on_ended(&mut self, cluster: &Cluster, node: NodeId) -> Verdict {
         // It may have heard in one burst that it had joined, and that it had been silent ever since.
-        self.have_run.insert(node);
+        // Then it has had no lease, and has answered nobody.
+        if self.leased_at.contains_key(&node) {
+            self.have_run.insert(node);
+        }
         self.check_those_that_have_ended(cluster)?;
+        self.check_own_end(cluster, node)?;
         ensure!(self.is_lost(node), Cause, "{node} takes itself for expelled");
         self.lose_workers(|worker, _| worker.node == node);
         self.last_expulsion = cluster.now;

@@ -5,6 +5,8 @@ mod aims;
 mod client;
 mod damage;
 mod faults;
+#[cfg(test)]
+mod joins;
 mod losses;
 mod plots;
 mod recovery;

@@ -34,7 +34,7 @@ require = $(BIN)/python -c 'import tomllib; \
 
 .PHONY: audit build compare demo test quick lint clean compare-sizes compare-load library header
 .PHONY: install deny dist site tools build-tests test-model test-sim test-rust test-package
-.PHONY: test-expected test-slow test-fast test-heavy
+.PHONY: build-sim test-seeds test-expected test-slow test-fast test-heavy
 .NOTPARALLEL:
 
 # The Python packages are used where they lie, so an edit to one needs no build.
@@ -90,7 +90,7 @@ compare-sizes: build .tools/peers/requirements.txt
 compare-load: build .tools/peers/requirements.txt
 	.tools/peers/bin/python bench/compare/compare.py $(COMPARE)
 
-test: .venv/requirements-test.txt
+test: .venv/requirements.txt
 	@$(BIN)/python scripts/run_tests.py
 
 quick: lint build library test-rust
@@ -106,14 +106,24 @@ lint: .venv/requirements-test.txt
 	for example in examples/*/; do $(BIN)/mypy $$example || exit; done
 	cargo clippy --target-dir $(TARGET)/lint --workspace --all-targets -- -D warnings
 
-# The next two take every core that the builds leave.
+# The model checks and the simulator take every core that the builds leave.
 test-model:
 	cargo test --target-dir $(TARGET)/model -p moorings-model --no-run
 	nice cargo test --target-dir $(TARGET)/model -p moorings-model --no-fail-fast
 
-test-sim:
+# Cargo runs one file of tests at a time, and only the seeds fill many cores.
+test-seeds: build-sim
+	nice cargo test -p moorings-sim --test seeds
+
+test-sim: SIM_TESTS = $(basename $(notdir $(wildcard testing/sim/tests/*.rs))) \
+	$(patsubst testing/sim/tests/%/main.rs,%,$(wildcard testing/sim/tests/*/main.rs))
+test-sim: build-sim
+	nice cargo test -p moorings-sim --no-fail-fast --lib --bins \
+		$(addprefix --test=,$(filter-out seeds,$(SIM_TESTS)))
+	cargo test -p moorings-sim --doc
+
+build-sim:
 	cargo test -p moorings-sim --no-run
-	nice cargo test -p moorings-sim --no-fail-fast
 
 # tests/faults/test_check.py breaks the last on purpose.
 build-tests:
@@ -125,8 +135,11 @@ test-rust:
 
 tools: .tools/other-python/requirements.txt .tools/open-mpi-5/bin/mpirun .tools/mpich/bin/mpirun
 tools: .tools/libraries/requirements.txt .tools/oldest-numpy/requirements.txt
+tools: .tools/dist/requirements.txt
 
 # Between them these run each Python test once. They need `make build library tools` first.
+test-expected test-slow test-fast test-heavy test-package: .venv/requirements-test.txt
+
 test-expected:
 	$(call pytest,xfail and not heavy) $(SIDE_BY_SIDE)
 

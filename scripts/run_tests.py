@@ -11,14 +11,11 @@ import sys
 import tempfile
 import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
-sys.path.insert(0, str(ROOT / "tests"))
-
-from support import CORES  # noqa: E402
-
 REPORTS = ROOT / "build" / "test"
 # Whatever a run leaves out, for want of a tool, cores or memory, adds a line to this file.
 LEFT_OUT = REPORTS / "left-out.txt"
@@ -30,36 +27,41 @@ SCRATCH_BYTES = 5 * GIB
 # Once one of these has failed, no step begins. Any other failure ends nothing.
 GATES = {"build", "library", "build-tests", "lint", "test-expected"}
 
-# A slow test uses about a sixth of a core, another Python test half of one, and a Rust test one.
-# So half of the cores are left for bursts.
-SLOW_AT_ONCE = min(CORES, 32)
-FAST_AT_ONCE = SLOW_AT_ONCE * 5 // 8
-RUST_AT_ONCE = FAST_AT_ONCE // 2
-
 Lane = list[str]
 
 
-def stages() -> list[list[Lane]]:
+def stages() -> Iterator[list[Lane]]:
     """Work that only computes never runs beside tests with time limits, which it would fail."""
-    with_limits = [["test-expected", "test-rust", "test-slow", "test-fast"]]
-    if CORES >= 16:
-        slow, fast = f"JOBS={SLOW_AT_ONCE}", f"JOBS={FAST_AT_ONCE}"
-        rust = f"RUST_TEST_THREADS={RUST_AT_ONCE}"
-        with_limits = [
-            [f"test-slow {slow}"],
-            [f"test-expected {fast}", f"test-rust {rust}", f"test-fast {fast}"],
-        ]
+    yield [
+        ["build", "library"],
+        ["build-tests"],
+        ["lint", "deny", "site"],
+        ["tools"],
+        ["test-model"],
+    ]
+    yield lanes_with_time_limits()
+    yield [["test-heavy"]]
+    yield [["test-package"], ["test-seeds"], ["test-sim"]]
+
+
+def lanes_with_time_limits() -> list[Lane]:
+    # The first stage has installed what this imports, unless it has failed.
+    counting = [sys.executable, "-c", "from support import CORES; print(CORES)"]
+    cores = int(subprocess.run(counting, cwd=ROOT / "tests", stdout=subprocess.PIPE).stdout or 0)
+    if cores < 16:
+        return [["test-expected", "test-rust", "test-slow", "test-fast"]]
+    # A slow test uses about a sixth of a core, another Python test half of one, and a Rust test
+    # one. So half of the cores are left for bursts.
+    slow = min(cores, 32)
+    fast = slow * 5 // 8
+    rust = fast // 2
     return [
+        [f"test-slow JOBS={slow}"],
         [
-            ["build", "library"],
-            ["build-tests"],
-            ["lint", "deny", "site"],
-            ["tools"],
-            ["test-model"],
+            f"test-expected JOBS={fast}",
+            f"test-rust RUST_TEST_THREADS={rust}",
+            f"test-fast JOBS={fast}",
         ],
-        with_limits,
-        [["test-heavy"]],
-        [["test-package"], ["test-sim"]],
     ]
 
 

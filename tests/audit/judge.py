@@ -369,7 +369,8 @@ class Judge:
             self.demand("memory comes back", is_bounded, sample, most)
         if self.of["sweep"]:
             status = self.of["status"][-1].status
-            left = {key: status[key] for key in ("values", "stored_bytes", "handles", "lost")}
+            keys = "values", "stored_bytes", "handles", "lost_at_least"
+            left = {key: status[key] for key in keys}
             self.demand("memory comes back", not any(left.values()), left)
             # Each machine's last.
             for sample in {min(each.spilled): each for each in self.of["memory"]}.values():

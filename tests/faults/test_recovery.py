@@ -175,7 +175,8 @@ def test_a_value_is_lost_only_once_both_keepers_are_known_to_be_dead(start, conn
             said = command("expel", node.id, "--dead", node=value.node).stdout
             assert ("are lost with it" in said) == (node is value.keepers[-1])
     for worker in (value.reader, value.other):
-        await_stats(worker, lost=1, absent={})
+        await_stats(worker, lost=None, lost_at_least=1, absent={})
+    command("recover", "--accept", node=value.node)
     with takes(at_most=3):
         value.assert_calls_raise(moorings.ValueLost)
     value.assert_operators_see("lost")

@@ -5,26 +5,28 @@ import time
 import pytest
 
 from faults.test_suspension import SLEEPER
-from support import MB, WrongAnswer, await_stats, demand, script
+from support import MB, WrongAnswer, await_stats, command, demand, script
 from support.faults import declare_dead, paused
 from support.open_bugs import publish_on
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 54")
-def test_a_lost_value_that_only_an_open_ticket_holds_is_counted(start, connect):
+def test_a_lost_value_that_only_an_open_ticket_holds_makes_the_count_unknown(start, connect):
     here, *keepers = start(3).nodes
     worker = connect(here)
     publish_on(*keepers, "field", bytes(MB))
     with worker.lookup("field") as handle:
         worker.dumps(handle)
     worker.unpublish("field")
-    await_stats(worker, values=1, handles=0)
+    await_stats(worker, values=1, handles=0, lost=0)
     with paused(*(node.pid for node in keepers)):
         for node in keepers:
             node.kill()
     for node in keepers:
         declare_dead(node.id, here)
-    demand(worker.stats()["lost"] == 1, "nothing is said to be lost")
+    assert worker.stats().items() >= {"lost": None, "lost_at_least": 0}.items()
+    assert "unknown (at least 0) lost" in command("status", node=here).stdout
+    command("recover", "--accept", node=here)
+    assert worker.stats()["lost"] == 0
 
 
 @pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 800")

@@ -590,10 +590,10 @@ def test_status_counts_a_value_of_which_a_keeper_has_only_the_record(tmp_path, d
         first.kill()
         sees(values=2, unavailable=1, lost=0)
         command("expel", owner, "--dead", *third)
-        sees(unavailable=0, lost=1)
+        sees(unavailable=0, lost_at_least=1)
         assert json.loads(command("ls", "--json", *third).stdout)["lost"] == [spilled.handle.id]
         spilled.handle.drop()
-        sees(values=1, unavailable=0, lost=0)
+        sees(values=1, unavailable=0, lost_at_least=0)
 
 
 @pytest.mark.slow

@@ -206,7 +206,7 @@ def test_the_metrics_the_page_and_top_tell_unavailable_values_from_lost_ones(
     for keeper in doomed:
         command("expel", keeper.id, "--dead", node=node)
     assert counts() == [0, 1] and "1 value lost" in words_of(browse(node.page, tmp_path))
-    top.await_screen("Lost values: 1")
+    top.await_screen("Lost values: unknown, at least 1")
     saved.handle.drop()
     eventually(lambda: counts() == [0, 0])
 
@@ -216,6 +216,7 @@ def test_what_only_a_published_name_holds_is_counted_when_unavailable_or_lost(cl
         status, listed = (
             json.loads(command(verb, "--json", node=node).stdout) for verb in ("status", "ls")
         )
+        status["lost"] = status["lost_at_least"]
         return [(status[s] > 0, listed.get(f"{s}_names")) for s in ("unavailable", "lost")]
 
     node, doomed = cluster.nodes[0], [cluster.add_node(), cluster.nodes[1]]

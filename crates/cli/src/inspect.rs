@@ -23,6 +23,8 @@ use crate::words::{
 };
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
+const LOSS_UNCOUNTED: &str = "more may be lost: only the hosts that died knew what open tickets held there; \
+    `moorings recover --accept` ends this warning";
 const NAMES_UNREAD: &str = "the log has no leader or is in doubt, so published names may hold more that is unavailable or lost";
 const IS_LATE: &str = "is alive, but did not answer in time";
 
@@ -110,7 +112,8 @@ pub fn status(target: &Target) -> Result<()> {
         writeln!(out, "all\t\t\t{}\n", columns(&status.counts))?;
 
         let Counts { under_replicated, expelled, .. } = status.counts;
-        let Status { unavailable, lost, .. } = status;
+        let Status { unavailable, lost_at_least, .. } = status;
+        let lost = status.lost.map_or(format!("unknown (at least {lost_at_least})"), |it| it.to_string());
         let at_least = if status.unavailable_is_at_least { "at least " } else { "" };
         writeln!(
             out,
@@ -119,6 +122,9 @@ pub fn status(target: &Target) -> Result<()> {
         )?;
         for warning in log_warnings(&status.log) {
             writeln!(out, "{warning}")?;
+        }
+        if status.lost.is_none() {
+            writeln!(out, "{LOSS_UNCOUNTED}")?;
         }
         if status.unavailable_groups > 0 {
             writeln!(
@@ -441,6 +447,6 @@ pub fn recover(target: &Target, without: Vec<String>, is_forced: bool) -> Result
 
 pub fn accept(target: &Target) -> Result<()> {
     target.print(Operation::Accept, |out, _: Recovered| {
-        Ok(writeln!(out, "accepted: the published names count as they are now")?)
+        Ok(writeln!(out, "accepted: the published names and the values count as they are now")?)
     })
 }

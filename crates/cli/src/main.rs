@@ -128,7 +128,8 @@ enum Command {
         force: bool,
         // Gains published names that can be used again; there is nothing to measure. Off, since
         // only an operator can know whether a program depends on a change that was lost.
-        /// Accept that an earlier recovery may have lost the latest changes to published names.
+        /// Accept that an earlier recovery may have lost the latest changes to published names, or
+        /// that hosts have died with values which nobody can count.
         #[arg(long, conflicts_with_all = ["without", "force"])]
         accept: bool,
         #[command(flatten)]

@@ -17,7 +17,7 @@ pub enum Command {
         /// It takes that word for proof.
         is_forced: bool,
     },
-    /// Ends the doubt that a recovery has left.
+    /// Ends the doubt that a recovery has left, and the uncertainty of the count of lost values.
     Accept,
 }
 

@@ -119,7 +119,7 @@ impl Leader {
         if !voter.may_append() {
             return Vec::new();
         }
-        if std::mem::take(&mut self.is_asked_to_accept) && table.is_in_doubt {
+        if std::mem::take(&mut self.is_asked_to_accept) && table.awaits_acceptance() {
             return vec![Entry::Accepted];
         }
         if self.refuses_joins {

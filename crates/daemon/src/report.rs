@@ -31,8 +31,11 @@ pub struct Status {
     /// Groups whose keepers are all silent or absent. What only open tickets, or workers on such hosts,
     /// hold in them is not counted.
     pub unavailable_groups: u64,
-    /// Values that are held, and whose keepers have all died.
-    pub lost: u64,
+    /// Values that are held, and whose keepers have all died. Absent from the loss of a group until an
+    /// operator accepts it, since only its keepers knew what open tickets held in it.
+    pub lost: Option<u64>,
+    /// Those of them that are known.
+    pub lost_at_least: u64,
     /// The published names that hold such values. Those counts are then only the least that there can be.
     pub unavailable_names: u64,
     pub lost_names: u64,

@@ -102,6 +102,14 @@ fn recover_brings_back_every_value_that_has_a_live_keeper() {
 }
 
 #[test]
+fn an_operator_who_names_any_host_at_any_time_loses_nothing_without_force() {
+    let options = Options { actions: 1_000, voters: true, recoveries: true, ..Options::default() };
+    let rash = |seed| (seed, Options { rash: true, ambush: seed % 2 == 1, ..options });
+    let total = all_pass((0..100).map(rash).collect());
+    assert!(total.recoveries > 10, "{total:?}");
+}
+
+#[test]
 fn a_damaged_copy_is_mended_and_only_a_value_with_no_good_copy_is_lost() {
     let seeds = 200.max(40 * rayon::current_num_threads() as u64);
     let damage = Options { actions: 1_500, damage: true, ..Options::default() };

@@ -11,7 +11,11 @@ const FOR_THE_CLUSTER: &[Metric<Status>] = &[
     ("unavailable_values", "Values that are held, and have no keeper that answers.", |s| {
         s.unavailable
     }),
-    ("lost_values", "Values that are held, and whose keepers have all died.", |s| s.lost),
+    ("lost_values", "Values that are held, and whose keepers have all died.", |s| s.lost_at_least),
+    ("lost_is_unknown", "Whether more may be lost, until `recover --accept`.", |s| {
+        s.lost.is_none().into()
+    }),
+    ("frozen_nodes", "Nodes that wait for `moorings salvage`.", |s| s.log.frozen.len() as u64),
     ("absent_keepers", "Expelled hosts whose copies still count.", |s| s.absent.len() as u64),
     ("repairs", "Groups that are being copied to a new keeper.", |s| s.repairs.len() as u64),
     ("broken_pairs", "Pairs of hosts with no direct path.", |s| s.broken_pairs.len() as u64),

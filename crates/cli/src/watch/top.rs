@@ -250,7 +250,10 @@ fn warnings(status: &Status) -> Vec<String> {
     let expelled = hosts().flat_map(|host| host.expelled_workers.clone());
     let draining = status.hosts.iter().filter(|(_, host)| host.draining).map(|(id, _)| id.clone());
     let warnings = [
-        counted(status.lost, "Lost values"),
+        match status.lost {
+            Some(lost) => counted(lost, "Lost values"),
+            None => Some(format!("Lost values: unknown, at least {}", status.lost_at_least)),
+        },
         counted(status.unavailable, "Unavailable values"),
         counted(status.counts.under_replicated, "Values short of a backup"),
         listed(slow_hosts(status), "Slow hosts"),

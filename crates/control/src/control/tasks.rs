@@ -84,10 +84,12 @@ impl Control {
             None => return,
             Some(Task::Init(init)) => init.poll(cx),
             Some(Task::Recovery(recovery)) => recovery.poll(cx, &mut self.office),
-            Some(Task::Accept { ends, .. }) => match cx.table().is_some_and(|it| it.is_in_doubt) {
-                true => (cx.now >= *ends).then_some(Err(Refusal::NoLeader)),
-                false => Some(Ok(Outcome::Accepted)),
-            },
+            Some(Task::Accept { ends, .. }) => {
+                match cx.table().is_some_and(|it| it.awaits_acceptance()) {
+                    true => (cx.now >= *ends).then_some(Err(Refusal::NoLeader)),
+                    false => Some(Ok(Outcome::Accepted)),
+                }
+            }
         };
         if let Some(result) = result {
             if let (Ok(Outcome::Founded), Some(Task::Init(Init { voters, .. }))) =

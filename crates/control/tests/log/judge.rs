@@ -33,6 +33,8 @@ pub enum Violation {
 pub struct Judge {
     pub violation: Option<Violation>,
     pub allows_other_clusters: bool,
+    /// An operator has forced recoveries without nodes that still run.
+    pub allows_splits: bool,
     cluster: Option<ClusterId>,
     entries: BTreeMap<(u64, u64), Arc<Entry>>,
     tables: BTreeMap<(u64, u64), u64>,
@@ -48,6 +50,8 @@ pub struct Judge {
 
 impl Judge {
     pub fn require(&mut self, holds: bool, violation: Violation) {
+        let holds = holds
+            || self.allows_splits && matches!(violation, Violation::Split | Violation::LostEntry);
         self.violation = self.violation.or((!holds).then_some(violation));
     }
 

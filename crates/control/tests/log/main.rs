@@ -5,6 +5,8 @@ mod founding;
 mod judge;
 mod process;
 mod random;
+mod rash;
 mod recovery;
+mod values;
 mod voters;
 mod world;

@@ -8,7 +8,10 @@ use moorings_protocol::{
     table::{FromLog, Op, OpId, ReadId, Table, names},
 };
 
-use crate::judge::{Judge, Violation, generation_of};
+use crate::{
+    judge::{Judge, Violation, generation_of},
+    values::Values,
+};
 
 pub struct Process {
     pub profile: Profile,
@@ -33,6 +36,7 @@ pub struct Process {
     pub claims: BTreeMap<OpId, String>,
     /// The names that it has been told are its workers'.
     pub confirmed: Vec<String>,
+    pub values: Values,
     last_worker: u32,
     /// Stands for the host's table, which an arbiter lacks.
     table: Option<Table>,
@@ -59,6 +63,7 @@ impl Process {
             reads: Vec::new(),
             claims: BTreeMap::new(),
             confirmed: Vec::new(),
+            values: Values::default(),
             last_worker: 0,
             table: None,
         }
@@ -168,9 +173,11 @@ impl Process {
             match event {
                 HostEvent::Expelled => {
                     self.expulsions += 1;
+                    self.values.pulls.clear();
                     self.claims.clear();
                     self.confirmed.clear();
                 }
+                HostEvent::Node(event) => self.values.on_event(host.node_mut(), event),
                 HostEvent::Result(op, _) => self.confirmed.extend(self.claims.remove(&op)),
                 HostEvent::Seek(view, nodes) => {
                     let store = |node| Some((node, view.profile_of(node)?.store));

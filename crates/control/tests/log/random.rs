@@ -9,7 +9,7 @@ use moorings_protocol::table::{Loss, Table};
 
 use crate::world::{World, address, millis, seconds};
 
-fn seeds() -> Range<u64> {
+pub fn seeds() -> Range<u64> {
     let Ok(text) = std::env::var("SEEDS") else { return 0..150 };
     let (first, end) = text.split_once("..").expect("SEEDS is a range");
     first.parse().unwrap()..end.parse().unwrap()

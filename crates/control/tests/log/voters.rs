@@ -6,6 +6,7 @@ use moorings_control::{Command, Outcome};
 use moorings_protocol::table::Loss;
 use moorings_protocol::{Change, Flaw, table::ToLog};
 
+use crate::values::Values;
 use crate::{
     judge::Violation,
     world::{World, address, millis, seconds},
@@ -408,13 +409,16 @@ fn five_hosts_survive_two_deaths_and_a_third_three_seconds_later() {
 
 /// The log has three arbiters. Host 4 is paused and said to be dead, two arbiters are paused after so many
 /// milliseconds, and the host returns before they do. Says whether it is struck only then.
-fn is_struck_late(pause_after: u64) -> bool {
+fn struck_late(pause_after: u64) -> Option<World> {
     let mut world = World::new(1, None);
+    world.settings.copies = 1;
     world.arbiters.extend(0..3);
     let mut world = world.launch(5, 3);
     let keeper = world.processes[&4].id().unwrap();
+    Values::save(world.at(4).host.as_mut().unwrap().node_mut().unwrap());
+    world.run(millis(2));
     world.at(4).is_paused = true;
-    world.run(seconds(3));
+    world.run(millis(2998));
     for tick in 0..7000 {
         if tick == pause_after {
             (1..3).for_each(|machine| world.at(machine).is_paused = true);
@@ -430,21 +434,26 @@ fn is_struck_late(pause_after: u64) -> bool {
         machines.for_each(|machine| world.at(machine).is_paused = false);
         world.run(seconds(4));
     }
-    has_failed && !world.table(0).may_run(keeper)
+    (has_failed && !world.table(0).may_run(keeper)).then_some(world)
 }
 
 /// Bug 3008. A packet takes a millisecond.
 #[test]
 fn no_death_is_appended_once_the_majority_has_been_gone_for_a_round_trip() {
-    let late = Vec::from_iter((1900..2100).filter(|after| is_struck_late(*after)));
+    let late = Vec::from_iter((1900..2100).filter(|after| struck_late(*after).is_some()));
     assert!(late.len() <= 2, "{late:?}");
 }
 
-/// What is left of bug 3008.
+/// Some entry has to be the last, so a death can be committed after its host has returned.
 #[test]
-#[should_panic = "struck late"]
-fn a_death_is_not_committed_after_its_host_has_returned() {
-    assert!(!(1990..2100).any(is_struck_late), "struck late");
+fn a_host_that_is_struck_late_freezes_with_its_copies() {
+    let worlds = Vec::from_iter((1990..2100).filter_map(struck_late));
+    assert!(!worlds.is_empty());
+    for world in worlds {
+        let keeper = &world.processes[&4];
+        let last = keeper.host.as_ref().unwrap().last_copies();
+        assert!(last.len() == 1 && keeper.values.bytes.contains(&last[0].value));
+    }
 }
 
 /// Each ends as soon as a node would. Gives up on none.

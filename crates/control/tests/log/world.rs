@@ -6,7 +6,7 @@ use std::{
 };
 
 use moorings_control::{Command, Config, Control, LatestMembers, Outcome, Refusal, Route, Status};
-use moorings_protocol::{Flaw, Profile, Settings, Time, table::Table, wire};
+use moorings_protocol::{Flaw, Host, NodeId, Profile, Settings, Time, ValueId, table::Table, wire};
 
 use crate::{judge::Judge, process::Process};
 
@@ -310,6 +310,7 @@ impl World {
                 }
             }
             self.carry_links(machine);
+            self.carry_bytes(machine);
         }
         if self.judge.has_siblings() {
             let tables = self.processes.values().filter_map(|process| process.control.table());
@@ -340,6 +341,28 @@ impl World {
             let at = self.now + millis(1 + self.random(self.longest_delay_ms));
             let flight = Flight { from, to, store, route: route.clone(), packet: packet.clone() };
             self.flying.entry(at).or_default().push(flight);
+        }
+    }
+
+    /// A pull takes no time, but needs a source that is awake, has the bytes and can be reached.
+    fn carry_bytes(&mut self, to: usize) {
+        let can_pull = |(value, sources): &(&ValueId, &Vec<NodeId>)| {
+            self.processes.iter().any(|(from, it)| {
+                it.id().is_some_and(|id| sources.contains(&id))
+                    && it.values.bytes.contains(value)
+                    && !it.is_paused
+                    && !self.cuts.contains(&(*from, to))
+            })
+        };
+        let pulls = self.processes[&to].values.pulls.iter().filter(can_pull);
+        for value in Vec::from_iter(pulls.map(|(value, _)| *value)) {
+            let process = self.processes.get_mut(&to).expect("it runs");
+            if process.values.pulls.remove(&value).is_some() {
+                process.values.bytes.insert(value);
+                process.host.iter_mut().flat_map(Host::node_mut).for_each(|it| it.pulled(value));
+                process.take_events(&mut self.judge);
+                process.due = Time::ZERO;
+            }
         }
     }
 

@@ -37,6 +37,8 @@ pub struct Table {
     pub published: published::Published,
     /// A recovery may have lost entries, and no operator has accepted that yet.
     pub is_in_doubt: bool,
+    /// A group has been lost, with whatever open tickets held in it, and no operator has accepted that yet.
+    pub has_uncounted_loss: bool,
     /// The numbers that operators' recoveries have skipped.
     lost_views: Vec<Range<u64>>,
     /// The number of each member's last batch, and what came of it.
@@ -63,7 +65,7 @@ pub enum Entry {
         /// Unless it is whole, it skips this many stretches of ids.
         skips: u8,
     },
-    /// An operator has accepted what a recovery may have lost.
+    /// An operator has accepted what a recovery, or the deaths of a group's keepers, may have lost.
     Accepted,
 }
 
@@ -119,6 +121,7 @@ impl Table {
             names: names::Names::default(),
             published: published::Published::default(),
             is_in_doubt: false,
+            has_uncounted_loss: false,
             lost_views: Vec::new(),
             receipts: BTreeMap::new(),
             settled: BTreeMap::new(),
@@ -137,6 +140,7 @@ impl Table {
             Entry::View { difference, settled } => {
                 if let Some(view) = difference.applied_to(&self.view) {
                     settled.iter().for_each(|node| *self.settled.entry(*node).or_default() += 1);
+                    self.has_uncounted_loss |= view.lost != self.view.lost;
                     self.liveness.note_strays(&self.view, &view, &difference.dead);
                     self.install(Arc::new(view), &mut effects);
                 }
@@ -144,7 +148,9 @@ impl Table {
             Entry::Roster(change) => self.roster.apply(change),
             Entry::Recovered { loss, skips } => {
                 self.liveness.restart_silences();
-                self.is_in_doubt |= *loss == Loss::MayBeHeard;
+                if *loss == Loss::MayBeHeard {
+                    (self.is_in_doubt, self.has_uncounted_loss) = (true, true);
+                }
                 if *loss != Loss::Nothing {
                     let view = self.view.skipping_ids(*skips);
                     self.lost_views.push(self.view.number.saturating_add(1)..view.number);
@@ -152,9 +158,13 @@ impl Table {
                 }
                 self.names.skip_lost_claims();
             }
-            Entry::Accepted => self.is_in_doubt = false,
+            Entry::Accepted => (self.is_in_doubt, self.has_uncounted_loss) = (false, false),
         }
         effects
+    }
+
+    pub fn awaits_acceptance(&self) -> bool {
+        self.is_in_doubt || self.has_uncounted_loss
     }
 
     /// The number of that member's last batch, and what came of each of its operations.

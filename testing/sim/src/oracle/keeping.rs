@@ -115,6 +115,8 @@ impl Oracle {
                 let all_died = old.keepers.iter().all(|keeper| self.is_dead(cluster, *keeper));
                 ensure!(all_died, Saved, "{id:?} is lost, and one of {:?} lives", old.keepers);
                 self.lost_groups.insert(*id);
+                let alive = old.keepers.iter().filter(|keeper| cluster.is_alive(**keeper));
+                self.wronged.extend(alive.map(|keeper| (*id, *keeper)));
             }
         }
         for (id, new) in view.groups.iter().filter(|(id, _)| !before.groups.contains_key(id)) {

@@ -128,6 +128,8 @@ pub struct Oracle {
     damaged: BTreeSet<ValueId>,
     /// The groups that left the view when all their keepers were dead.
     lost_groups: BTreeSet<GroupId>,
+    /// The keepers of those that were only called dead.
+    wronged: BTreeSet<(GroupId, NodeId)>,
     /// What each node has told a worker is lost.
     called_lost: BTreeSet<(NodeId, ValueId)>,
     /// The open tickets whose load or cancel has returned.
@@ -172,6 +174,7 @@ impl Oracle {
             Notice::Discarded { machine, value } => {
                 self.remove_copy(machine, value);
                 self.check_discard(cluster, machine, value)?;
+                self.check_is_no_last_copy(cluster, machine, value)?;
             }
             Notice::Withheld { machine, value } => self.check_discard(cluster, machine, value)?,
             Notice::WithheldDiscarded { machine, value } => {

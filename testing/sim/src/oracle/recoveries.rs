@@ -1,11 +1,34 @@
-//! What a recovery that loses views may undo: only what was on no keeper that lives.
+//! What a verdict may undo. A recovery that loses views may undo only what was on no keeper that lives, and a
+//! false death destroys no last copy.
 
-use moorings_protocol::{GroupId, TicketKind, View};
+use moorings_protocol::{GroupId, TicketKind, ValueId, View};
 
-use super::Oracle;
+use super::{Oracle, Verdict, ensure, roots::Certainty};
 use crate::cluster::Cluster;
 
 impl Oracle {
+    /// That machine has discarded the value.
+    pub(super) fn check_is_no_last_copy(
+        &self,
+        cluster: &Cluster,
+        machine: usize,
+        id: ValueId,
+    ) -> Verdict {
+        let keepers = self.wronged.iter().filter(|(group, _)| *group == id.group());
+        let alive = keepers.map(|(_, keeper)| *keeper).filter(|keeper| cluster.is_alive(*keeper));
+        let machines = Vec::from_iter(alive.map(|keeper| cluster.log.machine_of(keeper)));
+        let is_last = machines.contains(&machine)
+            && !machines.iter().any(|it| cluster.has(*it, id))
+            && self.values[&id].damaged_on == 0
+            && self.trace(cluster.now, Certainty::Must).contains(&id);
+        ensure!(
+            !is_last,
+            Saved,
+            "machine {machine} was called dead, and wiped the last copy of {id}"
+        );
+        Ok(())
+    }
+
     pub(super) fn on_went_back(&mut self, cluster: &Cluster, from: &View, to: &View) {
         for &node in to.members.keys() {
             if cluster.node(cluster.log.machine_of(node)).is_some_and(|it| it.id() == node) {

@@ -50,6 +50,10 @@ pub enum Fault {
     /// The leader is paused, or killed if the log can spare it.
     LeaderFails,
     VotersDie,
+    /// The same, but the new processes prove their deaths.
+    VotersRestart,
+    /// An operator runs `recover` without force, and names anyone.
+    RashRecovery,
 }
 
 impl Fault {
@@ -146,7 +150,9 @@ impl Trial {
                 self.note_trouble(None, until + Log::FOUND_WITHIN * 2, true);
             }
             (Fault::LeaderFails, _) => self.fail_the_leader(until),
-            (Fault::VotersDie, _) => self.reboot_most_voters(until),
+            (Fault::VotersDie, _) => self.end_most_voters(until, true),
+            (Fault::VotersRestart, _) => self.end_most_voters(until, false),
+            (Fault::RashRecovery, _) => self.recover_rashly(),
             (Fault::Suspension, _) => {
                 let skew = self.rng.f64() * 13.0;
                 for machine in 0..self.shape.machines {

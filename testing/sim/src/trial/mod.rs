@@ -85,6 +85,9 @@ pub struct Options {
     /// Also lose most voters at once, so that an operator must run `recover`.
     #[arg(long, requires = "voters")]
     pub recoveries: bool,
+    /// Also restart most voters, and run `recover` without force at any time, naming anyone.
+    #[arg(long, requires = "recoveries")]
+    pub rash: bool,
     /// Have nodes find some hosts slow, and give up waiting for repairs that stall.
     #[arg(long, conflicts_with_all = ["steady", "tight"])]
     pub slow: bool,
@@ -136,6 +139,7 @@ impl Default for Options {
             laggards: false,
             voters: false,
             recoveries: false,
+            rash: false,
             slow: false,
             slices: false,
             gathered: false,
@@ -290,6 +294,11 @@ impl Trial {
         }
         if options.recoveries {
             shape.faults.push((faults::Fault::VotersDie, 4.0));
+        }
+        if options.rash {
+            shape
+                .faults
+                .extend([(faults::Fault::VotersRestart, 4.0), (faults::Fault::RashRecovery, 20.0)]);
         }
         let mut cluster = Cluster::new(rng.u64(..), shape.machines, shape.settings.clone(), voters);
         cluster.has_disks = options.damage || options.slow;

@@ -93,8 +93,18 @@ impl Trial {
         }
     }
 
-    /// Most voters' machines start again at once, so nothing proves their deaths. Never all machines do.
-    pub(super) fn reboot_most_voters(&mut self, until: Time) {
+    pub(super) fn recover_rashly(&mut self) {
+        let places = self.cluster.arbiters().end;
+        let (place, share) = (self.rng.usize(..places), self.rng.f64());
+        let named = (0..places).filter(|it| *it != place && self.rng.f64() < share * share);
+        let without = named.map(|it| it.to_string()).collect();
+        let command = Command::Recover { without, is_forced: false };
+        self.log(format_args!("the operator runs {command:?} on {place}"));
+        self.cluster.command(place, command);
+    }
+
+    /// Most voters end at once, but never all machines. If those reboot, nothing proves their deaths.
+    pub(super) fn end_most_voters(&mut self, until: Time, reboots: bool) {
         let mut voters = self.cluster.voting_places();
         self.rng.shuffle(&mut voters);
         let most = voters.len() / 2 + 1;
@@ -106,7 +116,7 @@ impl Trial {
                 self.cluster.crash_arbiter(place);
                 self.cluster.boot_at(place, until);
             } else {
-                let node = self.cluster.node(place).map(|node| node.id());
+                let node = self.cluster.node(place).map(|node| node.id()).filter(|_| reboots);
                 self.untold_deaths.extend(node.map(|node| (until, node)));
                 self.cluster.machines[place].reboots += u64::from(node.is_some());
                 self.cluster.crash(place);

@@ -350,6 +350,7 @@ impl<'a> Cluster<'a> {
         let is_unavailable =
             |id: &&_| Reach::of(**id, view, &surveyed.missing) == Some(Reach::Unavailable);
         let unavailable_groups = view.groups.keys().filter(is_unavailable).count() as u64;
+        let is_loss_counted = self.log.look(|table| table.has_uncounted_loss) == Some(false);
         let status = Status {
             cluster: view.cluster.to_string(),
             view: view.number,
@@ -362,7 +363,8 @@ impl<'a> Cluster<'a> {
             unavailable: surveyed.unavailable.count(),
             unavailable_is_at_least: unavailable_groups > 0,
             unavailable_groups,
-            lost: surveyed.lost.count(),
+            lost: is_loss_counted.then(|| surveyed.lost.count()),
+            lost_at_least: surveyed.lost.count(),
             unavailable_names: surveyed.unavailable.names.len() as u64,
             lost_names: surveyed.lost.names.len() as u64,
             names_unread,

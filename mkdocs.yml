@@ -45,6 +45,7 @@ nav:
   - Operations:
       - docs/operations/cluster.md
       - docs/operations/watching.md
+      - docs/operations/recovery.md
       - docs/operations/errors.md
       - docs/operations/security.md
   - Internals:

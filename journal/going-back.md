@@ -1,5 +1,7 @@
 # Going back to a recovered log
 
+Superseded: such a node now [freezes](freezing.md), and reserves are gone.
+
 [Bug 3009](bugs/3009-left-out-for-one-beat.md). A node that had applied any entry which a recovery lost used to halt, with whatever last copies it had.
 
 ## The rule

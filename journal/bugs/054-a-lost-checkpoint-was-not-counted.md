@@ -32,3 +32,7 @@ The warning ends once the group is lost, which a restart of its keepers also cau
 A narrower contract did not end this, so it is in the known issues again. Once the keepers are known to be dead, `status` says that nothing is lost.
 
 `test_a_lost_value_that_only_an_open_ticket_holds_is_counted`, in `tests/faults/test_what_goes_unnoticed.py`, is expected to fail.
+
+## How it ended
+
+While a lost group is unaccounted for, `status` says "unknown (at least N)", `lost` is `null` in its JSON, and `lost_at_least` has N. Nothing can ever account for one, so the table remembers the loss until `moorings recover --accept`. We chose that over a count that stays unknown for the cluster's life, which nobody could alert on. A lost group that was empty also makes it unknown, since nobody can tell. `test_a_lost_value_that_only_an_open_ticket_holds_makes_the_count_unknown` replaces the expected failure.

@@ -12,3 +12,7 @@ In the third there is only the cut. The lone host gets exactly the inputs of the
 Once the cut heals there is one cluster again: the others [go back](../going-back.md) to the recovered log.
 
 **Test.** `test_a_recovery_without_hosts_that_run_on_gives_no_older_edition`, in `tests/faults/test_two_clusters.py`, is expected to fail.
+
+## How it ended
+
+`recover` now [refuses](../freezing.md) to leave out hosts that may be running. Its scene is `the_others_run_on_and_change_names`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged. The argument above still holds for `--force`, so `test_a_forced_recovery_without_hosts_that_run_on_gives_no_older_edition`, in the same file, is expected to fail.

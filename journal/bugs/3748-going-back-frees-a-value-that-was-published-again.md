@@ -13,3 +13,7 @@ The finder withdrew its first case, rightly. There the lost entries had also fre
 **Cost.** A value that only a lost name held may stay until those editions are replaced. A host makes at most 250,000 such entries, since they number names times values. Past that it leaves the lost tickets in place, and their values leak, which is [bug 3894](3894-many-lost-names-keep-their-values.md).
 
 **Test.** `test_a_value_that_lost_entries_renamed_lasts_as_long_as_its_first_name` in `tests/faults/test_names_in_lost_entries.py`.
+
+## How it ended
+
+Going back and reserves were deleted: see [freezing](../freezing.md). Its scene is `the_others_run_on_and_change_names`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged. Once it is restarted, a handle that is still held raises `ValueLost`, and nothing stays stored.

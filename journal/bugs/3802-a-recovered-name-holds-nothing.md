@@ -18,3 +18,7 @@ To inherit every value on every host would be simpler. But a checkpoint that los
 **Cost.** One entry for each value that outlives a name. Other names' values can be freed late, which is [bug 3877](3877-a-recovered-name-holds-too-much.md), and count towards the limit of [bug 3894](3894-many-lost-names-keep-their-values.md).
 
 **Test.** `test_a_recovered_name_holds_its_value_once_a_second_name_has_gone` in `tests/faults/test_names_that_lost_entries_ended.py`, and the one after it.
+
+## How it ended
+
+Going back and reserves were deleted: see [freezing](../freezing.md). Its scene is `the_others_run_on_and_change_names`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged. Once it is restarted, a handle that is still held raises `ValueLost`, and nothing stays stored.

@@ -15,3 +15,7 @@ To wait for every host that the recovery left out would not be enough, since the
 No fix was tried for the other two cases. A host that may have only part of a group could, as its owner, have a whole keeper discard the rest.
 
 **Test.** `test_a_repaired_copy_comes_back_after_its_first_keepers_are_dead`, in `tests/faults/test_repairs_in_lost_views.py`, is expected to fail.
+
+## How it ended
+
+Going back and reserves were deleted: see [freezing](../freezing.md). Its scene is `only_a_repaired_copy_is_left`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged.

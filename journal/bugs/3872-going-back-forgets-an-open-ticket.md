@@ -14,3 +14,7 @@ To merge the tickets of a host that does return in time would save some. We did 
 The converse, a ticket that had ended and is open again, is part of [bug 3272](3272-an-ended-ticket-loads-again.md).
 
 **Test.** `test_an_open_ticket_outlasts_its_keepers_going_back`, in `tests/faults/test_repairs_in_lost_views.py`, is expected to fail.
+
+## How it ended
+
+Going back and reserves were deleted: see [freezing](../freezing.md). Its scene is `only_a_ticket_that_was_made_since_holds_a_value`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged. `test_a_keeper_that_lost_views_replaced_is_no_reason_to_let_go` has the recovery on the old backup.

@@ -10,3 +10,7 @@ We know of no loss or wrong answer from it: each membership counts its values an
 **Given up,** with no attempt, since no harm is known and the one small fix could use up the ids. The skip could grow with the number of the recovery's seal, which the second one knows to be higher. But each interrupted attempt raises that, and there are group ids for only about 190 skips.
 
 **Test.** `a_second_recovery_gives_out_no_id_that_an_unheard_one_gave`, in `crates/protocol/tests/table/going_back.rs`, is expected to fail.
+
+## How it ended
+
+Fixed after all, since four of 5,000 seeds of the simulator failed on it. If a node that had sealed others does not answer, the recovery skips as many stretches of ids as its seal's number, which is higher than that node's. It skips at most 16, to spare the group ids, so a 17th attempt could still repeat an id. The test is now in `crates/protocol/tests/table/recoveries.rs`, and passes.

@@ -9,3 +9,7 @@
 **Given up,** with no attempt. The leak ends with the name's next edition, and the loss that it replaces was worse. A keeper could remember each ended ticket of each value, but a value that is in every checkpoint would add an entry at every step.
 
 **Test.** `test_it_does_not_keep_the_values_of_another_name`, in `tests/faults/test_names_that_lost_entries_ended.py`, is expected to fail.
+
+## How it ended
+
+Going back and reserves were deleted: see [freezing](../freezing.md). Its scene is `the_others_run_on_and_change_names`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged. Once it is restarted, a handle that is still held raises `ValueLost`, and nothing stays stored.

@@ -9,3 +9,7 @@
 **Given up,** with no attempt, since a fix for this rare leak would change what every repair sends. A lost ticket could stay whole, and end with the last of its heirs. That record would have to go with inventories to every later keeper.
 
 **Test.** `test_the_values_of_a_lost_name_are_freed_though_many_names_come_back` in `tests/faults/test_names_in_lost_entries.py` is expected to fail. It passes with 10 names.
+
+## How it ended
+
+Going back and reserves were deleted: see [freezing](../freezing.md). Its scene is `the_others_run_on_and_change_names`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged. Once it is restarted, a handle that is still held raises `ValueLost`, and nothing stays stored.

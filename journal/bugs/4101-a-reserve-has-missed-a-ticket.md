@@ -12,3 +12,7 @@ Without the fix the whole group is lost, and the error is `ValueLost`, which is 
 The rule of [bug 4173](4173-a-value-that-a-reserve-lacks-is-never-lost.md) does not reach it. An unknown value in such a group is surely lost, but an unknown ticket may have ended since, and its id does not say when it was made.
 
 **Test.** `test_an_open_ticket_that_it_had_missed_is_not_said_to_have_ended`, in `tests/faults/test_reserves.py`, is expected to fail.
+
+## How it ended
+
+Going back and reserves were deleted: see [freezing](../freezing.md). Its scene is `only_a_ticket_that_was_made_since_holds_a_value`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged.

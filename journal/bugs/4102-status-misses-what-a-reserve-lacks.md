@@ -9,3 +9,7 @@
 **Given up,** with no attempt. Only a count is wrong. A fix would have the survey compare what each host holds in such a group with what its owner has.
 
 **Test.** `test_status_counts_such_a_value` in `tests/faults/test_values_that_a_reserve_lacks.py` is expected to fail.
+
+## How it ended
+
+Going back and reserves were deleted: see [freezing](../freezing.md). Its scene is `only_a_repaired_copy_is_left`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged.

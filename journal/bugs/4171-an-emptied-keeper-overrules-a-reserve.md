@@ -14,3 +14,7 @@ Had the backup died too, the values would have survived. They were lost before t
 A repaired copy that comes back later is still discarded: [bug 4103](4103-an-emptied-keeper-comes-back-first.md).
 
 **Test.** `test_an_emptied_backup_does_not_overrule_a_reserve` in `tests/faults/test_keepers_that_return_empty.py` fails without the fix. `a_keeper_that_has_discarded_a_group_leaves_it_to_a_reserve` in `crates/protocol/tests/hosts/recoveries.rs` covers the table's part.
+
+## How it ended
+
+Going back and reserves were deleted: see [freezing](../freezing.md). Its scene is `a_backup_that_was_emptied_returns_before_its_heir`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged.

@@ -14,3 +14,7 @@ Before the fix the fetch raised `ValueLost` at once, but the group's other value
 `status` still does not count the value: [bug 4102](4102-status-misses-what-a-reserve-lacks.md).
 
 **Test.** `test_a_fetch_of_such_a_value_ends` in `tests/faults/test_values_that_a_reserve_lacks.py` fails without the fix.
+
+## How it ended
+
+Going back and reserves were deleted: see [freezing](../freezing.md). Its scene is `only_a_repaired_copy_is_left`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged.

@@ -13,3 +13,7 @@ It takes another value in the group, or that would be retired.
 **Open.** No fix has been tried. A group might be marked too when a keeper of it joins after going back.
 
 **Test.** `test_a_fetch_of_such_a_value_ends` in `tests/faults/test_values_freed_in_lost_entries.py` is expected to fail.
+
+## How it ended
+
+Going back and reserves were deleted: see [freezing](../freezing.md). Its scene is `the_others_run_on_and_change_names`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged. Once it is restarted, a handle that is still held raises `ValueLost`, and nothing stays stored.

@@ -243,11 +243,18 @@ impl Recovery {
         if self.reports.values().any(|report| report.has_leader) {
             return Err(Refusal::HasLeader);
         }
-        // An address is the only name of a voter that has no id, so it does not also mean a successor.
+        // An address is the only name of a process that has no id, so it does not also mean a successor.
         let is_called = |party: &Party, name: &String| {
-            let is_own_name = |it: &Asked| it.party.id.is_none() && it.party.address == *name;
-            party.to_string() == *name
-                || party.address == *name && !self.asked.values().any(is_own_name)
+            let is_silent_namesake = |(store, it): (&u64, &Asked)| {
+                it.party.id.is_none()
+                    && it.party.address == *name
+                    && !self.reports.contains_key(store)
+            };
+            let is_meant = match party.id {
+                None if !self.reports.contains_key(&party.store) => true,
+                _ => !self.asked.iter().any(is_silent_namesake),
+            };
+            party.id.is_some() && party.to_string() == *name || party.address == *name && is_meant
         };
         let is_known = |name: &&String| self.asked.values().any(|it| is_called(&it.party, name));
         if let Some(name) = self.without.iter().find(|name| !is_known(name)) {
@@ -322,10 +329,11 @@ impl Recovery {
         sealers.all(|sealer| self.reports.contains_key(&sealer.store))
     }
 
-    /// Such a generation has skipped fewer, since its seal had a lower number.
-    fn skips(&self) -> u8 {
+    /// More than such a generation has, since its seal had a lower number, and any that a recalled member joined.
+    fn skips(&self, table: &Table) -> u8 {
         let seal = self.seal.as_ref().filter(|_| !self.have_sealers_answered());
-        seal.map_or(1, |seal| seal.number.min(MOST_SKIPS) as u8)
+        let past_members = self.recalled.keys().map(|node| table.view.skips_past(*node).into());
+        past_members.fold(seal.map_or(1, |seal| seal.number), u64::max).min(MOST_SKIPS) as u8
     }
 
     /// Whether the voters that neither answer nor are proven dead could make a whole recovery of their own.
@@ -356,6 +364,7 @@ impl Recovery {
         }
         let id = cx.random();
         if let Some(replica) = &cx.replica {
+            let skips = self.skips(&replica.table);
             let (term, wanted) = (replica.term + 1, replica.table.roster.wanted);
             let generation = Generation { id, fork: replica.table.index };
             let silent = replica.table.roster.voters.values().map(|it| &it.profile).filter(|it| {
@@ -365,7 +374,7 @@ impl Recovery {
             let left_out = silent.map(|it| it.address.clone()).collect();
             let begin =
                 Change::Begin { generation, wanted, voter: cx.config.profile.clone(), left_out };
-            cx.apply(Record::new(term, &Entry::Recovered { loss, skips: self.skips() }));
+            cx.apply(Record::new(term, &Entry::Recovered { loss, skips }));
             cx.apply(Record::new(term, &Entry::Roster(begin)));
         }
         for report in self.reports.values() {

@@ -352,6 +352,11 @@ impl View {
         next
     }
 
+    /// How many skips take this view past the generation in which that node joined.
+    pub fn skips_past(&self, node: NodeId) -> u32 {
+        node.0.saturating_sub(self.next_node) / IDS_SKIPPED + 1
+    }
+
     /// For a view that is otherwise complete.
     pub(crate) fn note_reporters(&mut self) {
         if self.barrier == self.number {

@@ -225,10 +225,15 @@ impl Cluster {
         Some(dead.into_values().collect())
     }
 
-    /// Whether a process that once ran a command there has ended. It may have sealed others, and be in no table.
-    pub fn has_commander_died_at(&self, place: usize) -> bool {
+    /// Whether a process there has ended that may be in no table: it ran a command, and so may have sealed
+    /// others, or only a voter's successor recalls that it joined.
+    pub fn has_unlisted_died_at(&self, place: usize) -> bool {
         let Place { life, first_commanded_in, .. } = &self.log.places[place];
+        let recalled = self.log.places.iter().flat_map(|it| &it.latest_members);
+        let has_ended =
+            |it: &Profile| place_at(&it.address) == place && self.stores[place] != Some(it.store);
         first_commanded_in.is_some_and(|then| then < *life)
+            || recalled.flat_map(|it| &it.members).any(|(_, profile)| has_ended(profile))
     }
 
     pub fn command(&mut self, place: usize, command: Command) {

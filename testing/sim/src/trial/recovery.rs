@@ -37,7 +37,7 @@ impl Trial {
             self.operator.busy_until = now;
             self.report.recoveries += u64::from(matches!(outcome, Ok(Outcome::Recovered(_))));
             let has_ended = |name: &&String| {
-                name.parse().is_ok_and(|place| self.cluster.has_commander_died_at(place))
+                name.parse().is_ok_and(|place| self.cluster.has_unlisted_died_at(place))
             };
             self.operator.also_dead = match &outcome {
                 Err(Refusal::Unnamed(names)) => names.iter().filter(has_ended).cloned().collect(),

@@ -59,6 +59,8 @@ Leaving out the refusal fails its first seed, and leaving out the freeze its 22n
 So with force it demands a member that keeps the value and its ticket, or a node that can be salvaged.
 
 The large simulator has one history, so it can't judge a forced split. Its `--rash` has an operator without force, under its whole judge. It also checks that a keeper which was called dead wipes no last copy.
+Of its first 3,000 seeds with `--rash`, three failed on the judge's idea of a survivor, which counted a joiner that nobody alive knew of. In seed 102221 a node that had never been sealed recovered after a whole generation had died, and gave out one of its ids.
+So a recovery also skips past the members that it is told of. That seed showed too that a dead process with no id could not be named, if its successor had none either. An address now means the silent one.
 
 ## What it costs
 

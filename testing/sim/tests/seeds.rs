@@ -98,14 +98,15 @@ fn recover_brings_back_every_value_that_has_a_live_keeper() {
     let total = all_pass((0..30).chain(once_failed).map(|seed| (seed, options)).collect());
     assert!(total.recoveries > 5, "{total:?}");
     let ambushed = |seed| (seed, Options { ambush: true, ..options });
-    all_pass([6401623, 6407017, 6407215, 6407311].map(ambushed).into());
+    all_pass([6401623, 6407017, 6407215, 6407311, 100242, 100838, 101507].map(ambushed).into());
 }
 
 #[test]
 fn an_operator_who_names_any_host_at_any_time_loses_nothing_without_force() {
     let options = Options { actions: 1_000, voters: true, recoveries: true, ..Options::default() };
     let rash = |seed| (seed, Options { rash: true, ambush: seed % 2 == 1, ..options });
-    let total = all_pass((0..100).map(rash).collect());
+    let once_failed = [101301, 102221, 102225];
+    let total = all_pass((0..100).chain(once_failed).map(rash).collect());
     assert!(total.recoveries > 10, "{total:?}");
 }
 

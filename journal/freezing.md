@@ -58,7 +58,7 @@ A timeout was the first idea, but a packet can be later than any. `Flaw::ApplyWh
 Leaving out the refusal fails its first seed, and leaving out the freeze its 22nd. Its first judge loaded every ticket after a forced run, and failed 12 of 150 seeds. Those loads were rightly waiting for a backup, in clusters with one member left or split for good.
 So with force it demands a member that keeps the value and its ticket, or a node that can be salvaged.
 
-The large simulator has one history, so it can't judge a forced split. Its `--rash` has an operator without force, under its whole judge. It also checks that a keeper which was called dead wipes no last copy.
+The large simulator has one history, so it can't judge a forced split. Its `--rash` has an operator without force, under its whole judge. Its `--false-deaths` calls paused nodes dead, and the judge demands that those wipe no last copy.
 Of its first 3,000 seeds with `--rash`, three failed on the judge's idea of a survivor, which counted a joiner that nobody alive knew of. In seed 102221 a node that had never been sealed recovered after a whole generation had died, and gave out one of its ids.
 So a recovery also skips past the members that it is told of. That seed showed too that a dead process with no id could not be named, if its successor had none either. An address now means the silent one.
 

@@ -40,7 +40,7 @@ caught! {
     send_before_saved: SendBeforeSaved breaks Saved with fused;
     ask_before_listed: AskBeforeListed breaks NotFreedEarly;
     wipe_when_expelled: WipeWhenExpelled breaks NotFreedEarly;
-    never_freeze: NeverFreeze breaks Saved with losses;
+    never_freeze: NeverFreeze breaks Saved with false_deaths;
     newcomer_owns: NewcomerOwns breaks Saved;
     no_cover_when_down: NoCoverWhenDown breaks Progress with losses;
     ticket_without_backup: TicketWithoutBackup breaks Saved;

@@ -111,6 +111,15 @@ fn an_operator_who_names_any_host_at_any_time_loses_nothing_without_force() {
 }
 
 #[test]
+fn a_node_that_is_wrongly_called_dead_wipes_no_last_copy() {
+    let options = Options { actions: 1_000, false_deaths: true, ..Options::default() };
+    let total = all_pass(
+        (0..100).map(|seed| (seed, Options { ambush: seed % 2 == 1, ..options })).collect(),
+    );
+    assert!(total.freezes > 5, "{total:?}");
+}
+
+#[test]
 fn a_damaged_copy_is_mended_and_only_a_value_with_no_good_copy_is_lost() {
     let seeds = 200.max(40 * rayon::current_num_threads() as u64);
     let damage = Options { actions: 1_500, damage: true, ..Options::default() };

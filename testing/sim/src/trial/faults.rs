@@ -54,6 +54,8 @@ pub enum Fault {
     VotersRestart,
     /// An operator runs `recover` without force, and names anyone.
     RashRecovery,
+    /// An operator calls a paused node dead.
+    FalseDeath,
 }
 
 impl Fault {
@@ -128,6 +130,10 @@ impl Trial {
                 let known: Vec<_> =
                     view.members.keys().chain(view.absent.keys()).copied().collect();
                 self.rng.choice(known).into_iter().for_each(|node| self.call_dead(machine, node));
+            }
+            (Fault::FalseDeath, Some(node)) => {
+                self.pause(machine, until + COMMAND_LASTS);
+                self.any_operator(machine).into_iter().for_each(|from| self.call_dead(from, node));
             }
             (Fault::CrashAndTell, Some(node)) => {
                 self.crash(machine, until);

@@ -88,6 +88,9 @@ pub struct Options {
     /// Also restart most voters, and run `recover` without force at any time, naming anyone.
     #[arg(long, requires = "recoveries")]
     pub rash: bool,
+    /// Call paused nodes dead, so that some freeze.
+    #[arg(long, conflicts_with = "steady")]
+    pub false_deaths: bool,
     /// Have nodes find some hosts slow, and give up waiting for repairs that stall.
     #[arg(long, conflicts_with_all = ["steady", "tight"])]
     pub slow: bool,
@@ -140,6 +143,7 @@ impl Default for Options {
             voters: false,
             recoveries: false,
             rash: false,
+            false_deaths: false,
             slow: false,
             slices: false,
             gathered: false,
@@ -294,6 +298,9 @@ impl Trial {
         }
         if options.recoveries {
             shape.faults.push((faults::Fault::VotersDie, 4.0));
+        }
+        if options.false_deaths {
+            shape.faults.push((faults::Fault::FalseDeath, 10.0));
         }
         if options.rash {
             shape

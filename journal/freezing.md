@@ -62,6 +62,9 @@ The large simulator has one history, so it can't judge a forced split. Its `--ra
 Of its first 3,000 seeds with `--rash`, three failed on the judge's idea of a survivor, which counted a joiner that nobody alive knew of. In seed 102221 a node that had never been sealed recovered after a whole generation had died, and gave out one of its ids.
 So a recovery also skips past the members that it is told of. That seed showed too that a dead process with no id could not be named, if its successor had none either. An address now means the silent one.
 
+`--false-deaths` passed 1,500 seeds, with 745 freezes. Together with `--voters --recoveries --rash --ambush --actions 1000`, seed 594 of the first 600 fails, and we left it so. The node had been silent for 2.4 s, as the rule asks.
+But the judge counts the 2 s from the commit of the last beat that heard it, which a lossy log had delayed by 0.6 s.
+
 ## What it costs
 
 - `recover --without` of killed nodes is now refused until they are restarted, or it is forced.

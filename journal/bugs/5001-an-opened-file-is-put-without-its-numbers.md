@@ -8,4 +8,4 @@
 
 **Fix.** Objects of xarray and Dask's arrays are read, and the other lazy kinds are refused. [A stored object does not depend on a file](../lazy-objects.md) has the options.
 
-**Test.** `tests/integrations/test_lazy_objects.py`. h5py and netCDF4 are not among the tests' packages, and were tried once, with h5py 3.16, netCDF4 1.7 and h5netcdf 1.9.
+**Test.** `tests/integrations/test_lazy_objects.py`. h5py, netCDF4 and Polars are not among the tests' packages, and were tried once.

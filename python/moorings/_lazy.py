@@ -23,6 +23,8 @@ REFUSED = {
     ("pyarrow.dataset", "FileSystemDataset"): "dataset.to_table()",
     ("dask.dataframe", "DataFrame"): "frame.compute()",
     ("dask.dataframe", "Series"): "series.compute()",
+    ("dask.dataframe", "Scalar"): "scalar.compute()",
+    ("polars", "LazyFrame"): "frame.collect()",
     ("dask.bag", "Bag"): "bag.compute()",
 }
 # Dask names a layer of its graph for what made it.

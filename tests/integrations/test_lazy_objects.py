@@ -71,7 +71,7 @@ OPENERS = {
     "an array": lambda folder: open_netcdf(folder).sst,
     "a variable": lambda folder: open_netcdf(folder, cache=False).sst.variable,
     "a selection": lambda folder: open_netcdf(folder).isel(t=[0, 1, 2]),
-    "a tree": lambda folder: xr.DataTree.from_dict({"/ocean": open_netcdf(folder)}),
+    "a tree": lambda folder: xr.open_datatree(folder / "step.zarr", consolidated=False),
     "chunks": lambda folder: open_netcdf(folder, chunks={"t": 1}),
     "Zarr's dataset": lambda folder: open_zarr(folder, chunks=None),
     "one that was loaded": lambda folder: open_zarr(folder).load(),
@@ -84,7 +84,6 @@ OPENERS = {
 
 
 def numbers_of(value):
-    value = value["ocean"] if isinstance(value, xr.DataTree) else value
     return np.asarray(value["sst"] if isinstance(value, xr.Dataset | xr.DataTree) else value)
 
 
@@ -160,7 +159,8 @@ def test_what_could_not_come_back_as_its_own_type_is_refused(a, tmp_path):
     pd.DataFrame({"sst": SST[0]}).to_csv(table := tmp_path / "step.csv")
     group, frame = zarr.open_group(tmp_path / "step.zarr"), dask.dataframe.read_csv(table)
     files = pyarrow.dataset.dataset(table, format="csv")
-    for value in group, group["sst"], frame, frame.sst, dask.bag.read_text(table), files:
+    dasks = frame, frame.sst, frame.sst.mean(), dask.bag.read_text(table)
+    for value in group, group["sst"], *dasks, files:
         for way in WAYS:
             with pytest.raises(moorings.Refused, match="only says where its data are"):
                 way(a, value)

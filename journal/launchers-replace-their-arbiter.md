@@ -30,7 +30,8 @@ So it proves the death in the same way, by a successor at the host's address tha
 
 The last save is the exception. The names in doubt are an earlier state of the same log, and so no worse than the previous save, which is an earlier one still. To refuse would lose all of them. So the launcher accepts, saves, and exits with 125.
 
-A host that vanishes with its supervisor, at the same time as the arbiter's process, can't be proved dead. That job waits for an operator.
+A host that vanishes with its supervisor, at the same time as the arbiter's process, can't be proved dead. That job waits for an operator, and so does one with a host that stays silent. If it ends meanwhile, its last save fails, and the launcher names `moorings salvage`.
+It does not run that itself, since it has been given no empty directory to write to.
 
 ## Cost
 

@@ -22,6 +22,6 @@ The launcher no longer guesses whether it is in a batch job. Ctrl-C is known by 
 
 **Cost.** `scancel` and `kill` now save the job, where they used to leave the last save as the newest. That one stays beside it. `kill -INT` no longer gives up a save that keeps failing; Ctrl-C and SIGKILL do.
 
-**Not tried** under a real LSF or PBS, which were not to be had. The tests send what their manuals say.
+**Not tried** under a real LSF or PBS, which were not to be had. The tests send what LSF's manuals say, and what we recall of PBS and Flux. Under a real Slurm, USR2, XCPU, QUIT, TERM and ALRM were each sent once to a job's steps, and each job was saved.
 
 **Test.** `tests/operations/test_signals_of_batch_systems.py`.

@@ -96,7 +96,8 @@ class Checkpoint:
                     f"NOT SAVED yet. The nodes stay up for {self._patience_seconds:g} s, "
                     "while this tries again. Mend the cause, or run "
                     f"`moorings save --node={node} OTHER_DIR` "
-                    "on one of the job's hosts. Ctrl-C gives up"
+                    "on one of the job's hosts, or `salvage` for `save` if the log has no leader. "
+                    "Ctrl-C gives up"
                 )
             pause(max(0, min(pause_seconds, deadline - time.monotonic())))
             pause_seconds = min(2 * pause_seconds, LONGEST_PAUSE_SECONDS)

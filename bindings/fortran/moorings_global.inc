@@ -1,16 +1,21 @@
 ! Arrays that span hosts. See docs/guide/global-arrays.md.
 
   !> Makes a team of the workers with these ids, by rank. moorings_mpi_connect does this itself.
-  subroutine moorings_team_up(worker, ids, team, stat)
+  !> Give a new `name`, the same on every rank, to a team that is made again.
+  subroutine moorings_team_up(worker, ids, team, stat, name)
     type(moorings_worker), intent(in) :: worker
     character(*), intent(in) :: ids(:)
     type(moorings_ranks), intent(out) :: team
     integer, intent(out), optional :: stat
+    character(*), intent(in), optional :: name
+    character(:, c_char), allocatable, target :: name_text
+    type(c_ptr) :: name_start
     type(moorings_message), target :: names
     type(c_ptr), allocatable :: starts(:)
 
     call all_to_c(ids, names%text, starts)
-    call report(c_team_up(worker, starts, size(ids, kind=c_size_t), team%members), stat)
+    call to_c(name, name_text, name_start)
+    call report(c_team_up(worker, starts, size(ids, kind=c_size_t), name_start, team%members), stat)
   end subroutine
 
   !> The shape of the array that moorings_read would fill.

@@ -58,11 +58,13 @@ interface moorings_run
 end interface
 
 interface
-  integer(c_int) function c_team_up(worker, ids, count, team) bind(c, name="moorings_team_up")
+  integer(c_int) function c_team_up(worker, ids, count, name, team) &
+      bind(c, name="moorings_team_up_named")
     import
     type(moorings_worker), value :: worker
     type(c_ptr), intent(in) :: ids(*)
     integer(c_size_t), value :: count
+    type(c_ptr), value :: name
     type(number_t), intent(out) :: team
   end function
 

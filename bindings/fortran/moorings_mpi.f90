@@ -10,6 +10,8 @@ module moorings_mpi
 
   !> A message ends with its receiver, however late that is, so `--ticket-ttl` is not for it.
   real(c_double), parameter :: no_deadline = huge(1.0_c_double)
+  !> Of the team that `connect` gives. That is often left unused, which must hold up no later team.
+  character(*), parameter :: team_name = "moorings.mpi"
 
   !> A communicator whose ranks each have a worker.
   type, public, extends(moorings_ranks) :: moorings_team
@@ -66,7 +68,7 @@ contains
     call MPI_Allgather(id, len(id), MPI_BYTE, team%ids, len(id), MPI_BYTE, comm)
     if (failed(stat)) return
     if (all(team%ids /= "")) then
-      call moorings_team_up(team%worker, team%ids, team%moorings_ranks, stat)
+      call moorings_team_up(team%worker, team%ids, team%moorings_ranks, stat, team_name)
       return
     end if
     call moorings_close(team%worker)
@@ -81,6 +83,7 @@ contains
     character(*), intent(in), optional :: text
     integer, intent(out), optional :: stat
     integer(c_int8_t), allocatable :: ticket(:)
+    integer :: error, ignored
 
     if (present(stat)) stat = moorings_ok
     if (dest == MPI_PROC_NULL) return
@@ -90,7 +93,11 @@ contains
     end if
     call moorings_dumps(team%worker, ticket, handles, text, team%ids(dest:dest), stat=stat, &
                         ttl=no_deadline, short=.true.)
-    if (.not. failed(stat)) call MPI_Send(ticket, size(ticket), MPI_BYTE, dest, tag, team%comm)
+    if (failed(stat)) return
+    call MPI_Send(ticket, size(ticket), MPI_BYTE, dest, tag, team%comm, error)
+    if (error == MPI_SUCCESS) return
+    call moorings_cancel(team%worker, ticket, stat=ignored)
+    call moorings_refuse("MPI refused the message, so nothing was sent; check its tag", stat)
   end subroutine
 
   !> From MPI_PROC_NULL, the message is empty. One that can't be loaded for now stays for the next

@@ -30,10 +30,13 @@ if TYPE_CHECKING:
 
 
 class _Members:
-    def __init__(self, worker: Worker, ids: Iterable[str]) -> None:
+    def __init__(self, worker: Worker, ids: Iterable[str], name: str | None) -> None:
+        if not isinstance(name, str | None):
+            raise TypeError(f"a team's name is text, such as 'step 7', and not {name!r}")
+        self.name = name
         self.ids = tuple(ids)
         """Each rank's worker."""
-        self._native = _native.Team(worker, self.ids)
+        self._native = _native.Team(worker, self.ids, name or "")
         self.rank: int = self.ids.index(worker.id)
         self.size: int = len(self.ids)
 
@@ -44,11 +47,14 @@ class Team(_Members):
     `moorings.mpi.connect` makes one of a communicator. A call that raises `Timeout` or
     `Unavailable`, or is interrupted, is not over: repeat it to carry it on. An error that the ranks
     might not share ends the team and its plans, and every rank raises. They can then make a new
-    team, which hears nothing that was sent to an earlier one. Every rank makes each team once.
+    team, which hears nothing that was sent to an earlier one.
+
+    Teams of the same workers and `name` are matched in the order in which each rank makes them. If
+    a rank leaves one unused, the later ones are refused. A team with a new name always works.
     """
 
-    def __init__(self, worker: Worker, ids: Iterable[str]) -> None:
-        super().__init__(worker, ids)
+    def __init__(self, worker: Worker, ids: Iterable[str], *, name: str | None = None) -> None:
+        super().__init__(worker, ids, name)
         self.worker = worker
 
     def put_global(
@@ -97,8 +103,8 @@ class Team(_Members):
 class AsyncTeam(_Members):
     """`moorings.Team`, for asyncio. One team may have ranks of both kinds."""
 
-    def __init__(self, worker: aio.Worker, ids: Iterable[str]) -> None:
-        super().__init__(worker.blocking, ids)
+    def __init__(self, worker: aio.Worker, ids: Iterable[str], *, name: str | None = None) -> None:
+        super().__init__(worker.blocking, ids, name)
         self.worker = worker
 
     def put_global(
@@ -186,7 +192,7 @@ class Plan(_Routes):
     ) -> Any:
         """Gives the parts of `tile` to those who want them, and returns what this rank wants.
 
-        It is collective, and can be called at every step, with any dtype. `out` is an array or a
+        Every rank of the team calls it, at any step and with any dtype. `out` is an array or a
         view to fill, and `tile` may be a view of it. A rank with no tile gives `None`, and `out`.
         `step` is the program's own number for the call. If the ranks' differ, the team ends.
         """

@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 
 import moorings
-from support import WrongAnswer
 from support.open_bugs import demand_soon
 
 
@@ -26,7 +25,6 @@ def run_early(workers):
         plans[1].run(np.ones((100, 300)), timeout=2)
 
 
-@pytest.mark.xfail(reason="bug 4202", raises=WrongAnswer, strict=False)
 def test_a_rank_lets_go_of_the_parts_of_a_plan_that_it_never_got(a, b, c):
     run_early([a, b, c])
     gc.collect()

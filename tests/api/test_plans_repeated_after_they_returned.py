@@ -3,10 +3,9 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 
 def scene(a, b, control=False):
@@ -24,7 +23,6 @@ def scene(a, b, control=False):
     return "Timeout" in got and f"the ranks got {got}"
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 4143")
 def test_a_plan_that_is_repeated_after_it_returned_leaves_no_rank_waiting(a, b):
     wrong = scene(a, b)
     demand(not wrong, wrong)

@@ -2,10 +2,8 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 
 def put(team, day, timeout=10, step=None):
@@ -29,13 +27,11 @@ def scene(a, b, control=False):
     return root.result() == [2, 1] and f"the root got {root.result()}"
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3418")
 def test_a_late_rank_with_a_spare_team_mixes_no_steps(a, b):
     wrong = scene(a, b)
     demand(not wrong, wrong)
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 4131")
 def test_a_late_rank_with_a_spare_team_mixes_no_fields_of_one_step(a, b):
     ids, heat, salt = [a.id, b.id], 15, 35
     moorings.Team(b, ids)

@@ -35,13 +35,22 @@ def on_each(ranks, call):
         return list(pool.map(attempt, ranks))
 
 
+def random_cut(rng, length):
+    """Any slice but one that passes the start of its axis."""
+    while True:
+        cut = random_slice(rng, length)
+        low, high = (cut.stop, cut.start) if (cut.step or 1) < 0 else (cut.start, cut.stop)
+        if None in (low, high) or not low < 0 <= high:
+            return cut
+
+
 def test_random_plans_give_each_rank_what_numpy_would(teams):
     def scene(team, seed):
         rng, own = random.Random(seed), random.Random(f"{seed} {team.rank}")
         shape = rng.choice([(50,), (9, 14), (300, 500), (7, 90, 160), (3, 4, 5, 6)])
         boxes = [*random_boxes(rng, shape, rng.randint(1, 8)), *[None] * 6][:6]
         rng.shuffle(boxes)
-        wanted = tuple(random_slice(own, length) for length in shape[: own.randint(1, 5)])
+        wanted = tuple(random_cut(own, length) for length in shape[: own.randint(1, 5)])
         wanted, box = None if own.random() < 0.15 else wanted, boxes[team.rank]
         has = (None, None) if box is None else (offset_of(box), np.empty(shape)[box].shape)
         plan = team.plan(*has, wanted, shape=shape, fill_value=7, timeout=SECONDS)
@@ -111,6 +120,9 @@ def test_every_rank_hears_why_a_tiling_is_refused(teams):
         (lambda team: team.plan(team.rank * 2, 1, slice(0, 2)), "gap at [1]"),
         (lambda team: team.plan(team.rank, 1, None, shape=5), "rank 5's tile at [5:6] is out of"),
         (lambda team: team.plan(team.rank, 1, np.s_[:, :]), "2 slices"),
+        (lambda it: it.plan(it.rank, 1, np.s_[it.rank - 1 : it.rank + 2]), "rank 0 wants a slice"),
+        (lambda team: team.plan(team.rank, 1, np.s_[-1:7]), "passes the start of axis 0"),
+        (lambda team: team.plan((team.rank, 0), (1, 4), np.s_[:, 2:-1:-1]), "start of axis 1"),
         (lambda team: team.plan(team.rank, 1, np.s_[::0]), "step is 0"),
         (lambda team: team.plan(team.rank, 1, 3 if team.rank == 3 else None), "3 is no slice"),
         (lambda team: team.put_global(np.ones(2), team.rank, 7), "overlap"),

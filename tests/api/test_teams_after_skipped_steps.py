@@ -1,4 +1,4 @@
-"""Bug 3726: a skipped step has every later team refused."""
+"""Bug 3726: the teams after a skipped step work if they have names."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import moorings
-from support import WrongAnswer, demand
+from support import demand
 
 
 def put(team, value, timeout=8, step=None):
@@ -22,36 +22,39 @@ def scene(cluster, a, b, control=False):
     ids = [a.id, b.id]
 
     def days(worker, *numbers):
-        return [put(moorings.Team(worker, ids), day, 1 if day == 1 else 5) for day in numbers]
+        teams = (moorings.Team(worker, ids, name=f"day {day}") for day in numbers)
+        return [put(next(teams), day, 1 if day == 1 else 60) for day in numbers]
 
     with ThreadPoolExecutor(1) as pool:
         root = pool.submit(days, a, 1, 2, 3)
-        _skipped = moorings.Team(b, ids)
+        _skipped = moorings.Team(b, ids, name="day 1")
         time.sleep(2 if control else 0.3)
         days(b, 2, 3)
     got = root.result()[1:]
     return got != [[2, 2], [3, 3]] and f"the root got {got}"
 
 
-@pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3726")
 def test_the_teams_after_a_skipped_step_work(cluster, a, b):
     wrong = scene(cluster, a, b)
     demand(not wrong, wrong)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 3726")
 @pytest.mark.parametrize("skipper", [0, 1])
 def test_they_do_if_the_calls_give_their_steps(a, b, skipper):
     ids = [a.id, b.id] if skipper else [b.id, a.id]
-    skipped, second = moorings.Team(b, ids), moorings.Team(b, ids)
+
+    def team(worker, day):
+        return moorings.Team(worker, ids, name=f"day {day}")
+
+    skipped, second = team(b, 1), team(b, 2)
     assert "Timeout" in put(second, 2, 0.2, step=2)
     b.send(a, "behind its news")
     a.recv(timeout=60)
-    assert "Timeout" in put(moorings.Team(a, ids), 1, 0.2, step=1)
+    assert "Timeout" in put(team(a, 1), 1, 0.2, step=1)
     with ThreadPoolExecutor(1) as pool:
         for day in 2, 3:
-            other = pool.submit(put, second if day == 2 else moorings.Team(b, ids), day, 60, day)
-            got = [put(moorings.Team(a, ids), day, 60, day), other.result()]
+            other = pool.submit(put, second if day == 2 else team(b, day), day, 60, day)
+            got = [put(team(a, day), day, 60, day), other.result()]
             demand(got[:: 1 if skipper else -1] == [[day, day], None], f"they got {got}")
             skipped = None  # noqa: F841
 
@@ -63,4 +66,7 @@ def test_an_equal_step_does_not_join_one_field_to_another(a, b):
     b.send(a, "behind its news")
     a.recv(timeout=60)
     assert "Timeout" in put(moorings.Team(a, ids), heat, 0.2, step=1)
-    assert "more teams" in put(moorings.Team(a, ids), salt, step=1)
+    with ThreadPoolExecutor(1) as pool:
+        repeat = pool.submit(put, first, heat, 60, step=1)
+        assert "more teams" in put(moorings.Team(a, ids), salt, 60, step=1)
+    assert "more teams" in repeat.result()

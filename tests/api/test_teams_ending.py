@@ -75,10 +75,10 @@ def make_spares(workers, counts):
 @pytest.mark.parametrize("spares", [(0, 1, 0), (1, 0, 0), (0, 1, 2)], ids=str)
 def test_a_spare_team_that_is_kept_never_mixes_steps(a, b, c, spares):
     _kept = make_spares((a, b, c), spares)
-    for day in range(3):
-        errors = on_each(teams_of(a, b, c), lambda it, day=day: put_day(it, day, 1 if day else 3))
+    for day, timeout in enumerate([0.5, SECONDS, SECONDS]):
+        errors = on_each(teams_of(a, b, c), lambda it, n=day, t=timeout: put_day(it, n, t))
         assert set(kinds(errors)) <= {"Timeout", "PeerGone", "Refused"}
-    assert any("more teams" in str(it) for it in errors)
+    assert all("more teams" in str(it) for it in errors)
 
 
 @pytest.mark.parametrize("spares", [(0, 1, 0), (1, 0, 0), (0, 1, 2)], ids=str)
@@ -92,19 +92,41 @@ def test_a_spare_team_fails_each_call_on_every_rank(a, b, c, spares, is_kept_at_
     for day in range(3):
         for error in on_each(teams_of(a, b, c), lambda it, day=day: put_day(it, day, SECONDS)):
             assert isinstance(error, moorings.Refused) and "more teams" in str(error)
-            assert "list the ids in a new order" in str(error)
-    for day in 3, 4:
-        field, *_ = on_each(teams_of(a, c, b), lambda it, day=day: put_day(it, day, SECONDS))
+            assert "a new name" in str(error)
+    for day, teams in enumerate([teams_of(a, c, b), teams_of(a, b, c, name="new")], 3):
+        field, *_ = on_each(teams, lambda it, day=day: put_day(it, day, SECONDS))
         assert set(field[...]) == {day}
 
 
-def test_teams_that_every_rank_has_made_may_be_used_in_any_order(a, b):
+def test_teams_with_names_may_be_used_in_any_order(a, b):
     def rank(worker):
         time.sleep(0.2 * (worker is a))
-        teams = [moorings.Team(worker, [a.id, b.id]) for _ in range(4)]
+        teams = [moorings.Team(worker, [a.id, b.id], name=f"day {day}") for day in range(4)]
         return [put_day(teams[day], day, SECONDS) for day in (2, 0, 3)]
 
     assert [set(field[...]) for field in on_each([a, b], rank)[0]] == [{2}, {0}, {3}]
+
+
+def test_an_unused_team_leaves_the_earlier_ones_working(a, b):
+    teams = teams_of(a, b)
+    plans = all_to_all(teams)
+    moorings.Team(b, [a.id, b.id])
+    assert kinds(on_each(teams_of(a, b), lambda it: put_day(it, 1))) == ["Refused"] * 2
+    assert on_each(plans, lambda it: it.run(np.ones(SIDE), timeout=SECONDS).all()) == [True] * 2
+
+
+def test_a_task_may_begin_a_later_team_first(a, b):
+    async def rank(worker):
+        teams = [moorings.aio.Team(moorings.aio.Worker(worker), [a.id, b.id]) for _ in range(3)]
+        return await asyncio.gather(*(put_day(teams[day], day) for day in (2, 1, 0)))
+
+    fields = on_each([a, b], lambda worker: asyncio.run(rank(worker)))[0]
+    assert [set(field[...]) for field in fields] == [{2}, {1}, {0}]
+
+
+def test_a_name_is_text(a):
+    with pytest.raises(TypeError, match="name is text"):
+        moorings.Team(a, [a.id], name=7)
 
 
 def test_a_death_that_one_plan_finds_ends_the_wait_in_another(a, b, c):

@@ -15,8 +15,8 @@ from support.faults import paused
 SIDE = 9000
 
 
-def teams_of(*workers):
-    return [moorings.Team(worker, [it.id for it in workers]) for worker in workers]
+def teams_of(*workers, name=None):
+    return [moorings.Team(worker, [it.id for it in workers], name=name) for worker in workers]
 
 
 def put_day(team, day, timeout=SECONDS):
@@ -35,8 +35,11 @@ def leave_unfinished(team, day):
 
 @pytest.mark.parametrize("with_the_late_rank", [False, True])
 def test_a_new_team_gets_no_tile_that_was_meant_for_an_earlier_one(a, b, c, with_the_late_rank):
-    first, _, last = teams_of(a, b, c)
+    first, late, last = teams_of(a, b, c)
     on_each([first, last], lambda team: leave_unfinished(team, 1))
+    if with_the_late_rank:
+        # A team that was never used would have the next refused.
+        pytest.raises(moorings.Timeout, late.plan, 0, 1, None, timeout=0)
     teams = teams_of(a, b, c) if with_the_late_rank else teams_of(a, c)
     for day in 2, 3:
         field, *others = on_each(teams, lambda team, day=day: put_day(team, day))
@@ -102,16 +105,62 @@ def test_ranks_that_give_different_fill_values_are_refused(a, b):
         assert isinstance(error, moorings.Refused) and "fill value" in str(error)
 
 
-def test_a_team_and_a_plan_that_are_given_up_let_go_of_what_had_come_for_them(a, b, c):
+@pytest.mark.parametrize("call", ["put_global", "run"])
+def test_a_team_and_a_plan_that_are_given_up_let_go_of_what_had_come_for_them(a, b, c, call):
     teams = teams_of(a, b, c)
     plans = on_each(teams, lambda it: it.plan(it.rank * SIDE, SIDE, None if it.rank else np.s_[:]))
-    leave_unfinished(teams[2], 1)
-    with pytest.raises(moorings.Timeout):
-        plans[2].run(np.ones(SIDE), timeout=1)
+    if call == "put_global":
+        leave_unfinished(teams[2], 1)
+    else:
+        pytest.raises(moorings.Timeout, plans[2].run, np.ones(SIDE), timeout=1)
     c.send(a, "behind its tiles")
     a.recv(timeout=SECONDS)
     del teams, plans
     gc.collect()
+    await_empty(a)
+
+
+def test_an_unfinished_run_is_carried_on_only_by_its_own_plan(a, b):
+    teams = teams_of(a, b)
+    one, other = (on_each(teams, lambda it: it.plan(it.rank, 1, np.s_[:])) for _ in range(2))
+    pytest.raises(moorings.Timeout, one[0].run, [0], timeout=0.1)
+    for call in lambda: other[0].run([0]), lambda: put_day(teams[0], 1):
+        with pytest.raises(moorings.Refused, match="unfinished"):
+            call()
+    assert on_each([0, 1], lambda n: list(one[n].run([n], timeout=SECONDS))) == [[0, 1]] * 2
+
+
+def test_letting_go_of_a_plan_whose_run_is_unfinished_ends_the_team(a, b):
+    teams = teams_of(a, b)
+    plans = on_each(teams, lambda it: it.plan(it.rank, 1, np.s_[:]))
+    assert isinstance(on_each([0], lambda n: plans[n].run([0], timeout=0.1))[0], moorings.Timeout)
+    del plans[0]
+    for error in on_each(teams, lambda it: put_day(it, 1)):
+        assert isinstance(error, moorings.PeerGone) and "let go of a plan" in str(error)
+
+
+def test_ranks_that_wait_in_a_circle_through_rank_0_are_refused(a, b, c):
+    """Rank 0 waits for rank 1, which has passed that call by and waits for rank 2."""
+    teams = teams_of(a, b, c)
+    alone = on_each(teams, lambda it: it.plan(it.rank, 1, None))
+    pair = on_each(teams, lambda it: it.plan(it.rank, 1, np.s_[1:] if it.rank else None))
+
+    def rank(team):
+        if team.rank != 1:
+            return put_day(team, 1, 30)
+        return [plans[1].run([1], timeout=30) for plans in (alone, pair)]
+
+    for error in on_each(teams, rank):
+        assert isinstance(error, moorings.Refused) and "another call" in str(error)
+
+
+def test_a_rank_lets_go_of_a_tile_for_a_team_that_it_never_makes(a, b):
+    team = moorings.Team(b, [a.id, b.id], name="skipped")
+    leave_unfinished(team, 1)
+    del team
+    gc.collect()
+    b.send(a, "behind its news")
+    a.recv(timeout=SECONDS)
     await_empty(a)
 
 
@@ -128,9 +177,9 @@ def test_a_root_with_no_tile_can_give_the_fill_value(a, b):
 def test_a_tile_that_comes_after_its_team_or_plan_was_given_up_is_let_go(a, b, call):
     teams = teams_of(a, b)
     if call == "put_global":
+        # Rank 1 hears of the drop only when its tile has left.
+        leave_unfinished(teams[1], 1)
         del teams[0]
-        gc.collect()
-        leave_unfinished(teams.pop(), 1)
     else:
         wanted = np.s_[:], None
         plans = on_each(teams, lambda it: it.plan(it.rank * SIDE, SIDE, wanted[it.rank]))

@@ -4,9 +4,7 @@ import os
 import subprocess
 import sys
 
-import pytest
-
-from support import WrongAnswer, demand
+from support import demand
 from support.toolchain import MPI_SETTINGS, need
 
 SOURCE = """
@@ -49,7 +47,6 @@ def test_a_run_may_come_between_an_isend_and_its_wait(start):
     demand(not wrong, wrong)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 4081")
 def test_so_it_may_if_the_message_itself_is_long(start):
     need("mpirun")
     wrong = scene(start(2, memory="64MiB"), seconds=8, own_bytes=1 << 20)

@@ -23,12 +23,27 @@ def python_ranks(count, scene, cluster):
 
 @pytest.mark.parametrize(
     "scene",
-    ["point_to_point", "collectives", "failures", "one_bad_part", "unreadable", "sender_leaves"],
+    [
+        "point_to_point",
+        "collectives",
+        "failures",
+        "one_bad_part",
+        "unreadable",
+        "sender_leaves",
+        "refused_by_mpi",
+        "named_teams",
+    ],
 )
 def test_python_ranks(tools, cluster, a, scene):
     output = tools.run("mpirun", *python_ranks(4, scene, cluster))
     assert sorted(output.splitlines()) == ALL_PASSED
     await_empty(a)
+
+
+def test_an_isend_of_a_long_object_arrives_even_with_no_room_for_it(tools, start):
+    cluster = start(3, memory="16MiB")
+    output = tools.run("mpirun", "--timeout", 90, *python_ranks(4, "long_isends", cluster))
+    assert sorted(output.splitlines()) == ALL_PASSED
 
 
 def test_a_send_of_fetched_values_does_not_wait_for_its_receiver(tools, start):

@@ -8,6 +8,7 @@ program ranks
   type(moorings_team) :: team
   type(moorings_message) :: message
   type(moorings_handle) :: handle
+  type(moorings_ranks) :: unnamed, skipped, named
   type(MPI_Status) :: status
   integer(int8), allocatable :: ticket(:)
   integer(int8) :: buffer(1000)
@@ -33,6 +34,10 @@ program ranks
   call moorings_mpi_send(team, MPI_PROC_NULL, 5, handle)
   call moorings_dumps(team%worker, ticket, handle, to=[team%ids(right)])
   call MPI_Send(ticket, size(ticket), MPI_BYTE, right, 6, MPI_COMM_WORLD)
+  call MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN)
+  call moorings_mpi_send(team, right, -5, handle, stat=stat)
+  if (stat /= moorings_refused) error stop "a tag that MPI refuses"
+  call MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_ARE_FATAL)
   call moorings_drop(handle)
 
   call moorings_mpi_recv(team, MPI_ANY_SOURCE, 5, message, status)
@@ -44,6 +49,19 @@ program ranks
   call MPI_Get_count(status, MPI_BYTE, nbytes)
   call moorings_loads(team%worker, buffer(:nbytes), message)
   call check(left)
+
+  call moorings_put(team%worker, field(team%rank), handle)
+  call moorings_mpi_send(team, right, 7, handle, repeat("long", 5000))
+  call moorings_drop(handle)
+  call moorings_mpi_recv(team, left, 7, message)
+  if (message%text /= repeat("long", 5000)) error stop "a long text"
+  call check(left)
+
+  call moorings_team_up(team%worker, team%ids, unnamed)
+  call gather_ranks(unnamed)
+  call moorings_team_up(team%worker, team%ids, skipped, stat)
+  call moorings_team_up(team%worker, team%ids, named, name="again  ")
+  call gather_ranks(named)
 
   call moorings_mpi_bcast(team, 0, message, handle, stat=stat)
   if (stat /= merge(moorings_handle_dropped, moorings_refused, team%rank == 0)) error stop "stat"
@@ -68,6 +86,16 @@ contains
       field(i) = i - 1 + number
     end do
   end function
+
+  subroutine gather_ranks(members)
+    type(moorings_ranks), intent(in) :: members
+    type(moorings_plan_t) :: plan
+    integer :: found(team%size), i
+
+    call moorings_plan(members, [team%rank + 1], [team%rank + 1], [1], [team%size], plan)
+    call moorings_run(plan, [team%rank], found)
+    if (any(found /= [(i, i = 0, team%size - 1)])) error stop "a plan"
+  end subroutine
 
   subroutine check(number)
     integer, intent(in) :: number

@@ -90,6 +90,38 @@ def failures(team):
     assert team.allgather(rank) == list(range(size))
 
 
+def refused_by_mpi(team):
+    with team.put(field(rank)) as handle:
+        for send in team.send, team.isend, team.sendrecv:
+            for body in handle, (handle, bytes(100_000)):
+                pytest.raises(MPI.Exception, send, body, right, -5)
+                pytest.raises(OverflowError, send, body, right, 2**40)
+        team.comm = MPI.Intracomm()
+        for call in team.allgather, team.gather, lambda it: team.bcast(it, rank):
+            pytest.raises(MPI.Exception, call, handle)
+        pytest.raises(MPI.Exception, team.scatter, [handle] * size, rank)
+
+
+def long_isends(team):
+    """The last has no room in any store, so it goes by MPI."""
+    for body in bytes(5000), bytes(range(256)) * 4000, bytes(17 << 20):
+        request = team.isend((body, team.put(field(rank))), right)
+        received, handle = team.recv(left)
+        assert received == body
+        check(handle, left)
+        request.wait()
+    request = team.isend((bytes(5000), Unloadable()), right)
+    pytest.raises(moorings.BadMessage, team.recv, left)
+    request.wait()
+
+
+def named_teams(team):
+    """The team that `connect` gave is unused, and holds up no other."""
+    for name in None, None, "again":
+        own = moorings.Team(team.worker, team.ids, name=name)
+        assert own.plan(rank, 1, np.s_[:]).run([rank]).tolist() == list(range(size))
+
+
 class Unloadable:
     def __reduce__(self):
         return int, ("not a number",)
@@ -238,6 +270,13 @@ def mixed(team):
     check(team.sendrecv(put(field(rank)), right, 5, source=left), left)
     comm.Send(team.worker.dumps(put(field(rank)), to=team.ids[right]), right, 6)
     check(team.recv(left, 6), left)
+    team.isend((b"long" * 5000, [put(field(rank))]), right, 7).wait()
+    text, [handle] = team.recv(left, 7)
+    assert text == b"long" * 5000
+    check(handle, left)
+    for name in None, "again":
+        own = moorings.Team(team.worker, team.ids, name=name)
+        assert own.plan(rank, 1, np.s_[:]).run(np.array([rank], "i")).sum() == sum(range(size))
     with pytest.raises(moorings.Refused, match="could not send"):
         team.bcast(root=0)
     # Fortran can't read a dict. It gives up its own share, and not that of the rank that is late.

@@ -19,7 +19,8 @@ int main(void) {
     WORKS(moorings_connect(NULL, NULL, 60, &worker));
     WORKS(moorings_worker_id(worker, &id));
     REFUSED(moorings_team_up(worker, ids, 2, &team));
-    WORKS(moorings_team_up(worker, ids, 1, &team));
+    REFUSED(moorings_team_up_named(worker, ids, 1, "\xff", &team));
+    WORKS(moorings_team_up_named(worker, ids, 1, "depth", &team));
 
     int32_t own[2][3] = {{1, 2, 3}, {4, 5, 6}}, found[2][2], land = -1;
     moorings_section tile = {own, {MOORINGS_INT32, MOORINGS_C_ORDER, 2, {2, 3}}, {0}};
@@ -43,7 +44,9 @@ int main(void) {
     EXPECT(found[0][0] == -1 && found[0][1] == -1 && found[1][0] == 4 && found[1][1] == 6);
 
     moorings_box has = {2, {1, 0}, {2, 3}}, wants = {2, {0, 1}, {2, 2}};
+    moorings_box halo = {2, {-1, 0}, {3, 3}};
     moorings_plan_t plan;
+    REFUSED(moorings_plan(team, &has, &halo, NULL, true, 60, &plan));
     REFUSED(moorings_plan(team, &has, &wants, NULL, false, 60, &plan));
     WORKS(moorings_plan(team, &has, &wants, NULL, true, 60, &plan));
     REFUSED(moorings_run(plan, &tile, &into, NULL, NULL, 60));

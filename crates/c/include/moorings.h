@@ -249,6 +249,15 @@ moorings_status moorings_team_up(moorings_worker worker,
                                  size_t count,
                                  moorings_team *team);
 
+// The same with a `name`, which may be null. Teams of the same workers and name are matched in the
+// order in which each rank makes them, and if a rank leaves one unused, the later ones are refused.
+// A team with a new name always works, so name any that is made again.
+moorings_status moorings_team_up_named(moorings_worker worker,
+                                       const char *const *ids,
+                                       size_t count,
+                                       const char *name,
+                                       moorings_team *team);
+
 // Collective. Puts each rank's tile, or none if that is null. `place` has the tile's offset, and the
 // shape of the whole array. `fill` is null, or the element that a gap between tiles reads as.
 //
@@ -295,7 +304,7 @@ moorings_status moorings_run(moorings_plan_t plan,
                              const char *site,
                              double timeout);
 
-// Forgets a plan, as closing its worker does. It is not collective.
+// Forgets a plan, as closing its worker does. It is not collective. If its run is unfinished, its team ends.
 void moorings_free_plan(moorings_plan_t plan);
 
 // Hands a body to the worker with this name or id. The sender keeps its own handles, and may drop

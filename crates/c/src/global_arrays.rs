@@ -13,7 +13,7 @@ use moorings_client::{
 };
 
 use crate::{
-    arguments::{c_string, items, required, wait, workers},
+    arguments::{c_string, items, required, text, wait, workers},
     body,
     elements::moorings_section,
     layout::{MOORINGS_MAX_RANK, moorings_layout},
@@ -66,10 +66,25 @@ pub unsafe extern "C" fn moorings_team_up(
     team: *mut moorings_team,
 ) -> moorings_status {
     // SAFETY: the caller's promise.
+    unsafe { moorings_team_up_named(worker, ids, count, std::ptr::null(), team) }
+}
+
+/// The same with a `name`, which may be null. Teams of the same workers and name are matched in the
+/// order in which each rank makes them, and if a rank leaves one unused, the later ones are refused.
+/// A team with a new name always works, so name any that is made again.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorings_team_up_named(
+    worker: moorings_worker,
+    ids: *const *const c_char,
+    count: usize,
+    name: *const c_char,
+    team: *mut moorings_team,
+) -> moorings_status {
+    // SAFETY: the caller's promise.
     unsafe {
         answer(Out::new(team), || {
-            let worker = worker.get()?;
-            Ok(moorings_team::new(&worker, Team::new(&worker, &workers(ids, count)?)?))
+            let (worker, name) = (worker.get()?, text(name, "name")?.unwrap_or_default());
+            Ok(moorings_team::new(&worker, Team::new(&worker, &workers(ids, count)?, name)?))
         })
     }
 }
@@ -272,7 +287,7 @@ pub unsafe extern "C" fn moorings_run(
     })
 }
 
-/// Forgets a plan, as closing its worker does. It is not collective.
+/// Forgets a plan, as closing its worker does. It is not collective. If its run is unfinished, its team ends.
 #[unsafe(no_mangle)]
 pub extern "C" fn moorings_free_plan(plan: moorings_plan_t) {
     plan.forget();

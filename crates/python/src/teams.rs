@@ -137,8 +137,9 @@ type Boxes = (Option<[Vec<u64>; 2]>, Option<Vec<[Option<i64>; 3]>>, Option<Vec<u
 #[pymethods]
 impl Team {
     #[new]
-    fn new(worker: &Worker, ids: Vec<String>) -> PyResult<Self> {
-        let team = arrays::Team::new(&worker.worker, &Vec::from_iter(ids.iter().map(To::from)));
+    fn new(worker: &Worker, ids: Vec<String>, name: &str) -> PyResult<Self> {
+        let ids = Vec::from_iter(ids.iter().map(To::from));
+        let team = arrays::Team::new(&worker.worker, &ids, name);
         Ok(Self { worker: worker.worker.clone(), team: team.map_err(raise)? })
     }
 

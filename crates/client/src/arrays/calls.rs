@@ -17,23 +17,22 @@ use std::{
 
 use super::{
     elements::Source,
-    ranks::{Kind, Ranks, reported},
+    plan::Plan,
+    ranks::{Ranks, reported},
     round::{Line, Round, may_pass},
 };
-use crate::{Error, ErrorKind, Result, Tag, Wait, error::refused};
+use crate::{Error, ErrorKind, Result, Wait, error::refused};
 
-/// A team's own calls, or one plan's runs. They are numbered, and made one at a time.
+/// A team's own calls and all its plans' runs. They are numbered together, and made one at a time.
 pub(super) struct Series {
-    pub ranks: Arc<Ranks>,
-    pub kind: Kind,
-    pub tag: Tag,
+    pub ranks: Ranks,
     state: Mutex<State>,
 }
 
 enum State {
-    Idle { next: u64 },
+    Idle,
     Busy { has_refused: bool },
-    Unfinished(Call),
+    Unfinished(Box<Call>),
 }
 
 struct Call {
@@ -82,42 +81,37 @@ impl<T> Ready<'_, T> {
 pub struct Turn<'a> {
     series: Arc<Series>,
     call: Option<Call>,
+    /// A plan is never let go of while its run is `Busy`.
+    _plan: Option<Plan>,
     tile: Option<Source<'a>>,
 }
 
 impl Series {
-    /// `plan` is the number of the call that made it, if it is a plan's.
-    pub fn new(ranks: &Arc<Ranks>, plan: Option<u64>) -> Arc<Self> {
-        let series = Arc::new(Self {
-            ranks: ranks.clone(),
-            kind: plan.map_or(Kind::Team, |_| Kind::Run),
-            tag: ranks.tag(plan),
-            state: Mutex::new(State::Idle { next: 0 }),
-        });
-        ranks.add(&series);
-        series
+    pub fn new(ranks: Ranks) -> Arc<Self> {
+        Arc::new(Self { ranks, state: Mutex::new(State::Idle) })
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// One try at a call. An error here leaves the call as it is.
+    /// One try at a call, which is a run if it has a `plan`. An error here leaves the call as it is.
     ///
     /// `advance` gives, inside, a result on which all ranks agree. Its own error ends the team unless it may pass.
     pub fn attempt<'a, P: Kept, T>(
         self: &Arc<Self>,
         name: &'static str,
+        plan: Option<&Plan>,
         given: Result<Given<'a>, &Error>,
         wait: Wait,
         advance: impl FnOnce(&mut Line, &mut P) -> Result<Result<T>>,
     ) -> Result<Ready<'a, T>> {
         // First, since a forked child must take no lock.
         self.ranks.worker.check()?;
-        let mut turn = self.enter::<P>(name, given)?;
+        let mut turn = self.enter::<P>(name, plan, given)?;
         let Call { round, progress, digest, .. } = turn.call.as_mut().expect("it is open");
         let progress = progress.downcast_mut::<P>().expect("a repeat has the same name");
-        let outcome = Line::with(self, round, wait, |line| advance(line, progress));
+        let outcome = Line::with(&self.ranks, round, wait, |line| advance(line, progress));
         if mem::take(&mut round.has_changed_tile) {
             *digest = None;
         }
@@ -128,7 +122,7 @@ impl Series {
                 // Another rank's refusal may only be the echo of that.
                 let own = (error.kind == ErrorKind::Refused).then(|| progress.find_failure());
                 let error = own.flatten().unwrap_or(error);
-                self.ranks.fail(&error);
+                self.fail(&error);
                 Ok(Ready { result: Err(error), turn })
             }
         }
@@ -137,6 +131,7 @@ impl Series {
     fn enter<'a, P: Kept>(
         self: &Arc<Self>,
         name: &'static str,
+        plan: Option<&Plan>,
         given: Result<Given<'a>, &Error>,
     ) -> Result<Turn<'a>> {
         let before = {
@@ -145,20 +140,22 @@ impl Series {
             mem::replace(&mut *state, State::Busy { has_refused })
         };
         let tile = given.as_ref().ok().and_then(|it| it.tile.clone());
-        let turn = |call| Turn { series: self.clone(), call: Some(call), tile };
+        let turn =
+            |call| Turn { series: self.clone(), call: Some(call), _plan: plan.cloned(), tile };
+        let plan = plan.map(Plan::number);
         match before {
             State::Busy { .. } => Err(at_once()),
-            State::Idle { next } => {
-                self.ranks.note_entered();
+            State::Idle => {
                 let step = given.as_ref().ok().and_then(|it| it.step);
                 let significant = given.as_ref().map_or(Vec::new(), |it| it.significant.clone());
                 let arguments = given.map(|it| it.arguments).map_err(Error::clone);
-                let (round, progress) = (Round::new(next, step), Box::<P>::default());
+                let (round, progress) =
+                    (Round::new(self.ranks.enter(plan, step)), Box::<P>::default());
                 Ok(turn(Call { name, arguments, digest: None, significant, round, progress }))
             }
             State::Unfinished(call) => {
-                let checked = call.check_repeat(name, &given);
-                let turn = turn(call);
+                let checked = call.check_repeat(name, plan, &given);
+                let turn = turn(*call);
                 // One try's arguments failed by chance, so nobody can tell whether the other's are the same.
                 match checked {
                     Err(error) if error.kind != ErrorKind::Refused => {
@@ -171,41 +168,52 @@ impl Series {
         }
     }
 
-    /// Lets go of an unfinished call, of what has come, and of whatever comes later.
-    pub fn discard(&self) {
+    /// Ends the team for an error that the other ranks may not have had.
+    fn fail(&self, error: &Error) {
+        self.ranks.fail(self.ranks.end_for(error));
+    }
+
+    /// The plan that the call with this number made is gone. If its run is unfinished, no other call can follow.
+    pub fn drop_plan(&self, plan: u64) {
         // A forked child must not touch what another thread may have had locked.
         if self.ranks.worker.check().is_err() {
             return;
         }
-        let _unfinished = match &mut *self.state() {
-            State::Busy { .. } => None,
-            state => Some(mem::replace(state, State::Idle { next: 0 })),
-        };
-        let session = self.ranks.worker.session();
-        let mut inbox = session.inbox();
-        inbox.end_tag(&self.tag, session);
-        session.sort_mail(&mut inbox, u64::MAX);
-    }
-}
-
-impl Drop for Series {
-    fn drop(&mut self) {
-        self.discard();
+        let mut state = self.state();
+        if !matches!(&*state, State::Unfinished(call) if call.round.heading.plan == Some(plan)) {
+            drop(state);
+            return self.ranks.drop_plan(plan);
+        }
+        // Under the lock, or another thread's call could take that run's number.
+        if !self.ranks.is_of_one() {
+            self.ranks.let_go("a plan whose run was unfinished");
+        }
+        *state = State::Idle;
     }
 }
 
 fn at_once() -> Error {
-    refused("another thread or task is in a call of this team or plan; make them in turn")
+    refused(
+        "another thread or task is in a call of this team or of one of its plans; make them in turn, or give each a team with a name of its own",
+    )
 }
 
 impl Call {
-    fn check_repeat(&self, name: &str, given: &Result<Given, &Error>) -> Result<()> {
+    fn check_repeat(
+        &self,
+        name: &str,
+        plan: Option<u64>,
+        given: &Result<Given, &Error>,
+    ) -> Result<()> {
         let unfinished =
             || format!("the last {} is unfinished; repeat it with the same arguments", self.name);
+        if (name, plan) != (self.name, self.round.heading.plan) {
+            return Err(refused(format!("{}, before any other call of its team", unfinished())));
+        }
         let is_same = match (&self.arguments, given) {
             (Err(_), Err(_)) => true,
             (Ok(arguments), Ok(given)) => {
-                (arguments, self.round.step) == (&given.arguments, given.step)
+                (arguments, self.round.heading.step) == (&given.arguments, given.step)
                     && self.digest == Some(digest_of(given.tile.as_ref(), &self.significant))
             }
             (Ok(_), &Err(error)) | (Err(error), Ok(_)) if error.kind == ErrorKind::Refused => {
@@ -213,7 +221,7 @@ impl Call {
             }
             (Ok(_), &Err(error)) | (Err(error), Ok(_)) => return Err(error.clone()),
         };
-        if is_same && name == self.name { Ok(()) } else { Err(refused(unfinished())) }
+        if is_same { Ok(()) } else { Err(refused(unfinished())) }
     }
 }
 
@@ -233,26 +241,32 @@ impl Turn<'_> {
 
     /// The same, and it ends the team.
     fn fail(self, error: &Error) {
-        self.series.ranks.fail(error);
+        self.series.fail(error);
         self.close_with(Err(error));
     }
 
     fn close_with(mut self, verdict: Result<(), &Error>) {
-        let (Series { ranks, kind, tag, .. }, call) = (&*self.series, self.call.take());
+        let (ranks, call) = (&self.series.ranks, self.call.take());
         let round = call.expect("it is open").round;
         if round.owes_verdict {
-            let body = round.body_of(ranks, verdict.map_err(|it| reported(ranks.rank, it)));
-            ranks.worker.session().send_at_once(ranks.ids.iter().copied(), tag, &body);
+            let body = round.heading.seal(verdict.map_err(|it| reported(ranks.rank, it)));
+            ranks.worker.session().send_at_once(ranks.ids.iter().copied(), &ranks.tag, &body);
         }
-        ranks.note_finished(*kind);
-        self.release(State::Idle { next: round.number + 1 });
+        ranks.note_finished(&round.heading);
+        self.release(State::Idle);
     }
 
     fn release(&self, next: State) {
-        let before = mem::replace(&mut *self.series.state(), next);
+        let mut state = self.series.state();
         // Another rank may have been quick enough to make both calls.
-        if matches!(before, State::Busy { has_refused: true }) {
-            self.series.ranks.fail(&at_once());
+        if matches!(*state, State::Busy { has_refused: true }) {
+            self.series.fail(&at_once());
+        }
+        // A team that has ended keeps no call. That may have a plan, so it is let go of after the lock.
+        if self.series.ranks.has_ended() {
+            *state = State::Idle;
+        } else {
+            *state = next;
         }
     }
 }
@@ -265,10 +279,7 @@ impl Drop for Turn<'_> {
         };
         call.digest.get_or_insert_with(|| digest_of(self.tile.as_ref(), &call.significant));
         call.round.is_repeat = true;
-        self.release(State::Unfinished(call));
-        if ranks.has_ended() {
-            self.series.discard();
-        }
+        self.release(State::Unfinished(Box::new(call)));
     }
 }
 

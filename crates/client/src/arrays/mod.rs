@@ -7,10 +7,11 @@
 //! | `parts` | fetching many parts of values into that memory |
 //! | `tiling` | where a global array's tiles lie, and its stored form |
 //! | `team`, `plan` | the collective calls |
-//! | `calls`, `round`, `ranks` | when such a call is over, its messages, and when its team ends |
+//! | `calls`, `round`, `heading`, `ranks` | when such a call is over, its messages, which call each is of, and when its team ends |
 
 mod calls;
 mod elements;
+mod heading;
 mod parts;
 mod plan;
 mod ranks;
@@ -22,6 +23,7 @@ mod tiling;
 
 pub use calls::{Ready, Turn};
 pub use elements::{Elements, Source, Target};
+pub(crate) use heading::Heading;
 pub use parts::Part;
 pub use plan::{Field, Plan};
 pub use regions::{Dims, Region, Span};

@@ -4,7 +4,10 @@
 //! network once, that transfer is their backup, and each taker copies its part out of its own host's store.
 //! Every neighbour is sent a message in every run, even an empty one, so no rank gets over a run ahead of them.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use moorings_types::WorkerId;
 use serde::{Deserialize, Serialize};
@@ -48,13 +51,19 @@ pub struct Field<'a> {
 }
 
 #[derive(Clone)]
-pub struct Plan(Arc<Routes>);
+pub struct Plan {
+    pub(super) calls: Arc<Series>,
+    pub(super) routes: Arc<Routes>,
+}
 
 /// A rank, and its worker.
 type Member = (usize, WorkerId);
 
-struct Routes {
-    runs: Arc<Series>,
+pub(super) struct Routes {
+    /// Weak, since an unfinished `plan` keeps these among its team's calls.
+    calls: Weak<Series>,
+    /// Of the call that made them.
+    number: u64,
     has: Option<Dims<u64>>,
     wanted: Option<Dims<Span>>,
     has_gaps: bool,
@@ -93,13 +102,14 @@ enum Place<'a> {
     },
 }
 
-impl Plan {
-    pub(super) fn new(
-        runs: Arc<Series>,
+impl Routes {
+    pub fn new(
+        calls: &Arc<Series>,
+        number: u64,
         has: Option<Dims<u64>>,
         Route { wanted, mut neighbours }: Route,
     ) -> Result<Self> {
-        let Ranks { ref ids, rank, .. } = *runs.ranks;
+        let Ranks { ref ids, rank, .. } = calls.ranks;
         let fits = |spans: &Option<Dims<Span>>, shape: Option<&[u64]>| {
             spans.as_ref().is_none_or(|it| shape.is_some_and(|shape| are_within(it, shape)))
         };
@@ -114,13 +124,26 @@ impl Plan {
             Vec::from_iter(neighbours.into_iter().map(|(n, it)| ((n, ids[n]), it)));
         // Each host starts with the next, so that they don't all send to the same one.
         neighbours.sort_by_key(|((_, id), _)| (id.node <= ids[rank].node, id.node));
-        runs.ranks.add_partners(neighbours.iter().map(|((rank, _), _)| *rank));
-        Ok(Self(Arc::new(Routes { runs, has, wanted, has_gaps, kept, neighbours })))
+        calls.ranks.add_partners(neighbours.iter().map(|((rank, _), _)| *rank));
+        let calls = Arc::downgrade(calls);
+        Ok(Self { calls, number, has, wanted, has_gaps, kept, neighbours })
+    }
+}
+
+impl Drop for Routes {
+    fn drop(&mut self) {
+        self.calls.upgrade().inspect(|calls| calls.drop_plan(self.number));
+    }
+}
+
+impl Plan {
+    pub(super) fn number(&self) -> u64 {
+        self.routes.number
     }
 
     /// Of what this rank wants.
     pub fn shape(&self) -> Option<Dims<u64>> {
-        self.0.wanted.as_deref().map(counts)
+        self.routes.wanted.as_deref().map(counts)
     }
 
     /// Gives this rank's neighbours their parts of its tile, and takes theirs. A rank that has failed gives
@@ -128,7 +151,7 @@ impl Plan {
     ///
     /// After a timeout, an interruption or `Unavailable`, the next call carries on with the same run.
     pub fn run<'a>(&self, field: Result<Field<'a>>, wait: Wait) -> Result<Ready<'a, ()>> {
-        let routes = &self.0;
+        let routes = &self.routes;
         let field = field.and_then(|field| routes.check(&field).map(|()| field));
         let given = field.as_ref().map(|Field { dtype, step, tile, significant, .. }| Given {
             arguments: dtype.clone().into(),
@@ -136,7 +159,7 @@ impl Plan {
             tile: tile.clone(),
             significant: significant.clone(),
         });
-        routes.runs.attempt("run", given, wait, |line, run: &mut Run| {
+        self.calls.attempt("run", Some(self), given, wait, |line, run: &mut Run| {
             let field = field.as_ref().map_err(Error::clone)?;
             routes.give(line, run, field)?;
             routes.take(line, run, field).map(Ok)

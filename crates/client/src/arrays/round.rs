@@ -1,6 +1,6 @@
 //! The messages and waits of one collective call.
 //!
-//! Invariant: every message names its team's count and its call's number, and one of another call is never used.
+//! Invariant: every message names its call, and one of another call is never used.
 //! Every wait ends within a moment of the news that it is in vain.
 
 use std::{cell::RefCell, mem, time::Duration};
@@ -9,12 +9,13 @@ use moorings_shm::awake_time;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    calls::Series,
-    ranks::{Ranks, has_gone},
+    Heading,
+    ranks::{Ranks, has_gone, out_of_step},
 };
 use crate::{
     Error, ErrorKind, Handle, Message, Result, Select, StartedPut, To, Value, Wait,
     error::{nonsense, refused},
+    session::Ending,
     task,
 };
 
@@ -29,9 +30,7 @@ const MOST_WAIT_FOR_ROOM: Duration = Duration::from_secs(20);
 /// How far one call has come. Each rank is told and heard at most once.
 #[derive(Default)]
 pub(super) struct Round {
-    pub number: u64,
-    /// The program's own number for the call.
-    pub step: Option<i64>,
+    pub heading: Heading,
     /// The first rank that was heard to give a step, and that step.
     heard_step: Option<(usize, i64)>,
     pub told: usize,
@@ -48,21 +47,9 @@ pub(super) struct Round {
 }
 
 impl Round {
-    pub fn new(number: u64, step: Option<i64>) -> Self {
-        Self { number, step, ..Self::default() }
+    pub fn new(heading: Heading) -> Self {
+        Self { heading, ..Self::default() }
     }
-
-    pub fn body_of(&self, ranks: &Ranks, word: impl Serialize) -> Vec<u8> {
-        let heading = Heading { team: ranks.count, call: self.number, step: self.step };
-        postcard::to_stdvec(&(heading, word)).expect("it is plain data")
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-struct Heading {
-    team: u64,
-    call: u64,
-    step: Option<i64>,
 }
 
 /// Whether a call that fails so is to be carried on.
@@ -78,17 +65,13 @@ pub(super) fn unless_passing<T>(result: Result<T>) -> Result<Result<T>> {
     }
 }
 
-pub(super) fn out_of_step(rank: usize) -> Error {
-    refused(format!("rank {rank} is in another call; all ranks must make the same calls in turn"))
-}
-
 /// What a rank has said.
 pub(super) fn open<'a, T: Deserialize<'a>>(message: &'a Message) -> Result<T> {
-    read::<(Heading, T)>(message).map(|(_, word)| word)
+    postcard::from_bytes(&message.body).map_err(|_| garbled())
 }
 
-fn read<'a, T: Deserialize<'a>>(message: &'a Message) -> Result<T> {
-    postcard::from_bytes(&message.body).map_err(|_| nonsense("another rank's message"))
+fn garbled() -> Error {
+    nonsense("another rank's message")
 }
 
 /// One try's way to the other ranks.
@@ -98,33 +81,36 @@ pub(super) struct Line<'a> {
     /// The caller's, which also stops if the team ends.
     pub wait: Wait<'a>,
     began: Duration,
-    series: &'a Series,
     /// The ranks that have yet to be heard, last first. It is empty until one of them is waited for.
     awaited: &'a RefCell<Vec<usize>>,
 }
 
 impl Line<'_> {
     pub fn with<T>(
-        series: &Series,
+        ranks: &Ranks,
         round: &mut Round,
         wait: Wait,
         advance: impl FnOnce(&mut Line) -> Result<T>,
     ) -> Result<T> {
-        let (ranks, awaited, began) = (&*series.ranks, &RefCell::new(Vec::new()), awake_time());
-        let find_end = || ranks.find_end(series.kind, &series.tag, &awaited.borrow());
+        let (call, awaited, began) = (round.heading, &RefCell::new(Vec::new()), awake_time());
+        // Only a call that has to wait looks at every message.
+        let find_end =
+            || ranks.find_end(&call, &awaited.borrow()).or_else(|| ranks.find_stray(&call));
         let must_stop = || wait.check_interrupted("").is_err() || find_end().is_some();
-        let check = || {
-            let Some(end) = find_end() else { return Ok(()) };
-            ranks.end(end.clone());
-            Err(end.0)
+        let check = |end: Option<Ending>| {
+            let Some(end) = end else { return Ok(()) };
+            ranks.fail(end.clone());
+            Err(end.why)
         };
-        check()?;
+        if call.number == 0 {
+            check(ranks.await_earlier_teams(wait)?)?;
+        }
+        check(ranks.find_end(&call, &[]))?;
         let wait = wait.unless(&must_stop);
-        let line = &mut Line { ranks, round, wait, began, series, awaited };
-        match ranks.await_earlier_teams(wait).and_then(|()| advance(line)) {
+        match advance(&mut Line { ranks, round, wait, began, awaited }) {
             // A rank that has failed and then left has said why.
             Err(error) if may_pass(&error) || error.kind == ErrorKind::PeerGone => {
-                check()?;
+                check(find_end())?;
                 Err(error)
             }
             outcome => outcome,
@@ -134,8 +120,8 @@ impl Line<'_> {
     /// That the receiver has gone is no error here. Listening to it finds that out.
     pub fn tell(&mut self, rank: usize, word: impl Serialize, handles: &[&Handle]) -> Result<()> {
         let Ranks { worker, ids, .. } = self.ranks;
-        let body = self.round.body_of(self.ranks, word);
-        let (to, tag) = (To::Id(ids[rank]), Some(&self.series.tag));
+        let body = self.round.heading.seal(word);
+        let (to, tag) = (To::Id(ids[rank]), Some(&self.ranks.tag));
         match worker.send_tagged(to, tag, &body, handles, self.wait) {
             Err(error) if error.kind != ErrorKind::PeerGone => return Err(error),
             _ => self.round.told += 1,
@@ -148,7 +134,7 @@ impl Line<'_> {
         let Ranks { worker, ids, .. } = self.ranks;
         for index in self.round.heard.len()..count {
             let rank = all[index];
-            let select = Select { sender: Some(To::Id(ids[rank])), tag: Some(&self.series.tag) };
+            let select = Select { sender: Some(To::Id(ids[rank])), tag: Some(&self.ranks.tag) };
             if self.awaited.borrow().is_empty() {
                 all[index..].iter().try_for_each(|&it| worker.keep_track_of(ids[it], self.wait))?;
                 self.awaited.borrow_mut().extend(all[index..].iter().rev());
@@ -157,18 +143,18 @@ impl Line<'_> {
                 if error.kind == ErrorKind::PeerGone { has_gone(rank) } else { error }
             })?;
             self.awaited.borrow_mut().pop();
-            self.check_heading(rank, read(&message)?)?;
+            self.check_heading(rank, Heading::of(&message.body).ok_or_else(garbled)?)?;
             self.round.heard.push(message);
         }
         Ok(())
     }
 
-    fn check_heading(&mut self, rank: usize, Heading { team, call, step }: Heading) -> Result<()> {
-        if (team, call) != (self.ranks.count, self.round.number) {
+    fn check_heading(&mut self, rank: usize, heard: Heading) -> Result<()> {
+        if !self.round.heading.is_of_the_same_call(&heard) {
             return Err(out_of_step(rank));
         }
-        let Some(step) = step else { return Ok(()) };
-        let own = self.round.step.map(|own| (self.ranks.rank, own));
+        let Some(step) = heard.step else { return Ok(()) };
+        let own = self.round.heading.step.map(|own| (self.ranks.rank, own));
         let (other, expected) = own.unwrap_or(*self.round.heard_step.get_or_insert((rank, step)));
         if step != expected {
             return Err(refused(format!(

@@ -19,6 +19,14 @@ pub struct Cut {
 }
 
 impl Cut {
+    /// Whether its lower bound counts from the end and its upper from the start, as in a halo of `-1:5`.
+    fn crosses_the_start(self) -> bool {
+        let is_descending = self.step.is_some_and(|step| step < 0);
+        let (low, high) =
+            if is_descending { (self.stop, self.start) } else { (self.start, self.stop) };
+        low.is_some_and(|low| low < 0) && high.is_some_and(|high| high >= 0)
+    }
+
     /// Its elements, in ascending order. `None` if its step is 0.
     fn span(self, length: u64) -> Option<Span> {
         let (length, step) = (i128::from(length), self.step.unwrap_or(1));
@@ -129,6 +137,12 @@ fn shape_of(wishes: &[Wish]) -> Result<Dims<u64>> {
 fn spans_of(cuts: &[Cut], shape: &[u64]) -> Result<Dims<Span>, String> {
     if cuts.len() > shape.len() {
         return Err(format!("gives {} slices for a field of shape {shape:?}", cuts.len()));
+    }
+    if let Some(axis) = cuts.iter().position(|cut| cut.crosses_the_start()) {
+        return Err(format!(
+            "wants a slice that passes the start of axis {axis}, where a negative bound counts from the \
+             end; a plan does not wrap, so stop that slice at the edge"
+        ));
     }
     let along = |(axis, &length)| cuts.get::<usize>(axis).copied().unwrap_or_default().span(length);
     let spans: Option<_> = shape.iter().enumerate().map(along).collect();

@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 use super::{
     calls::{Given, Kept, Ready, Series},
     elements::Source,
-    plan::Plan,
-    ranks::{Ranks, reported},
+    plan::{Plan, Routes},
+    ranks::{Ranks, out_of_step, reported},
     regions::Dims,
-    round::{Line, open, out_of_step, unless_passing},
+    round::{Line, open, unless_passing},
     routes::{self, Route, Wish},
     tiling::Tiling,
 };
@@ -82,12 +82,13 @@ struct Progress {
     failure: Option<Error>,
     /// Rank 0's, for each rank.
     answers: Option<Result<Vec<Answer>>>,
-    plan: Option<Plan>,
+    routes: Option<Arc<Routes>>,
 }
 
 impl Team {
-    /// `ids` has each rank's worker, this one among them. Each of those must make the team too, once.
-    pub fn new(worker: &Worker, ids: &[To]) -> Result<Self> {
+    /// `ids` has each rank's worker, this one among them. Each of those must make the team too, with the same `name`,
+    /// which may be empty. Teams of the same workers and name are matched in the order in which they are made.
+    pub fn new(worker: &Worker, ids: &[To], name: &str) -> Result<Self> {
         worker.check()?;
         let id = |to: &To| match worker.address_of(*to)? {
             Address::Id(id) => Ok(id),
@@ -98,7 +99,7 @@ impl Team {
         let are_distinct = rustc_hash::FxHashSet::from_iter(&ids).len() == ids.len();
         let rank = rank.filter(|_| are_distinct);
         let rank = rank.ok_or_else(|| refused("a team has each worker once, this one too"))?;
-        Ok(Self(Series::new(&Ranks::new(worker, ids, rank), None)))
+        Ok(Self(Series::new(Ranks::new(worker, ids, rank, name))))
     }
 
     /// Makes one array of every rank's tile, which only the root is given. A rank that has failed gives
@@ -117,7 +118,7 @@ impl Team {
             Err(error) => (Err(error), None),
         };
         let given = question.as_ref().map(|it| it.given_with(tile.as_ref()));
-        self.0.attempt("put_global", given, wait, |line, progress: &mut Progress| {
+        self.0.attempt("put_global", None, given, wait, |line, progress: &mut Progress| {
             if let Ok(Question::Tile(own)) = &question {
                 // All may come to wait for the root's verdict.
                 let root = own.root as usize;
@@ -140,17 +141,19 @@ impl Team {
         let has = wish.as_ref().ok().and_then(|wish| Some(wish.has.as_ref()?.shape.clone()));
         let question = wish.map(Question::Plan);
         let given = question.as_ref().map(|it| it.given_with(None));
-        self.0.attempt("plan", given, wait, |line, progress: &mut Progress| {
-            if let Some(plan) = &progress.plan {
-                return Ok(Ok(plan.clone()));
+        self.0.attempt("plan", None, given, wait, |line, progress: &mut Progress| {
+            let plan =
+                |routes: &Arc<Routes>| Plan { calls: self.0.clone(), routes: routes.clone() };
+            if let Some(routes) = &progress.routes {
+                return Ok(Ok(plan(routes)));
             }
             let route = match progress.consult(line, question.as_ref(), None)? {
                 Ok(Answer::Route(route)) => route,
                 Ok(_) => return Err(nonsense("rank 0's answer")),
                 Err(refusal) => return Ok(Err(refusal)),
             };
-            let plan = Plan::new(Series::new(&self.0.ranks, Some(line.round.number)), has, route)?;
-            Ok(Ok(progress.plan.insert(plan).clone()))
+            let routes = Routes::new(&self.0, line.round.heading.number, has, route)?;
+            Ok(Ok(plan(progress.routes.insert(Arc::new(routes)))))
         })
     }
 }
@@ -196,7 +199,6 @@ impl Progress {
             0 => self.answer_all(line)?,
             _ => line.hear(&[0], 1).and_then(|()| open(&line.round.heard[0]))?,
         };
-        line.ranks.note_answered();
         let answer = match answer {
             Ok(Answer::Unless(root, answer)) => verdict_of(root, line)?.map(|()| *answer),
             answer => answer,

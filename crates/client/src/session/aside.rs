@@ -58,6 +58,15 @@ pub(crate) enum Content {
 }
 
 impl Letter {
+    /// Its body, behind whatever describes its handles, unless that is still in the store.
+    pub fn bytes(&self) -> Option<&[u8]> {
+        match &self.content {
+            Content::Inline(bytes) => Some(bytes),
+            Content::Uncopied { body, .. } => Some(body),
+            Content::Wrapped { .. } => None,
+        }
+    }
+
     fn stored_bytes(&self) -> u64 {
         if let Content::Wrapped { wrapper, .. } = self.content { wrapper.size } else { 0 }
     }
@@ -103,6 +112,12 @@ impl Aside {
             true => self.letters.iter().find(|(_, it)| is_programs(&it.tag)).map(|(at, _)| *at),
             false => self.index.get(filter)?.first().copied(),
         }
+    }
+
+    /// The letters with this tag, oldest first.
+    pub fn tagged(&self, tag: &Tag) -> impl Iterator<Item = (Place, &Letter)> + use<'_> {
+        let places = self.index.get(&Filter { sender: None, tag: Some(tag.clone()) });
+        places.into_iter().flatten().map(|place| (*place, &self.letters[place]))
     }
 
     pub fn is_wrapped(&self, place: Place) -> bool {

@@ -15,7 +15,7 @@ use super::{
     Aside, Content, Filter, Letter, Place, Session, Undo,
     teams::{NEWS, Teams},
 };
-use crate::{Error, Tag};
+use crate::{Error, Tag, packing::Layout};
 
 /// More senders than this that have gone unasked about are forgotten. Following one again finds out.
 const EXHAUSTED_REMEMBERED: usize = 4096;
@@ -34,7 +34,7 @@ pub(crate) struct Inbox {
     deferred: FxHashSet<WorkerId>,
     followed: FxHashSet<WorkerId>,
     exhausted: FxHashSet<WorkerId>,
-    /// The tags of teams and plans that have ended or been dropped, for which no call can ever ask.
+    /// The tags of teams that have ended or been dropped, for which no call can ever ask.
     ended: FxHashSet<Tag>,
     pub teams: Teams,
 }
@@ -59,8 +59,14 @@ impl Inbox {
     /// Lets go of the letters with this tag, and of any that come later.
     pub fn end_tag(&mut self, tag: &Tag, session: &Session) {
         self.ended.insert(tag.clone());
-        let filter = Filter { sender: None, tag: Some(tag.clone()) };
-        while let Some(letter) = self.aside.oldest(&filter).and_then(|at| self.aside.take(at)) {
+        self.sort_again(tag, session);
+    }
+
+    /// Passes over the letters with this tag anew, in their order, since some may no longer be wanted.
+    pub fn sort_again(&mut self, tag: &Tag, session: &Session) {
+        let places = Vec::from_iter(self.aside.tagged(tag).map(|(place, _)| place));
+        for place in places {
+            let letter = self.aside.take(place).expect("it has just been found");
             let sender = letter.sender;
             self.pass_over(letter, None, session);
             self.on_received(sender, session);
@@ -68,9 +74,10 @@ impl Inbox {
     }
 
     /// Sets aside a letter that `wanted` does not match, or lets go of it if nothing ever can.
-    pub fn pass_over(&mut self, letter: Letter, wanted: Option<&Filter>, session: &Session) {
+    pub fn pass_over(&mut self, mut letter: Letter, wanted: Option<&Filter>, session: &Session) {
         if let (Some(NEWS), Content::Inline(body)) = (&letter.tag, &letter.content) {
-            return self.teams.note(letter.sender, body);
+            self.teams.note(letter.sender, body).inspect(|tag| self.end_tag(tag, session));
+            return;
         }
         if letter.tag.as_ref().is_some_and(|tag| self.ended.contains(tag)) {
             session.drop_all(&letter.handles);
@@ -79,6 +86,12 @@ impl Inbox {
                 session.drop_all(&[wrapper]);
             }
             return;
+        }
+        // Its heading stays, to show the team's next call that the ranks are out of step.
+        if let Some(heading) = self.teams.find_dropped_plan(&letter) {
+            session.drop_all(&std::mem::take(&mut letter.handles));
+            (letter.layout, letter.content) =
+                (Layout::default(), Content::Inline(heading.seal(())));
         }
         let sender = letter.sender;
         let (stored_before, place) = (self.aside.stored_bytes(), self.aside.push(letter));

@@ -51,7 +51,7 @@ pub(crate) use self::{
     outbox::Outbox,
     peers::Peers,
     peers::Rank,
-    teams::{Leaving, News},
+    teams::{Ending, Leaving, TeamId},
 };
 use self::{lingering::Lingering, notices::Notices, pins::Pins};
 use crate::{Error, ErrorKind, Result, Wait, task};

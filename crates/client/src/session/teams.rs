@@ -1,230 +1,171 @@
-//! What a worker knows of its teams: how many it has made, and which of them other ranks have ended.
+//! What a worker knows of its teams: which it has made and used, and which of them other ranks have ended.
 //!
-//! A team is known by its workers, and by how many teams of those workers came before it. News of a team may come
-//! before this worker has made it, so it is kept here.
-//!
-//! A team is *in doubt* if this worker, in a call of it, hears that one who has made more teams has passed it over.
-//! That one is late for it, or has a spare. Until it uses the team, or either lets go of it, no later team
-//! goes ahead here. Nothing else settles a doubt, and time least of all. If it is let go of unused, every
-//! later team is refused, since a spare and a skipped step look the same, and need different partners.
+//! The teams of one list of workers and one name are a *family*, in which each is known by how many came before it.
+//! That count means the same on every rank only while none is left unused, since a spare team and a skipped step look
+//! alike. So a team goes ahead only once this worker has entered a call in every earlier one of its family.
+//! News of a team may come before this worker has made it, so it is kept here.
 //!
 //! Invariant: sending news never waits and never fails for want of time or room, and it arrives behind all that its
 //! sender had sent before.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, hash::BuildHasher};
 
 use moorings_ipc::{Call, Request};
 use moorings_types::{Handles, WorkerId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use super::Session;
-use crate::{Error, Tag, envelope::Envelope, packing::Layout};
+use super::{Letter, Session};
+use crate::{Error, Tag, arrays::Heading, envelope::Envelope, packing::Layout};
 
 pub(super) const NEWS: Tag = Tag::Team(0);
 
-/// Ranks whose counts differ all go on from the next multiple of this, so that each hears its teams refused at once.
-const FRESH_COUNTS: u64 = 1 << 40;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum News {
-    Left(Leaving),
-    /// The sender has begun to use a team after these, and not yet these. It had made so many.
-    PassedOver {
-        counts: Range<u64>,
-        made: u64,
-        /// It still has one of them, so it may only be late to use it.
-        is_held: bool,
-    },
-    /// It has begun to use one of those after all.
-    Used(u64),
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct TeamId {
+    /// The hash of its workers and its name.
+    family: u64,
+    pub count: u64,
 }
 
-/// The sender will say no more in these teams.
+impl TeamId {
+    /// That of all its calls, and of all its plans' runs.
+    pub fn tag(self) -> Tag {
+        Tag::Team(FxBuildHasher.hash_one(self).max(1))
+    }
+}
+
+/// The sender will say no more in this team.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Leaving {
-    pub counts: Range<u64>,
-    /// For each kind of call, how many a rank may finish without the sender.
-    pub allowed: [u64; 2],
-    /// What the rest raise.
+    pub team: TeamId,
+    /// How many calls it had finished, which the others may finish too.
+    pub finished: u64,
+    /// Otherwise it has only let go, and later runs that don't need it go on.
+    pub has_failed: bool,
+    pub end: Ending,
+}
+
+/// Why a team ends.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Ending {
+    /// What its calls raise.
     pub why: Error,
+    /// The count of a team that some rank has left unused. All of the family from there on end for the same reason.
+    pub unused: Option<u64>,
 }
 
 #[derive(Default)]
 pub(crate) struct Teams {
-    /// By the hash of their workers.
-    counts: FxHashMap<u64, Counts>,
+    families: FxHashMap<u64, Family>,
     /// For each team that has ended here, the ranks that may not know, and so may yet send it parts.
-    pub(super) unaware: BTreeMap<(u64, u64), FxHashSet<WorkerId>>,
+    pub(super) unaware: FxHashMap<TeamId, FxHashSet<WorkerId>>,
+    /// The plans that this worker has let go of, by the tag of a team that it still has.
+    dropped_plans: FxHashMap<Tag, FxHashSet<u64>>,
 }
 
-/// The teams of one list of workers.
 #[derive(Default)]
-pub(crate) struct Counts {
+struct Family {
     made: u64,
-    /// No team from this count on has been used.
-    unused: u64,
-    live: FxHashSet<u64>,
-    /// Those of the live that every rank is known to have used.
-    met: FxHashSet<u64>,
-    news: Vec<(WorkerId, News)>,
-    /// By the team's count, and the worker that has passed it over.
-    doubts: BTreeMap<(u64, WorkerId), Passed>,
+    /// The counts of the teams that have not ended here, and whether each has had a call entered.
+    live: BTreeMap<u64, bool>,
+    leavers: Vec<(WorkerId, Leaving)>,
+    /// The one with the earliest unused team.
+    end: Option<Box<Ending>>,
 }
 
-/// What is known of a team that another worker has passed over.
-#[derive(Clone, Copy, PartialEq)]
-enum Passed {
-    Held,
-    Spare,
+impl Family {
+    fn note_end(&mut self, end: &Ending) {
+        if end.unused.is_some() && self.end.as_ref().is_none_or(|known| end.unused < known.unused) {
+            self.end = Some(Box::new(end.clone()));
+        }
+    }
 }
 
 impl Teams {
-    pub fn of(&mut self, workers: u64) -> &mut Counts {
-        self.counts.entry(workers).or_default()
+    pub fn make(&mut self, workers: &[WorkerId], name: &str) -> TeamId {
+        let family = FxBuildHasher.hash_one((workers, name));
+        let Family { made, live, .. } = self.families.entry(family).or_default();
+        live.insert(*made, false);
+        *made += 1;
+        TeamId { family, count: *made - 1 }
     }
 
-    /// Forgets a team. The next of its workers has at least the count `next`.
-    pub fn end(
+    fn family_of(&mut self, team: TeamId) -> &mut Family {
+        self.families.entry(team.family).or_default()
+    }
+
+    pub fn note_entered(&mut self, team: TeamId) {
+        self.family_of(team).live.entry(team.count).and_modify(|is_used| *is_used = true);
+    }
+
+    /// The count of the first team before this one that has yet to be used here, and still can be.
+    pub fn find_unused_before(&self, team: TeamId) -> Option<u64> {
+        let Family { live, end, .. } = &self.families[&team.family];
+        let ended = end.as_ref().and_then(|end| end.unused).unwrap_or(u64::MAX);
+        live.range(..team.count.min(ended)).find(|(_, is_used)| !**is_used).map(|(count, _)| *count)
+    }
+
+    /// What ends this team, if it or an earlier one was left unused on any rank.
+    pub fn find_family_end(&self, team: TeamId) -> Option<&Ending> {
+        self.families[&team.family].end.as_deref().filter(|end| end.unused <= Some(team.count))
+    }
+
+    pub fn leavers(&self, team: TeamId) -> impl Iterator<Item = &(WorkerId, Leaving)> {
+        self.families[&team.family].leavers.iter().filter(move |(_, it)| it.team == team)
+    }
+
+    /// Forgets a team that this worker leaves. Its `partners` may not know of that yet.
+    pub fn leave(
         &mut self,
-        (workers, count): (u64, u64),
-        next: u64,
+        Leaving { team, end, .. }: &Leaving,
         mut partners: FxHashSet<WorkerId>,
     ) {
-        let teams = self.of(workers);
-        teams.leavers(count).for_each(|(leaver, _)| _ = partners.remove(&leaver));
-        teams.live.remove(&count);
-        teams.met.remove(&count);
-        if next > teams.made {
-            (teams.made, teams.unused) = (next, next);
+        let family = self.family_of(*team);
+        family.live.remove(&team.count);
+        family.note_end(end);
+        for (leaver, _) in family.leavers.extract_if(.., |(_, it)| it.team == *team) {
+            partners.remove(&leaver);
         }
-        teams.news.retain(|(_, news)| news.matters(teams.made, &teams.live));
-        self.unaware.insert((workers, count), partners);
-    }
-
-    pub(super) fn note(&mut self, sender: WorkerId, body: &[u8]) {
-        let Ok((workers, news)) = postcard::from_bytes(body) else { return };
-        if let News::Left(Leaving { counts, .. }) = &news {
-            let ended = self
-                .unaware
-                .range_mut((workers, counts.start)..(workers, counts.end.max(counts.start)));
-            ended.for_each(|(_, ranks)| _ = ranks.remove(&sender));
+        family.leavers.shrink_to_fit();
+        if family.live.is_empty() {
+            // An emptied map keeps a node, and a program may give a new name at every step.
+            family.live = BTreeMap::new();
         }
-        let teams = self.of(workers);
-        match &news {
-            News::Used(count) => {
-                teams.doubts.remove(&(*count, sender));
-                teams.news.retain(|(from, news)| *from != sender || !news.passes_over(*count));
-            }
-            News::PassedOver { is_held: false, .. } => {
-                let settled = teams.doubts.iter_mut();
-                let settled =
-                    settled.filter(|((it, by), _)| *by == sender && news.passes_over(*it));
-                settled.for_each(|(_, passed)| *passed = Passed::Spare);
-            }
-            _ => {}
-        }
-        if news.matters(teams.made, &teams.live) {
-            teams.news.push((sender, news));
-        }
-    }
-}
-
-impl News {
-    fn passes_over(&self, count: u64) -> bool {
-        matches!(self, Self::PassedOver { counts, .. } if counts.contains(&count))
+        self.unaware.insert(*team, partners);
+        self.dropped_plans.remove(&team.tag());
     }
 
-    fn matters(&self, made: u64, live: &FxHashSet<u64>) -> bool {
-        let (Self::Left(Leaving { counts, .. }) | Self::PassedOver { counts, .. }) = self else {
-            return false;
-        };
-        counts.end > made || live.iter().any(|count| counts.contains(count))
-    }
-}
-
-impl Counts {
-    /// Gives the new team's count.
-    pub fn make(&mut self) -> u64 {
-        self.live.insert(self.made);
-        self.made += 1;
-        self.made - 1
-    }
-
-    /// For a team's first call. Gives what the other ranks must be told, if teams are not used as they were made.
-    pub fn begin_to_use(&mut self, count: u64) -> Option<News> {
-        let counts = self.unused..count;
-        if count < self.unused {
-            return Some(News::Used(count));
-        }
-        self.unused = count + 1;
-        let is_held = counts.clone().any(|count| self.live.contains(&count));
-        (!counts.is_empty()).then_some(News::PassedOver { counts, made: self.made, is_held })
-    }
-
-    /// What the other ranks must be told when this one lets go of a team that it never used.
-    pub fn news_of_spare(&self, count: u64) -> Option<News> {
-        let news = News::PassedOver { counts: count..count + 1, made: self.made, is_held: false };
-        (count < self.unused).then_some(news)
-    }
-
-    /// Every rank has used this team, whatever news of it is still on its way.
-    pub fn note_met(&mut self, count: u64) {
-        self.met.extend(self.live.get(&count));
-        self.doubts.retain(|(it, _), _| *it != count);
-    }
-
-    /// For a call of this team, whenever it looks at the news.
-    pub fn note_doubts(&mut self, count: u64) {
-        if self.met.contains(&count) {
-            return;
-        }
-        for (sender, news) in &self.news {
-            if let News::PassedOver { counts, made, is_held } = news
-                && counts.contains(&count)
-                && *made > self.made
-                && self.unused <= counts.end
-            {
-                let passed = self.doubts.entry((count, *sender)).or_insert(Passed::Held);
-                if !is_held {
-                    *passed = Passed::Spare;
-                }
-            }
+    pub fn drop_plan(&mut self, team: TeamId, plan: u64) {
+        if self.family_of(team).live.contains_key(&team.count) {
+            self.dropped_plans.entry(team.tag()).or_default().insert(plan);
         }
     }
 
-    /// A worker that has passed over a team, up to this one, in which the two can no longer meet. With it come the
-    /// teams that must end.
-    pub fn find_spare(&self, count: u64) -> Option<(WorkerId, Range<u64>)> {
-        let mut doubts = self.doubts.iter().take_while(|((it, _), _)| *it <= count);
-        let (&(spare, worker), _) = doubts
-            .find(|((it, _), passed)| **passed == Passed::Spare || !self.live.contains(it))?;
-        // The other is waiting in a team that this worker has yet to make.
-        let is_behind = self.news.iter().any(|(_, news)| {
-            news.passes_over(count)
-                && matches!(news, News::PassedOver { made, .. } if *made > self.made)
-        });
-        let all = if spare == count && is_behind { FRESH_COUNTS } else { 1 };
-        Some((worker, count..(count + 1).next_multiple_of(all)))
+    /// The letter's heading, if it is for a plan that this worker has let go of.
+    pub(super) fn find_dropped_plan(&self, letter: &Letter) -> Option<Heading> {
+        let plans = self.dropped_plans.get(letter.tag.as_ref()?)?;
+        Heading::of(letter.bytes()?).filter(|it| it.plan.is_some_and(|plan| plans.contains(&plan)))
     }
 
-    /// A worker that has yet to say whether a team before this one is a spare.
-    pub fn find_doubted(&self, count: u64) -> Option<WorkerId> {
-        self.doubts.keys().next().filter(|(earlier, _)| *earlier < count).map(|(_, worker)| *worker)
-    }
-
-    pub fn leavers(&self, count: u64) -> impl Iterator<Item = (WorkerId, &Leaving)> {
-        self.news.iter().filter_map(move |(sender, news)| match news {
-            News::Left(leaving) if leaving.counts.contains(&count) => Some((*sender, leaving)),
-            _ => None,
-        })
+    /// Gives the tag of a team that can now never begin here, as when this worker has skipped it.
+    pub(super) fn note(&mut self, sender: WorkerId, body: &[u8]) -> Option<Tag> {
+        let leaving: Leaving = postcard::from_bytes(body).ok()?;
+        let team = leaving.team;
+        self.unaware.entry(team).and_modify(|ranks| _ = ranks.remove(&sender));
+        let family = self.family_of(team);
+        family.note_end(&leaving.end);
+        let is_used = family.live.get(&team.count).copied();
+        if is_used.is_some() || team.count >= family.made {
+            family.leavers.push((sender, leaving));
+        }
+        // No rank can have finished a call without this one.
+        (is_used != Some(true)).then(|| team.tag())
     }
 }
 
 impl Session {
-    pub fn send_news(&self, to: impl Iterator<Item = WorkerId>, workers: u64, news: &News) {
-        let news = postcard::to_stdvec(&(workers, news)).expect("it is plain data");
-        self.send_at_once(to, &NEWS, &news);
+    pub fn send_news(&self, to: impl Iterator<Item = WorkerId>, news: &Leaving) {
+        self.send_at_once(to, &NEWS, &postcard::to_stdvec(news).expect("it is plain data"));
     }
 
     /// It passes any throttle, so it must be short. No flush asks after it, since its receivers may have left.

@@ -1,5 +1,7 @@
 # A team's identity
 
+**Superseded** by [a local rule and a name](naming-teams.md). The doubts of this page are deleted. Its argument that counting can't be exact still holds.
+
 ## The problem
 
 `Team(worker, ids)` has no name and waits for nobody. So ranks can match their teams only by counting. A rank that makes one too many, a *spare*, joins its step n to the others' step n + 1 ([bug 3057](bugs/3057-a-spare-team.md)). Two fixes guessed which teams were spares: one from a team's being passed over, and one from a timeout. The first caused bug 3361, and the second bug 3419, and it missed bug 3417.

@@ -1,5 +1,7 @@
 # Keeping teams in step
 
+**In part superseded** by [a local rule and a name](naming-teams.md): a team's calls and its plans' runs now have one series of numbers, and counts no longer jump.
+
 ## The problem
 
 Ranks agreed on a call only by counting, and four files each decided whether it was over. Bugs 3051 to 3057 are seven ways in which one rank's count slipped, after which every array had parts of two steps. In bug 3058 a death left ranks waiting for good.

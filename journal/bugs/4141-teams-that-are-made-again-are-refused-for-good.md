@@ -23,3 +23,5 @@ To undo the fix of bug 4063 would bring back a wrong answer in a plain loop, whi
 The error used to say "connect a new team". It now names what helps: new workers, or the ids in a new order. Making a plan in each team before any run avoids the first program's trouble.
 
 **Test.** The first two tests in `tests/api/test_teams_made_again_after_errors.py` are expected to fail. Beside them are the twin, and the guide's way round.
+
+**How it ended.** Under [the local rule](../naming-teams.md), teams that are made again under a new name always work, and both tests now give one for each try. Without a name they are still refused, as the twin must be, and the error says what to do. The guide names every team that it makes again.

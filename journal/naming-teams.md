@@ -1,0 +1,56 @@
+# Teams: a local rule, one series of calls, and a name
+
+## The problem
+
+Ranks matched their teams by counting, and [doubts](team-identity.md) tried to notice when the counts had slipped. A doubt needed one rank to be in a call when another's news came, so timing decided the outcome.
+Two programs still got arrays of two steps or two fields (bugs 3418 and 4131), and in six more, ranks waited for good or were refused for good with no way on but new workers (3416, 3419, 3726, 4021, 4141 and 4143).
+Each page said "no fix is possible", since each faulty program has a correct twin that makes the same calls. That is true only if the twin must be answered as it is written.
+
+## The rules
+
+1. A team is known by its workers, an optional name, and its count among those. **A rank goes ahead in a team only once it has entered a call in every earlier one of those.**
+   It waits 5 s for another thread to do that. Then, or at once if it has let go of one unused, that team and all later ones are refused on every rank.
+2. A team's own calls and all its plans' runs have one series of numbers and one tag. Each message says which call it is of, and a rank that waits checks every message that it has for the team.
+
+The first rule needs no news to be safe. The rank with a spare is the one that stops, and it stops by what it alone knows, so no timing can join it to the wrong partners. News only spares the others their wait.
+A name makes the twin exact, so the refusal always has a way on.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| Keep the doubts | Of the 60 seeded programs of teams, with their names taken out, 8aeee3aa mixed an array in 1 and left a rank waiting in 17. An earlier trial with more spares and skips mixed 75 of 381. |
+| Demand a name of every team | It is exact, and breaks every program that has a team. Not built. |
+| The local rule and an optional name | Chosen. It mixes none. In that earlier trial it refused 64 programs that had ended right by luck of timing, which now need names. |
+| Number each plan's runs apart, as before | Of the 60 seeded programs in which ranks leave out, repeat or swap a call, 8aeee3aa left a rank waiting in 27, and gave parts of another call in 11. |
+| One series | Chosen. All of those programs end, right or with `Refused`. A rank can no longer skip a plan in which it has no part, or run two plans of one team at once. |
+
+## What the first design missed
+
+- **A circle of waits through rank 0.** In a team's own call, rank 0 waits without having written. If rank 1 has passed that call by and waits for rank 2, which is still in it, rank 2 sees only a message with a later number.
+  That is also what a sound rank sends once it has had its answer. So each message also counts the team's own calls that its sender has finished. `arrays/heading.rs` has the argument that every circle is then found.
+- **A refusal at once can leave others waiting.** In seed 22 a rank keeps team 0 unused and lets go of a later one unused. All its later calls were refused at once, so none sat out the 5 s, and the rank in team 0 waited for good.
+  The first mend ended team 0 at once too, and seed 10 showed that this refuses a sound team whose thread is 0.1 s late. Now a first call always waits for the earlier teams before it looks for any other end.
+- **The 5 s must count over all tries,** or a rank that polls is never refused.
+- **A name can be skipped altogether.** Rank 0 would keep the tiles of a team that it never makes. It now lets go of them when it hears that their sender has left that team.
+- **A plan that is let go of** no longer has a tag to end. Its parts are still let go of as they come, but each leaves its heading, so that the next call finds the ranks out of step.
+  If its own run was unfinished, nothing could ever follow, so the team ends. That matters in C, where a team lives as long as its worker.
+- **The heading is at the end of a message.** One that is set aside still starts with its handles, and unpacking those would take them.
+
+## A long isend
+
+MPI moves a long message only while its sender is in MPI, so an `isend` followed by a plan's run could wait for good (bug 4081).
+
+| option | outcome |
+| --- | --- |
+| Call MPI from the team's waits | They look up only every 0.1 s, and a long message needs many turns. A thread of our own would need `MPI_THREAD_MULTIPLE`. Not built. |
+| Put the object in `mpi.py`, and send a handle | Fortran's `recv` and a plain `loads` would get a handle in place of the object. Not built. |
+| Let a ticket keep its payload as a value | Chosen. Every language's load fetches it, and the ticket holds it like any other handle. |
+
+The limit is 3,000 bytes, since Open MPI's shared memory sends only 4 KiB eagerly. If the put fails, the body goes in the message as it used to. Otherwise an object that is larger than the store could no longer be sent at all.
+So the old wait is left in two corners: a store with no room, and a ticket of hundreds of handles.
+
+## Checks
+
+`tests/api/test_seeded_teams.py` plays programs of two or three ranks with spares, skips, late threads, calls that are given up, repeated plans and names, and programs of four ranks with sparse plans and calls out of order.
+It demands that no result is mixed, that no call with a long timeout reaches it, that every step without a slip is right if the teams have names, and that no part is left in a store.

@@ -17,8 +17,8 @@ SOON_ENOUGH = 26
 
 def test_a_repeated_put_global_raises_once_its_backup_has_found_no_room(start, connect):
     cluster = start(2, memory="16MiB")
-    filler = connect(cluster.nodes[0])
-    held = [filler.put(bytes(MB)) for _ in range(12)]
+    # Drafts, since backups would move to the new host and leave room.
+    held = [connect(node).create(12 * MB, "u1") for node in cluster.nodes]
     worker = connect(cluster.add_node(memory="256MiB"))
     team, tile = moorings.Team(worker, [worker.id]), np.ones(MB)
     deadline = time.monotonic() + SOON_ENOUGH
@@ -26,4 +26,4 @@ def test_a_repeated_put_global_raises_once_its_backup_has_found_no_room(start, c
         while time.monotonic() < deadline:
             with contextlib.suppress(moorings.Timeout):
                 team.put_global(tile, (0,), tile.shape, timeout=1)
-        raise WrongAnswer(f"it still times out, beside {len(held)} values that leave no room")
+        raise WrongAnswer(f"it still times out, beside {len(held)} drafts that leave no room")

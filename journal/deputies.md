@@ -1,5 +1,7 @@
 # Deputies: mail that outlives its sender's host
 
+**Superseded** by [safe mail](safe-mail.md), in which the sender chooses one deputy, and none keeps a long body.
+
 **The problem.** A message to a paused, cut-off or full host stayed on its sender's alone, for up to 30 s or more. If that died, the message was lost and its values were freed ([bug 3104](bugs/3104-an-unflushed-message-is-lost.md)).
 
 | option | verdict |

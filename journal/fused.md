@@ -10,7 +10,7 @@ An exchange waited for its backup, woke its sender, and only then sent the handl
 | New fields in `Request::Send`, `Parcel` and `Delivery` | Not built. Every send would pay, and long bodies, staging and putting back would each need a second form. |
 | **Two reserved groups of ids: a pledge, and a void handle** | Chosen. The formats of a send are unchanged. An ordinary one pays a comparison for each handle, and a look at an empty map. That was not timed. |
 
-The sender's node holds the message until the put ends. A ticket's parcels do not wait with it, since a withdrawal would overtake them.
+The message has since moved to [its receiver's node](safe-mail.md#futures). At first the sender's node held it until the put ended. A ticket's parcels do not wait with it, since a withdrawal would overtake them.
 Holding back `Gone` for a sender that has left would not do, because a bounce says the same. So the receiver's node is told what it is owed.
 
 ## What it gains by itself: nothing measurable

@@ -22,4 +22,6 @@ It also stops each sender for as long as any receiver's node is paused, and one 
 
 The third was a wrong guess of this page's. A throttled sender waits inside `send`, and its ring is still read, so there was nothing to mend.
 
-**Test.** `test_a_message_outlives_a_host_that_dies_just_after_send`, in `tests/faults/test_unflushed_messages.py`, is expected to fail. `tests/faults/test_second_deputies.py` has the first two rows.
+**How it ended.** [Safe mail](../safe-mail.md) closed every longer gap, and `publish`, `dumps`, `close` and an exit now wait for earlier mail. What is left is the instant after a `send` that does not wait, which [the reference](../../docs/reference/api.md#when-a-message-is-safe) states.
+
+**Test.** `test_a_message_outlives_a_host_that_dies_just_after_send`, in `tests/faults/test_unflushed_messages.py`, is expected to fail. It used to close its sender, which now makes the message safe, so it no longer does.

@@ -14,4 +14,6 @@ A disk could take them where there is one, but a long body is never spilled, and
 
 [A second deputy](../deputies.md#a-second-deputy) may have such a body too.
 
-**Test.** The second in `tests/faults/test_deputies_that_were_full.py` is expected to fail.
+**Fixed,** by [safe mail](../safe-mail.md#long-bodies). The argument assumed that `send` had accepted the message. It now waits until the full host has the body, so no bystander ever has it.
+
+**Test.** `test_one_that_waits_for_a_full_host_keeps_no_put_out_of_a_third`, in `tests/faults/test_long_messages.py`. It replaces a test whose `send` had to return.

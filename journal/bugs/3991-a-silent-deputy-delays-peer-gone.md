@@ -8,4 +8,6 @@
 
 **Given up**, by argument. To the receiver, a sender that sent nothing and died looks the same as one that was cut off from it, deposited a message, and died. So a shorter wait loses that message whenever the deputy is merely slow. Undoing deputies would bring back bug 3104, a loss. Neither was built.
 
-**Test.** The first in `tests/faults/test_silent_deputies.py` is expected to fail.
+**Narrowed,** by [safe mail](../safe-mail.md#who-the-deputy-is). The view names the deputies that have deposits, so the receiver can tell the two senders apart. It waits only for a host that has mail of the sender's host for its own, and there the argument holds.
+
+**Test.** In `tests/faults/test_deputies.py`, `test_a_paused_bystander_does_not_hide_a_senders_death` passes, and `test_a_paused_deputy_does_not_hide_a_senders_death` is expected to fail.

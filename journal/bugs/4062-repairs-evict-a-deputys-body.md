@@ -15,4 +15,6 @@ That is worse than losing a message that was never flushed. Never to evict a bod
 
 To hold it only on a deputy that can spill was not tried.
 
-**Test.** The first in `tests/faults/test_deputies_that_spill.py` is expected to fail.
+**Fixed,** by [safe mail](../safe-mail.md#long-bodies). No deputy keeps a body. One for a silent host is put like any value, so it is spilled and repaired, and never evicted.
+
+**Test.** `test_one_for_a_paused_host_outlasts_the_repairs_after_its_senders_death`, in `tests/faults/test_long_messages.py`.

@@ -19,4 +19,6 @@ The first failed. Deposits go at 2 MiB for each look, so as to throttle no worke
 **Open.** The second lost nothing, but was not kept. It takes away the room that links to silent hosts were given, without which [every worker of four machines stood still for 37 s](../separate-machines.md) when one died.
 Among 60 hosts it would have to throttle at about 4 MiB. It would thus trade a loss of unflushed mail in two faults for a stall in one, and there was no time to measure that under load.
 
-**Test.** `test_more_than_a_deputy_takes_outlives_its_senders_host`, in `tests/faults/test_unflushed_messages.py`, is expected to fail.
+**Fixed,** by [safe mail](../safe-mail.md). The second attempt counted all bytes. Now only those that no deputy has count, so a sender goes on for as long as a deputy has room, and then waits.
+
+**Test.** `test_more_than_a_deputy_takes_outlives_its_senders_host`, in `tests/faults/test_unflushed_messages.py`.

@@ -11,7 +11,7 @@ import time
 import pytest
 
 import moorings
-from support import MB, command, eventually, script, takes
+from support import command, eventually, script, takes
 from support.faults import loop_slowed, paused
 from support.network import Hosts, isolated, shell
 from support.toolchain import PROGRAMS
@@ -184,7 +184,7 @@ def test_a_cut_off_host_hears_of_a_take_over_and_is_heard_out_when_it_returns(tm
 
     # Too briefly to be expelled.
     shell("ip link set v1 down")
-    for body in "short", bytes(MB):
+    for body in "short", bytes(30_000):
         doomed.send(a.id, body)
     doomed.close()
     with takes(at_most=5):
@@ -198,7 +198,7 @@ def test_a_cut_off_host_hears_of_a_take_over_and_is_heard_out_when_it_returns(tm
 
     shell("ip link set v1 up")
     assert death.result(30) == doomed.id
-    assert [a.recv(sender="doomed", timeout=30).body for _ in range(2)] == ["short", bytes(MB)]
+    assert [a.recv(sender="doomed", timeout=30).body for _ in range(2)] == ["short", bytes(30_000)]
     with pytest.raises(moorings.PeerGone):
         a.recv(sender="doomed", timeout=30)
     eventually(lambda: old.name is None, 30)

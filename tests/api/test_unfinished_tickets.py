@@ -130,6 +130,7 @@ def test_ticket_ttl_ends_a_ticket_whose_makers_node_dies_in_dumps(start, connect
     maker, to = connect(scene.home), [scene.reader] if kind == "addressed" else None
     scene.hand_to(maker.id)
     maker.send(scene.reader, "so that the call has nobody to look up")
+    maker.flush()
     call = moorings.aio.Worker(maker)._dumps(maker.recv().body, to, False, None, None)
     with paused(scene.backup.pid):
         call.resume()
@@ -149,6 +150,7 @@ def test_a_process_that_outlives_its_node_ends_a_ticket_that_it_never_got(
     maker, to = connect(scene.home), [scene.reader] if kind == "addressed" else None
     scene.hand_to(maker.id)
     maker.send(scene.reader, "so that the call has nobody to look up")
+    maker.flush()
     call = moorings.aio.Worker(maker)._dumps(maker.recv().body, to, False, None, None)
     with paused(scene.backup.pid):
         call.resume()
@@ -445,6 +447,7 @@ def test_a_worker_that_is_closed_passes_on_the_withdrawals_that_its_node_has_not
     maker, to = connect(scene.home), [scene.reader] if kind == "addressed" else None
     scene.hand_to(maker.id)
     maker.send(scene.reader, "so that the call has nobody to look up")
+    maker.flush()
     call = moorings.aio.Worker(maker)._dumps(maker.recv().body, to, False, None, None)
     with paused(scene.backup.pid):
         call.resume()

@@ -6,7 +6,7 @@ import functools
 import itertools
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pytest
@@ -15,6 +15,7 @@ import moorings
 from support import MB, await_empty, eventually, noise, takes
 from support.faults import paused
 from support.network import Hosts, isolated, shell
+from support.open_bugs import begin
 
 
 @contextlib.contextmanager
@@ -109,25 +110,21 @@ def test_messages_reach_a_full_host_and_leave_it_able_to_fetch(start, connect, b
     check_small(handles, 128)
 
 
-def test_messages_behind_a_body_that_waits_for_room_block_only_their_own_sender(start, connect):
+def test_a_body_that_waits_for_room_blocks_only_its_own_sender(start, connect):
     cluster = start(1, memory=64 * MB, copies=1)
     sender, other = connect(cluster.nodes[0]), connect(cluster.nodes[0])
     receiver = connect(cluster.add_node(memory=4 * MB))
     _full = receiver.put(bytes(7 * MB // 2))
     overdraft = receiver.loads(other.dumps(other.put(noise(2 * MB)))).fetch()
-    sender.send(receiver, small_values(sender, 128))
-    with pytest.raises(moorings.Timeout):
-        for sent in range(10_000):
-            sender.send(receiver, sent, timeout=0.5)
-            time.sleep(0.001)
+    sending = begin(sender.send, receiver, bytes(3 * MB))
+    assert not wait([sending], timeout=1).done
     for number in range(20):
-        other.send(receiver, body := bytes(number * 1000), timeout=5)
+        other.send(receiver, body := bytes(number * 3000), timeout=5)
         assert receiver.recv(sender=other.id, timeout=5).body == body
 
     del overdraft
-    sender.send(receiver, sent, timeout=10)
-    assert len(receiver.recv(timeout=10).body) == 128
-    assert [receiver.recv(timeout=10).body for _ in range(sent + 1)] == list(range(sent + 1))
+    sending.result(10)
+    assert receiver.recv(timeout=10).body == bytes(3 * MB)
 
 
 def test_a_message_to_a_host_beyond_its_size_leaves_the_room_for_fetches(start, connect):
@@ -273,14 +270,14 @@ def test_a_long_message_has_spare_copies_evicted(start, connect):
 
 def test_a_later_fetch_does_not_take_the_room_that_a_body_waits_for(start, connect):
     """Were that fetch of the sender's next body, it would keep the room for ever."""
-    cluster, size = start(2, memory=4 * MB, copies=1), MB + 100_000
+    cluster, size = start(2, memory=8 * MB, copies=1), 2 * MB + 100_000
     sender, receiver = map(connect, cluster.nodes)
     sender.send(receiver, [sender.put(noise(size)) for _ in range(2)])
     first, later = receiver.recv(timeout=10).body
-    _full, array = receiver.create(4 * MB, "u1"), first.fetch(timeout=10)
+    _full, array = receiver.create(8 * MB, "u1"), first.fetch(timeout=10)
     first.drop()
-    sender.send(receiver, bytes(size))
-    sender.stats()
+    sending = begin(sender.send, receiver, bytes(size))
+    assert not wait([sending], timeout=1).done
     connect(cluster.nodes[0]).send(receiver, "behind it on the link")
     assert receiver.recv(timeout=10).body == "behind it on the link"
     # The node finds the room free, and the fetch asking for it, in one turn.

@@ -17,6 +17,7 @@ import moorings
 from support import MB, MOORINGS, await_empty, eventually, noise, takes
 from support.faults import Saved, loop_slowed, paused
 from support.network import Hosts, isolated, members, shell
+from support.open_bugs import begin
 from support.toolchain import need
 
 LONGEST_WAIT_SECONDS = 3
@@ -193,8 +194,8 @@ def test_long_messages_arrive_soon_after_the_only_third_is_restarted(tmp_path):
         third.kill()
         third.wait()
         for other in others:
-            alone.send(other.id, body)
-            other.send(alone.id, body)
+            begin(alone.send, other.id, body)
+            begin(other.send, alone.id, body)
         time.sleep(5)
         hosts.nodes[1] = subprocess.Popen(third.args, stdout=subprocess.PIPE)
         assert hosts.nodes[1].stdout.readline()

@@ -1,5 +1,7 @@
 """A message that `send` has accepted holds its handles, whatever becomes of its sender's host."""
 
+import subprocess
+import sys
 import time
 
 import pytest
@@ -8,6 +10,8 @@ import moorings
 from support import MB, WrongAnswer, await_empty, demand
 from support.faults import declare_dead, paused
 from support.open_bugs import must_not_raise, publish_on
+
+BEYOND_SOCKETS = [30_000] * 100
 
 
 def test_a_long_message_to_a_paused_host_outlives_its_senders_host(start, connect):
@@ -27,7 +31,7 @@ def test_a_long_message_to_a_paused_host_outlives_its_senders_host(start, connec
     await_empty(receiver)
 
 
-def send_and_die(start, connect, lengths, seconds=3):
+def send_and_die(start, connect, lengths, last_call=moorings.Worker.close, seconds=3):
     """Gives how many arrive, when the sender's host is expelled while the receiver's is paused."""
     here, there, *keepers = start(4, memory="64MiB").nodes
     sender, receiver = connect(here), connect(there)
@@ -37,7 +41,7 @@ def send_and_die(start, connect, lengths, seconds=3):
         with paused(there.pid):
             for number, length in enumerate(lengths):
                 sender.send(receiver.id, (number, bytes(length), handle))
-            sender.close()
+            last_call(sender)
             time.sleep(seconds)
             here.kill()
             here.restart(repaired=False)
@@ -49,6 +53,7 @@ def send_and_die(start, connect, lengths, seconds=3):
                 assert (number, len(body)) == (arrived, lengths[arrived])
                 assert handle.fetch() == b"tide" * 25_000
             arrived += 1
+    receiver.unpublish("done")
     await_empty(receiver)
     return arrived
 
@@ -100,7 +105,50 @@ def test_a_sender_that_had_closed_is_gone_without_a_third_hosts_word(start, conn
 
 @pytest.mark.xfail(strict=False, raises=WrongAnswer, reason="bug 3895")
 def test_a_message_outlives_a_host_that_dies_just_after_send(start, connect):
-    demand(send_and_die(start, connect, [40_000], seconds=0) == 1, "the message is lost")
+    arrived = send_and_die(start, connect, BEYOND_SOCKETS, lambda _: None, seconds=0)
+    demand(arrived == len(BEYOND_SOCKETS), "the last messages are lost")
+
+
+def test_mail_needs_no_further_call_to_outlive_its_host(start, connect):
+    assert send_and_die(start, connect, BEYOND_SOCKETS, lambda _: None) == len(BEYOND_SOCKETS)
+
+
+@pytest.mark.parametrize(
+    "call",
+    [lambda it: it.publish("done", 1), lambda it: it.dumps("done"), moorings.Worker.close],
+    ids=["publish", "dumps", "close"],
+)
+def test_a_host_may_die_as_soon_as_this_call_has_returned(start, connect, call):
+    assert send_and_die(start, connect, BEYOND_SOCKETS, call, seconds=0) == len(BEYOND_SOCKETS)
+
+
+IN_PYTHON = """if True:
+    import sys, moorings
+    worker = moorings.connect(sys.argv[1])
+    for _ in range(100):
+        worker.send(sys.argv[2], bytes(30_000))"""
+
+
+def test_a_host_may_die_as_soon_as_a_sender_has_exited(start, connect):
+    here, there, _ = start(3, memory="64MiB").nodes
+    receiver = connect(there)
+    with paused(there.pid):
+        subprocess.run([sys.executable, "-c", IN_PYTHON, here.address, receiver.id], check=True)
+        here.kill()
+        here.restart(repaired=False)
+    assert [receiver.recv(timeout=10).body for _ in range(100)] == [bytes(30_000)] * 100
+
+
+def test_no_call_waits_for_mail_that_no_host_can_take(start, connect):
+    here, there = start(2, memory="64MiB", copies=1).nodes
+    sender, receiver = connect(here), connect(there)
+    with paused(there.pid):
+        for number in range(4):
+            sender.send(receiver.id, number, timeout=5)
+            sender.dumps(number, timeout=5)
+            time.sleep(1)
+        sender.publish("done", 1, timeout=5)
+    assert [receiver.recv(timeout=10).body for _ in range(4)] == [0, 1, 2, 3]
 
 
 def test_a_message_with_a_handle_waits_for_no_window(start, connect):
@@ -120,13 +168,11 @@ def test_a_message_with_a_handle_waits_for_no_window(start, connect):
     await_empty(receiver)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 4111")
 def test_more_than_a_deputy_takes_outlives_its_senders_host(start, connect):
     arrived = send_and_die(start, connect, [30_000] * 800)
     demand(arrived == 800, f"only {arrived} of 800 messages arrived")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 4112")
 def test_a_message_behind_a_waiting_put_outlives_its_senders_host(start, connect):
     cluster = start(1, memory="256MiB")
     here, there = cluster.nodes[0], cluster.add_node(memory="64MiB")
@@ -139,3 +185,24 @@ def test_a_message_behind_a_waiting_put_outlives_its_senders_host(start, connect
     declare_dead(here.id, there)
     with must_not_raise(moorings.PeerGone):
         receiver.recv(sender=sender.id, tag="saved", timeout=20)
+    with pytest.raises(moorings.NotSaved, match="the sender's host was lost"):
+        receiver.recv(sender=sender.id, timeout=20).body.fetch()
+    await_empty(receiver)
+
+
+def test_a_put_that_ends_while_its_receiver_is_paused_arrives_saved(start, connect):
+    here, there, *others = start(4, memory="64MiB").nodes
+    sender, receiver = connect(here), connect(there)
+    with paused(there.pid):
+        with paused(*(node.pid for node in others)):
+            sender.send(receiver.id, future := sender.put_async(b"tide" * 25_000))
+            for length in BEYOND_SOCKETS:
+                sender.send(receiver.id, bytes(length))
+        future.result(20).drop()
+        time.sleep(3)
+        here.kill()
+        here.restart(repaired=False)
+    assert receiver.recv(timeout=20).body.fetch() == b"tide" * 25_000
+    for length in BEYOND_SOCKETS:
+        assert receiver.recv(timeout=20).body == bytes(length)
+    await_empty(receiver)

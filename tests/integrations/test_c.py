@@ -8,6 +8,7 @@ import pytest
 
 import moorings
 from support import ROOT, SETTLE_SECONDS, await_empty, noise
+from support.faults import paused
 from support.toolchain import PROGRAMS, cross_published_names, in_shared_memory, need
 
 DTYPES = "? f4 f8 i1 i2 i4 i8 u1 u2 u4 u8 c8 c16".split()
@@ -40,6 +41,16 @@ def test_every_type_reaches_python_after_its_sender_has_gone(tools, peer, cluste
             assert_same(handle.fetch(), np.arange(6).reshape(2, 3).astype(dtype))
     await_empty(a)
     assert a.stats()["expelled"] == 0
+
+
+def test_a_host_may_die_as_soon_as_a_program_has_exited(tools, peer, cluster, a):
+    with tools.start(peer, "flood", node=cluster.nodes[2]) as program:
+        a.recv(timeout=60)
+        with paused(cluster.nodes[0].pid):
+            program.communicate("\n", timeout=20)
+            cluster.nodes[2].kill()
+            cluster.nodes[2].restart(repaired=False)
+    assert [a.recv(timeout=10).body for _ in range(100)] == [(bytes(30_000), [])] * 100
 
 
 def test_values_keep_their_type_shape_and_order(echo, a):

@@ -3,7 +3,9 @@
 import subprocess
 
 import numpy as np
+import pytest
 
+import moorings
 from support import MB, MOORINGS
 
 EXPEL_AFTER = 3
@@ -15,12 +17,14 @@ def test_a_drain_ends_though_a_receivers_host_is_full(start, connect):
     cluster = start(3, memory=64 * MB, expel_after=EXPEL_AFTER)
     drained, receiver = cluster.nodes[0], connect(cluster.add_node(memory=8 * MB))
     _in_use = receiver.create(7 * MB, "u1")
-    with connect(drained) as sender:
+    sent = []
+    with connect(drained) as sender, pytest.raises(moorings.Timeout):
         for number in range(3):
-            sender.send(receiver.id, np.full(4 * MB, number, "u1"))
+            sender.send(receiver.id, np.full(4 * MB, number, "u1"), timeout=3)
+            sent.append(number)
     done = subprocess.run([MOORINGS, "drain", "--node", drained.address], timeout=ENDS_WITHIN)
     if done.returncode == 0:
         drained.kill()
     else:
         connect(drained).put(b"it has been undone")
-    assert [receiver.recv(timeout=10).body[0] for _ in range(3)] == [0, 1, 2]
+    assert [receiver.recv(timeout=10).body[0] for _ in sent] == sent == [0]

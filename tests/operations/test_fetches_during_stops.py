@@ -1,13 +1,12 @@
 """A stop whose mail is stuck, while other hosts fetch from it."""
 
-import contextlib
 import json
 import subprocess
 import time
 from types import SimpleNamespace
 
-import moorings
 from support import MOORINGS, demand
+from support.faults import paused
 from support.open_bugs import publish_on
 
 
@@ -24,20 +23,16 @@ def test_fetches_are_no_progress_for_mail_that_is_stuck(start, connect):
             )
             for day in range(20):
                 publish_on(owner, backup, str(day), bytes(100_000))
-            receiver, held = connect(cluster.add_node(memory="16MiB")), []
-            with contextlib.suppress(moorings.Error):
-                while True:
-                    held.append(receiver.put(bytes(1 << 20), timeout=1))
-            sender = connect(owner)
-            with contextlib.suppress(moorings.Timeout):
-                for _ in range(8):
-                    sender.send(receiver.id, bytes(6 << 20), timeout=1)
-            sender.stats()
-            # That gives it 2 s of patience.
-            leaver.stdin.close()
-            for day in range(20):
-                reader.lookup(str(day)).fetch()
-                time.sleep(0.4)
-            demand(leaver.poll() is not None, "the stop still waits after 8 s")
+            silent = cluster.add_node()
+            sender, receiver = connect(owner), connect(silent)
+            with paused(silent.pid):
+                sender.send(receiver.id, "tide")
+                sender.stats()
+                # That gives it 2 s of patience.
+                leaver.stdin.close()
+                for day in range(20):
+                    reader.lookup(str(day)).fetch()
+                    time.sleep(0.4)
+                demand(leaver.poll() is not None, "the stop still waits after 8 s")
         finally:
             leaver.kill()

@@ -7,7 +7,7 @@ import pytest
 
 import moorings
 from support import MB, MOORINGS
-from support.open_bugs import must_not_raise
+from support.open_bugs import begin, must_not_raise
 
 
 @pytest.mark.slow
@@ -26,7 +26,7 @@ def test_a_message_that_waits_for_room_keeps_no_small_fetch_out(start, connect):
         sender.send(reader.id, handles)
         *large, small = reader.recv(timeout=10).body
         _kept = reader.fetch_many(large)
-        sender.send(other.id, bytes(40 * MB))
+        begin(sender.send, other.id, bytes(40 * MB))
         with contextlib.suppress(moorings.Timeout):
             other.recv(timeout=1)
         with must_not_raise(moorings.StoreFull):

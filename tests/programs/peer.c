@@ -290,6 +290,16 @@ static void late(void) {
     }
 }
 
+// It returns from `main` with no close, after more than the sockets hold.
+static void flood(void) {
+    static char text[30000];
+    OK(moorings_send(worker, "a", &(moorings_body){.data = text}, PATIENCE));
+    CHECK(getchar() == '\n');
+    for (int i = 0; i < 100; i++) {
+        OK(moorings_send(worker, "a", &(moorings_body){.data = text, .nbytes = sizeof text}, PATIENCE));
+    }
+}
+
 int main(int count, char **words) {
     CHECK(count == 2);
     OK(moorings_connect(NULL, "peer", PATIENCE, &worker));
@@ -305,5 +315,6 @@ int main(int count, char **words) {
     SCENE(choices);
     SCENE(again);
     SCENE(late);
+    SCENE(flood);
     return 1;
 }

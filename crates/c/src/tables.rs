@@ -2,15 +2,15 @@
 
 use std::{
     any::Any,
-    ffi::c_char,
+    ffi::{c_char, c_int},
     sync::{
-        Arc, Mutex, PoisonError,
+        Arc, Mutex, Once, PoisonError,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
 use moorings_client::{
-    Handle, Worker,
+    Handle, Wait, Worker,
     arrays::{Plan, Team},
     postpone_forks,
 };
@@ -163,8 +163,23 @@ impl moorings_plan_t {
     }
 }
 
+unsafe extern "C" {
+    fn atexit(hook: extern "C" fn()) -> c_int;
+}
+
+/// The workers stay open, since the program's own hooks may still use them.
+extern "C" fn secure_all_mail() {
+    let wait = Wait::at_most(Worker::CLOSE_PATIENCE);
+    for worker in WORKERS.with(|all| Vec::from_iter(all.values().cloned())) {
+        _ = worker.secure_mail(wait);
+    }
+}
+
 impl moorings_worker {
     pub fn new(worker: Worker) -> Self {
+        static HOOK: Once = Once::new();
+        // SAFETY: the C library only records the pointer, and runs it before this library is unloaded.
+        HOOK.call_once(|| _ = unsafe { atexit(secure_all_mail) });
         Self { number: WORKERS.insert(worker) }
     }
 

@@ -99,6 +99,7 @@ impl Worker {
     ) -> Result<()> {
         check_published_name(name)?;
         self.admit(handles, wait)?;
+        self.secure_mail(wait)?;
         let mut handles = self.copies_for_a_body(handles, wait)?;
         let mut nested = Nested::default();
         loop {

@@ -226,21 +226,18 @@ impl Worker {
         Ok((Place::Store { _room: room }, saving))
     }
 
-    /// Makes a long body, which the caller must drop. It has no backup.
+    /// Begins the [`Call::Wrap`] of a long body.
     pub(crate) fn wrap(
         &self,
         to: protocol::NodeId,
         parts: &[&[u8]],
         wait: Wait,
-    ) -> Result<protocol::Handle> {
+    ) -> Result<Pending<'_>> {
         let (session, len) = (self.session(), total_len(parts));
         let mut room =
             self.await_room(session.start(|| Ok(Call::AllocateBody { len, to }))?, len, wait)?;
         copy_in(&mut room, parts, wait, None)?;
-        match session.call(Call::Wrap { pin: room.pin().id() }, WHAT, wait)? {
-            Outcome::Handle(body) => Ok(body),
-            _ => Err(nonsense("the node's answer to a long message")),
-        }
+        session.start(|| Ok(Call::Wrap { pin: room.pin().id(), to }))
     }
 
     pub(crate) fn allocate(&self, len: u64, wait: Wait) -> Result<Room> {

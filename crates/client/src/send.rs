@@ -1,25 +1,29 @@
 //! Sending messages.
 //!
 //! On the wire a body is an [`Envelope`], the [packed](crate::packing) handles, and the caller's bytes.
-//! If the body is too long, all but the envelope is a value, whose handle comes last.
+//! If the body is too long, all but the envelope is a value, whose handle comes last. That goes ahead to the
+//! receiver's host, or is put if that is silent, so no message waits on its sender's host for its bytes to leave.
 //!
 //! Invariant: a message is sent by one write that fits in the ring, made by its sender. One with too many
 //! handles for that is first staged at the node, and that write only releases it.
 
-use std::mem;
+use std::{cell::Cell, mem};
 
-use moorings_ipc::{Call, MAX_INLINE_BODY, Request};
+use moorings_ipc::{Call, LONG_BODY_SITE, MAX_INLINE_BODY, Outcome, Request};
 use moorings_types::{self as protocol, CallId, Handles, NodeId, WorkerId};
 
 use crate::{
-    Error, ErrorKind, Handle, Result, Tag, To, Wait, Worker,
+    Error, ErrorKind, Handle, Result, Tag, To, Value, Wait, Worker,
     carried::Carried,
     envelope::Envelope,
     nest::Packed,
     packing::{Layout, carried_bytes, pack_nests, write_carried, write_handles},
     put_again::carry_too_much,
-    session::{Outbox, Session, Step},
+    session::{Outbox, Pending, Session, Step},
+    wait::GRACE,
 };
+
+const WHAT: &str = "the receiver to catch up";
 
 /// This many handles and the longest inline body are sure to fit in the ring together.
 const MAX_HANDLES_AT_ONCE: usize = 1024;
@@ -39,11 +43,19 @@ impl Parcel<'_> {
     }
 }
 
+/// A long body that the host `to` has yet to take.
+struct Wrapping<'a> {
+    call: Pending<'a>,
+    to: NodeId,
+    /// As in [`Wrapper`].
+    carried: usize,
+}
+
 /// A long body, which the worker holds until this is dropped.
 struct Wrapper<'a> {
     session: &'a Session,
     body: protocol::Handle,
-    /// The host that it is known to fit. A name may pass to a worker on another.
+    /// The host that it is for. A name may pass to a worker on another.
     to: NodeId,
     /// How many of the handles it has as carried. It is out of date once another thread has carried one more.
     carried: usize,
@@ -106,8 +118,8 @@ fn offer_last(outbox: &mut Outbox, request: &Request) -> Result<Offer> {
 
 impl Worker {
     /// Hands `body` and `handles` to another worker. The sender keeps its own handles, and may drop
-    /// them or exit at once. Waits only to know who has a name, for a slow receiver, or to put
-    /// again what is carried beyond 1 MiB. If it fails, nothing has been sent.
+    /// them or exit at once. Waits only to know who has a name, for a slow receiver, for a long body to
+    /// reach another host, or to put again what is carried beyond 1 MiB. If it fails, nothing has been sent.
     pub fn send<'a>(
         &self,
         to: impl Into<To<'a>>,
@@ -144,7 +156,8 @@ impl Worker {
         // Putting again may have taken long.
         let mut has_waited = copies.is_some();
         let patience = if parcel.is_long() { wait.with_grace() } else { wait };
-        session.wait_for("the receiver to catch up", patience, || {
+        let (mut wrapping, is_wrapping) = (None::<Wrapping>, Cell::new(false));
+        let mut look = || {
             if mem::replace(&mut has_waited, true) && self.may_be_stale(addressee) {
                 to = self.resolve(addressee, wait)?;
             }
@@ -159,18 +172,35 @@ impl Worker {
                     to = self.resolve(addressee, wait)?;
                     continue;
                 }
-                if is_throttled {
+                wrapping.take_if(|it| it.to != to.node);
+                if let Some(answered) = wrapping.take_if(|it| it.call.is_answered()) {
+                    wrapper = self.end_wrapping(answered, parcel, wait)?;
+                    continue;
+                }
+                is_wrapping.set(wrapping.is_some());
+                if is_throttled || wrapping.is_some() {
                     return Ok(Step::Await(session.shared.notice_signal()));
                 }
-                wait.check_interrupted("the receiver to catch up")?;
+                wait.check_interrupted(WHAT)?;
                 match self.offer(to, parcel, wrapper.as_ref(), &mut stage)? {
                     Offer::NoRoom => return Ok(Step::Await(session.shared.room_signal())),
-                    Offer::MustWrap => wrapper = Some(self.wrap_body(to.node, parcel, wait)?),
+                    Offer::MustWrap => {
+                        let (packed, carried) = self.pack_for_long_body(parcel)?;
+                        let call = self.wrap(to.node, &[&packed, body], wait)?;
+                        (wrapper, wrapping) = (None, Some(Wrapping { call, to: to.node, carried }));
+                    }
                     Offer::Staged => {}
                     Offer::Sent => return Ok(Step::Ready(())),
                 }
             }
-        })
+        };
+        match session.wait_for(WHAT, patience, &mut look) {
+            // Or no long message could be sent without a wait.
+            Err(error) if error.kind == ErrorKind::Timeout && is_wrapping.get() => {
+                session.wait_for(WHAT, wait.for_at_most(GRACE), look)
+            }
+            outcome => outcome,
+        }
     }
 
     /// Sends if that needs no waiting, and there are no nests to pack. `false` means that nothing
@@ -255,16 +285,53 @@ impl Worker {
         })
     }
 
-    fn wrap_body(
+    /// All of a long body but the caller's bytes, and how many of the handles are carried in that.
+    fn pack_for_long_body(
         &self,
-        to: NodeId,
-        Parcel { body, handles, nests, .. }: Parcel,
+        Parcel { handles, nests, .. }: Parcel,
+    ) -> Result<(Vec<u8>, usize)> {
+        let mut packed = Vec::new();
+        let write =
+            |outbox: &mut Outbox| write_handles(handles, nests, &outbox.carried, &mut packed);
+        self.session().request(write).map(|carried| (packed, carried))
+    }
+
+    /// Gives none if that host has been expelled, since another's worker may have the name now.
+    fn end_wrapping(
+        &self,
+        Wrapping { call, to, carried }: Wrapping,
+        parcel: Parcel,
         wait: Wait,
-    ) -> Result<Wrapper<'_>> {
-        let (session, mut packed) = (self.session(), Vec::new());
-        let carried = session
-            .request(|outbox| write_handles(handles, nests, &outbox.carried, &mut packed))?;
-        Ok(Wrapper { session, body: self.wrap(to, &[&packed, body], wait)?, to, carried })
+    ) -> Result<Option<Wrapper<'_>>> {
+        let session = self.session();
+        let (body, carried) = match call.finish(WHAT, wait) {
+            Ok(Outcome::Handle(body)) => (body, carried),
+            Ok(_) => {
+                let (packed, carried) = self.pack_for_long_body(parcel)?;
+                let parts = [&packed, parcel.body];
+                let saved = self.put(Value { site: LONG_BODY_SITE, ..Value::new(&parts) }, wait)?;
+                let body = saved.listed()?.expect("only a fetch makes a handle carried");
+                session.request(|outbox| outbox.push(&Request::Duplicate(body), false))?;
+                (body, carried)
+            }
+            Err(error) if error.kind == ErrorKind::PeerGone => return Ok(None),
+            Err(error) => return Err(error),
+        };
+        Ok(Some(Wrapper { session, body, to, carried }))
+    }
+
+    /// Returns once everything sent so far is on a second host, as far as any can take it. That is its
+    /// receiver's, unless that is silent. So nothing that the worker does next outlives those messages.
+    pub fn secure_mail(&self, wait: Wait) -> Result<()> {
+        let session = self.session();
+        let (now, hosts) = session.request(|outbox| {
+            Ok((outbox.unflushed.now(), outbox.unflushed.unsecured_hosts(self.worker_id().node)))
+        })?;
+        if !hosts.is_empty() {
+            session.call(Call::Secure(hosts), "earlier messages to reach other hosts", wait)?;
+        }
+        session.with_outbox(|outbox| outbox.unflushed.note_secured(now));
+        Ok(())
     }
 
     /// Returns once everything sent so far has reached its receiver's host.

@@ -83,6 +83,16 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
             "this host's node has not heard of that worker's host; check the id, and that the \
              node reaches the other hosts",
         ),
+        (_, Waiting::Body(_)) => (
+            Kind::StoreFull,
+            "the receiver's host did not take this long message in time, so it was not sent; see \
+             what holds that host's memory with `moorings ls`, and try again",
+        ),
+        (_, Waiting::Mail) => (
+            Kind::Unavailable,
+            "this worker's earlier messages did not reach another host in time; try again, and \
+             look for silent hosts with `moorings status`",
+        ),
         (_, Waiting::Saving { .. }) => return Unsaved::Overdue.into(),
         (_, Waiting::Fetching { .. } | Waiting::Part { .. }) => (
             Kind::Unavailable,

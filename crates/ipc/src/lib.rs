@@ -28,6 +28,9 @@ pub const VERSION: u32 = 26;
 /// A longer message body travels as a [`Call::Wrap`]ped value, so that it delays nobody else.
 pub const MAX_INLINE_BODY: usize = 32 << 10;
 
+/// Where such a body is said to have been put.
+pub const LONG_BODY_SITE: &str = "a long message";
+
 /// A draft of this size leaves the warm pages in the store's pool, until [`Call::CreateWarm`].
 pub const LEAST_COLD_DRAFT_BYTES: u64 = 1 << 20;
 
@@ -257,8 +260,9 @@ pub enum Call {
     /// An `Allocate` for a long body. A full store still has a little room for those. One that the
     /// store of the node `to` could never take is refused.
     AllocateBody { len: u64, to: NodeId },
-    /// Makes an allocation into a long body, which has no backup. Gives `Handle`.
-    Wrap { pin: u64 },
+    /// Makes an allocation into a long body, for the workers of the node `to`. Gives `Handle` once that
+    /// has the bytes, or `Nothing` if it is silent, and the body should be put instead.
+    Wrap { pin: u64, to: NodeId },
     /// Saves a lost value again, from this host's spare. Gives a new `Handle`, under a new value id,
     /// or for any other value a duplicate.
     Resave(Handle),
@@ -277,8 +281,10 @@ pub enum Call {
     Load { ticket: Ticket, required: usize },
     /// Gives `Nothing` once the ticket holds nothing.
     Cancel(Ticket),
-    /// Drops every handle and frees the worker's name. Gives `Nothing`.
-    Leave,
+    /// Gives `Nothing` once all that was sent to these hosts is on a second one, as far as any can take it.
+    Secure(Vec<NodeId>),
+    /// Drops every handle and frees the worker's name. It is then a `Secure`.
+    Leave(Vec<NodeId>),
     /// Anything about a published name.
     Published(PublishedCall),
     /// A `Put` that brings its bytes, of which there may be [`MAX_INLINE_BODY`]. The node finds the room,
@@ -427,6 +433,9 @@ impl From<Unsaved> for Failure {
             Unsaved::Draining => {
                 "this host is being drained and takes no new values; put from another host, or restart \
                  its node"
+            }
+            Unsaved::HostLost => {
+                "the sender's host was lost before it said that the value was saved; compute it again"
             }
             Unsaved::Overdue => {
                 "no backup host confirmed the value in time; try again, and look for silent hosts with \

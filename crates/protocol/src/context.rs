@@ -9,8 +9,7 @@ use std::{
 
 use crate::{
     CallId, Event, Flaw, Handle, Handles, Holder, Load, Message, NodeId, Opening, Outcome, Purpose,
-    Reason, Settings, TicketId, Time, ValueId, View, WorkerId,
-    holder::{Handoff, HoldKind},
+    Reason, Settings, TicketId, Time, ValueId, View, WorkerId, holder::HoldKind,
     replication::openings::Unrecorded,
 };
 
@@ -37,8 +36,6 @@ pub(crate) enum Signal {
 
     Acquire(Handles, Holder, HoldKind),
     Release(Handles, Holder, HoldKind),
-    /// The sender of a handle of this size need hold it no longer.
-    Cover(Handoff, u64),
 
     /// The reasons for having this value's bytes have changed.
     Review(ValueId),
@@ -48,8 +45,6 @@ pub(crate) enum Signal {
     StartOver(ValueId),
     /// The last holder on this node has let go of it.
     Unheld(ValueId),
-    /// This long body is in the store.
-    BodyArrived(ValueId),
     /// A ticket call is about to fail because this value is lost.
     CallLost(ValueId),
     /// This node keeps the value, so it needs the bytes.

@@ -58,7 +58,7 @@ pub use event::{Event, Misuse, Outcome, Purpose, Reason};
 pub use holder::{Holder, LocalHold};
 pub use host::{Host, HostEvent, SentMail, Traffic};
 pub use keeper::Store;
-pub use mail::deputy::Relay;
+pub use mail::deputy::{Deposit, KeptMail, Relay};
 pub use membership::Mismatch;
 pub use membership::reach::Health;
 pub use membership::silence::Silence;

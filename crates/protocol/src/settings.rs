@@ -176,8 +176,14 @@ pub enum Flaw {
     LoseWhileAbsent,
     /// A new owner forgets a value that it can't read, as if it had been freed.
     ForgetUnreadable,
-    /// A message is delivered and covered before its long body has arrived.
+    /// A message is sent before its long body has reached the receiver's host.
     DeliverWithoutBody,
+    /// A sender keeps to its deputy, although that does not answer.
+    SilentDeputy,
+    /// A receiver does not wait for what the view says that a deputy has.
+    NoWaitForDeputy,
+    /// The messages that wait for a put are lost with their sender's host.
+    LoseHeldBack,
     /// A message leaves with the first attempt of its put, which is not yet saved.
     SendBeforeSaved,
     /// A host that has called a value lost fetches it after all, if its bytes turn up.

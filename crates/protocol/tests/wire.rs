@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use moorings_protocol::{
-    CallId, Content, GroupId, Handle, Holder, ListUpdate, Message, NodeId, Opening, Parcel,
-    Profile, Relay, Sequel, Term, TicketId, TicketOp, TicketPage, ValueId, ValuePage, WorkerId,
+    CallId, Content, Deposit, GroupId, Handle, Holder, ListUpdate, Message, NodeId, Opening,
+    Parcel, Profile, Relay, Sequel, Term, TicketId, TicketOp, TicketPage, ValueId, ValuePage,
+    WorkerId,
     wire::{self, Frame, MAX_BODY_LEN, Malformed, Short},
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
@@ -90,6 +91,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         parcel(Content::Ticket { call, ticket, ttl }),
         parcel(Content::Cancel { call, ticket }),
         parcel(Content::Withdraw(ticket)),
+        parcel(Content::Outcome(call)),
         Message::Receipt { sender: small, call },
         Message::Withdrawn { receiver: small, ticket },
         Message::Bounced { sender: small, receiver: 1 },
@@ -164,15 +166,19 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Yield(group),
         Message::Move { group, from: NodeId(2), to: NodeId(small) },
         Message::Inherits { group, is_heir: true },
-        Message::Relay(Relay::Deposit { to: NodeId(small), number: n, parcel: letter() }.into()),
+        Message::Relay(Box::new(Relay::Deposit(Deposit {
+            to: NodeId(small),
+            token: n,
+            handled: n,
+            bytes: n,
+            first: n,
+            parcels: vec![letter()],
+        }))),
         Message::Relay(Relay::Forward { from: NodeId(small), number: n, parcel: letter() }.into()),
-        Message::Relay(
-            Relay::Outstanding { to: NodeId(1), handled: n, bodies: vec![handle(n)] }.into(),
-        ),
-        Message::Relay(Relay::Body(handle(n)).into()),
-        Message::Relay(Relay::AskForwarded(n).into()),
-        Message::Relay(Relay::Forwarded(n).into()),
-        Message::Relay(Relay::NoRoomFor(NodeId(small)).into()),
+        Message::Relay(Relay::Receipt { to: NodeId(1), token: n, serial: Some(n) }.into()),
+        Message::Relay(Relay::Forwarded(NodeId(small)).into()),
+        Message::Relay(Relay::Taken(NodeId(small)).into()),
+        Message::Relay(Relay::Release(NodeId(small)).into()),
         Message::AskHeir,
         Message::Heir { groups: [value(n).group()].into(), progress: n },
         Message::Reported { barrier: n },
@@ -180,7 +186,8 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::Aside(n.to_le_bytes().into()),
         Message::Probe,
         Message::Ahead(value(n), n.to_le_bytes()[..].into()),
-        Message::Owes { sender: n as u32, receiver: 7, owes: true },
+        Message::HasBody(value(n)),
+        Message::AnswerNow,
         Message::Opened(Opening { group, view: n, keepers: vec![(NodeId(small), profile)] }.into()),
         Message::AskOpened(group),
         Message::Hail,

@@ -54,7 +54,7 @@ use std::{
 
 use moorings_shm::store::{Blob, BlobMut, Prefix};
 use moorings_spill::Spilled;
-use moorings_types::{ClusterId, GroupId, NodeId, Slab, Table, ValueId};
+use moorings_types::{ClusterId, NodeId, Slab, Table, ValueId};
 use tokio::{
     runtime::{self, Runtime},
     sync::watch,
@@ -198,8 +198,6 @@ struct Shared {
     lines: Lines,
     forwarded: Forwarded,
     sent_bytes: AtomicU64,
-    /// The id of one group, and how many of those bytes were its values'.
-    watched: (AtomicU64, AtomicU64),
     complaints: Complaints,
 }
 
@@ -286,7 +284,6 @@ impl Transport {
             lines: Lines::default(),
             forwarded: Forwarded::default(),
             sent_bytes: AtomicU64::default(),
-            watched: Default::default(),
             complaints: Complaints::default(),
         });
         long.handle.spawn(accept::run(shared.clone(), listener));
@@ -302,12 +299,6 @@ impl Transport {
     /// Then nothing should spin, since the stripes can use every core.
     pub fn is_moving_long_values(&self) -> bool {
         self.shared.crew(Lane::Long).has_work()
-    }
-
-    /// A count that grows while this group's values are pulled from here, from now until another is asked about.
-    pub fn sent_bytes_of(&self, group: GroupId) -> u64 {
-        self.shared.watched.0.store(group.0.into(), Ordering::Relaxed);
-        self.shared.watched.1.load(Ordering::Relaxed)
     }
 
     pub fn local_addr(&self) -> SocketAddr {

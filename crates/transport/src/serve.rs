@@ -8,7 +8,7 @@ use std::{
 };
 
 use moorings_shm::store::Prefix;
-use moorings_types::{NodeId, ValueId};
+use moorings_types::NodeId;
 use tokio::{sync::watch, time::timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -50,8 +50,7 @@ pub async fn send_ahead(
     (value, here): Guess,
 ) -> io::Result<()> {
     let len = here.borrow().whole_len();
-    send_reply(shared, channel, &Reply::Ahead(value, len), here, (value, 0..len as usize), None)
-        .await
+    send_reply(shared, channel, &Reply::Ahead(value, len), here, 0..len as usize, None).await
 }
 
 /// Queues the whole answer to a bundle's request for a tiny value, and says whether it was that. Being
@@ -112,7 +111,7 @@ pub async fn answer(
         let stripes = lock(&shared.arriving).get(&(value, pull)).cloned().unwrap_or_default();
         if let Some(arriving) = stripe_at(&stripes, part.start) {
             channel.send(&Reply::Sending).await?;
-            return send_part(shared, channel, (arriving, Feed::Pull), (value, part), None).await;
+            return send_part(shared, channel, (arriving, Feed::Pull), part, None).await;
         }
     }
     let slab = match route {
@@ -161,7 +160,7 @@ pub async fn answer(
     // A short value is in the socket at once, whoever pulls it.
     let is_timed = lane == Lane::Long;
     let stopwatch = is_timed.then(|| Stopwatch::start(shared, puller, Role::Receiver, whole_len));
-    send_reply(shared, channel, &Reply::Sending, here, (value, part), stopwatch.flatten()).await
+    send_reply(shared, channel, &Reply::Sending, here, part, stopwatch.flatten()).await
 }
 
 fn pong(shared: &Shared) -> Reply {
@@ -175,7 +174,7 @@ async fn send_reply(
     channel: &mut Channel,
     reply: &Reply,
     mut here: watch::Receiver<Prefix>,
-    (value, part): (ValueId, Range<usize>),
+    part: Range<usize>,
     stopwatch: Option<Stopwatch>,
 ) -> io::Result<()> {
     let first = part.end.min(part.start + 1);
@@ -184,7 +183,7 @@ async fn send_reply(
         true => channel.queue(reply),
         false => channel.send(reply).await?,
     }
-    send_part(shared, channel, (here, Feed::Writer), (value, part), stopwatch).await
+    send_part(shared, channel, (here, Feed::Writer), part, stopwatch).await
 }
 
 /// Sends each piece once it is here: written, or pulled and checked. Fails if that is cancelled.
@@ -192,7 +191,7 @@ async fn send_part(
     shared: &Shared,
     channel: &mut Channel,
     (mut here, feed): (watch::Receiver<Prefix>, Feed),
-    (value, part): (ValueId, Range<usize>),
+    part: Range<usize>,
     mut stopwatch: Option<Stopwatch>,
 ) -> io::Result<()> {
     let longest_wait = line::longest_wait_for_chunk(here.borrow().whole_len());
@@ -214,9 +213,6 @@ async fn send_part(
         channel.queue(&Next::Piece(piece));
         channel.send_piece(bytes, piece.cover).await?;
         shared.sent_bytes.fetch_add((end - start) as u64, Ordering::Relaxed);
-        if shared.watched.0.load(Ordering::Relaxed) == u64::from(value.group().0) {
-            shared.watched.1.fetch_add((end - start) as u64, Ordering::Relaxed);
-        }
         if let Some(stopwatch) = &mut stopwatch {
             stopwatch.excuse(waited);
             stopwatch.count((end - start) as u64);

@@ -15,16 +15,24 @@ pub enum Unsaved {
     Draining,
     Overdue,
     NoRoom,
+    /// Its host was lost before it said how the put had ended.
+    HostLost,
 }
 
-const CAUSES: [Unsaved; 5] =
-    [Unsaved::NoBackup, Unsaved::BackupFull, Unsaved::Draining, Unsaved::Overdue, Unsaved::NoRoom];
+const CAUSES: [Unsaved; 6] = [
+    Unsaved::NoBackup,
+    Unsaved::BackupFull,
+    Unsaved::Draining,
+    Unsaved::Overdue,
+    Unsaved::NoRoom,
+    Unsaved::HostLost,
+];
 
 /// The cause has the lowest bits to itself, since a serial wraps round.
 const CAUSE_BITS: u32 = CAUSES.len().next_power_of_two().ilog2();
 
 impl ValueId {
-    /// Stands for the value of this put, between a worker and its own node.
+    /// Stands for the value of this put, until that has ended.
     pub fn pledge(put: CallId) -> Self {
         Self::new(PLEDGES, put.0)
     }
@@ -53,6 +61,11 @@ impl Handle {
     #[inline]
     pub fn has_value(self) -> bool {
         self.value.group() < PLEDGES
+    }
+
+    /// What a message has in the place of this pledge, once its put has ended. A void handle keeps the size.
+    pub fn settled_as(self, outcome: Self) -> Self {
+        if outcome.has_value() { outcome } else { Self { value: outcome.value, ..self } }
     }
 }
 

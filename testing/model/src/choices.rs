@@ -71,7 +71,7 @@ impl Budget {
         Some(match step {
             Step::Work(_, Op::Send(..)) => &mut self.sends,
             Step::Work(_, Op::Fetch(_)) => &mut self.fetches,
-            Step::Work(_, Op::Wrap) => &mut self.wraps,
+            Step::Work(_, Op::Wrap(_)) => &mut self.wraps,
             Step::Work(_, Op::Put(_)) => &mut self.puts,
             Step::Work(_, Op::PutTo(_)) => &mut self.aimed_puts,
             Step::Work(_, Op::PutAndSend(_)) => &mut self.fused_puts,
@@ -122,8 +122,10 @@ impl Exploration {
 
     fn uses_of(&self, worker: WorkerId, handle: Handle, ops: &mut Vec<Op>) {
         ops.extend([Op::Drop(handle), Op::Fetch(handle)]);
+        let host = self.cluster.node(worker.node).host_for_body(handle.value);
+        let receivers = || self.addressees(worker).filter(|to| host.is_none_or(|it| it == to.node));
         if self.left.sends > 0 {
-            ops.extend(self.addressees(worker).map(|to| Op::Send(to, vec![handle])));
+            ops.extend(receivers().map(|to| Op::Send(to, vec![handle])));
         }
         if handle.is_body {
             // A nest would have to go between the two.
@@ -131,11 +133,11 @@ impl Exploration {
             for other in
                 beside.filter(|it| !it.is_body && self.cluster.oracle.nest(&[*it]).is_empty())
             {
-                ops.extend(self.addressees(worker).map(|to| Op::Send(to, vec![other, handle])));
+                ops.extend(receivers().map(|to| Op::Send(to, vec![other, handle])));
             }
             return;
         }
-        ops.push(Op::Wrap);
+        ops.extend(self.addressees(worker).map(|to| Op::Wrap(to.node)));
         if self.left.puts > 0 && self.can_put(worker) {
             ops.push(Op::Put(vec![handle]));
         }
@@ -182,7 +184,7 @@ impl Exploration {
         }
         for (&(caller, call), op) in &oracle.calls {
             let can_end = op.is_put()
-                || matches!(op, Op::Fetch(_) | Op::Load(_))
+                || matches!(op, Op::Wrap(_) | Op::Fetch(_) | Op::Load(_))
                 || matches!(op, Op::MakeTicket(ticket, _) if ticket.kind == TicketKind::Open);
             if caller == worker && can_end {
                 ops.push(Op::Abandon(call));

@@ -33,7 +33,8 @@ pub enum Op {
     PutTo(Vec<NodeId>),
     /// A put that is aimed at this worker, and sent to it at once.
     PutAndSend(WorkerId),
-    Wrap,
+    /// Makes a long body for this host.
+    Wrap(NodeId),
     Send(WorkerId, Vec<Handle>),
     /// Waits until what was sent to this worker has reached its host.
     FlushMail(WorkerId),
@@ -244,7 +245,7 @@ fn work(
             node.send(worker, to, vec![pledge], vec![1])?;
             node.drop_handle(worker, pledge)?;
         }
-        Op::Wrap => node.wrap(worker, call, SIZE)?,
+        Op::Wrap(host) => node.wrap(worker, call, SIZE, host)?,
         Op::Send(to, outer) => {
             node.send(worker, to, [&outer, nest].concat(), vec![outer.len() as u8])?;
         }

@@ -28,7 +28,7 @@ impl Cluster {
                 Op::MakeTicket(..) | Op::Load(_) | Op::Spend(_) | Op::Cancel(_),
                 Some(NestFlaw::NoNestInTicket),
             )
-            | (Op::PutTo(_) | Op::PutAndSend(_) | Op::Wrap | Op::FlushMail(_), _)
+            | (Op::PutTo(_) | Op::PutAndSend(_) | Op::Wrap(_) | Op::FlushMail(_), _)
             | (Op::Abandon(_) | Op::Exit, _) => Vec::new(),
             (Op::Load(ticket) | Op::Spend(ticket) | Op::Cancel(ticket), _) => {
                 return nest(&ticket.handles);

@@ -72,9 +72,9 @@ impl Cluster {
         self.call(worker, Op::Fetch(handle)).map(|_| self.oracle.contents(handle).to_vec())
     }
 
-    /// Makes a long body.
-    pub fn wrap(&mut self, worker: WorkerId) -> Handle {
-        match self.call(worker, Op::Wrap) {
+    /// Makes a long body for the other's host.
+    pub fn wrap(&mut self, worker: WorkerId, to: WorkerId) -> Handle {
+        match self.call(worker, Op::Wrap(to.node)) {
             Ok(Outcome::Handle(body)) => body,
             other => panic!("a wrap ends with {other:?}"),
         }

@@ -289,6 +289,7 @@ part!(long_bodies {
         },
         nodes!(Start::Body, sends: 2, evictions: 1, exits: 1),
         nodes!(AT_OWNER, wraps: 1, sends: 1, exits: 1),
+        nodes!(AT_OWNER, wraps: 1, abandons: 1, evictions: 1),
         nodes!(Start::BodyOnItsWay, fetches: 1, expulsions: 1),
     ],
     large: [

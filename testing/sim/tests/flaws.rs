@@ -59,6 +59,9 @@ caught! {
     lose_while_absent: LoseWhileAbsent breaks Cause with damage;
     forget_unreadable: ForgetUnreadable breaks NotFreedEarly with damage;
     deliver_without_body: DeliverWithoutBody breaks NotFreedEarly;
+    silent_deputy: SilentDeputy breaks Outlives with mail;
+    no_wait_for_deputy: NoWaitForDeputy breaks Outlives with mail;
+    lose_held_back: LoseHeldBack breaks Outlives with mail;
     no_word_of_opening: NoWordOfOpening breaks NotFreedEarly;
     no_unexpect: NoUnexpect breaks Reclaimed with aimed;
     expect_from_expelled: ExpectFromExpelled breaks Reclaimed with aimed;

@@ -134,6 +134,14 @@ fn a_damaged_copy_is_mended_and_only_a_value_with_no_good_copy_is_lost() {
 }
 
 #[test]
+fn mail_outlives_hosts_that_die_while_it_waits() {
+    let mail = Options { actions: 2_000, mail: true, ..Options::default() };
+    let options = |seed: u64| Options { voters: seed % 2 == 1, crowded: seed % 4 == 2, ..mail };
+    let total = all_pass((0..200).map(|seed| (seed, options(seed))).collect());
+    assert!(total.nodes_expelled > 200, "{total:?}");
+}
+
+#[test]
 fn puts_that_are_sent_before_they_end_keep_the_promises() {
     let fused = Options { actions: 1_000, fused: true, ..Options::default() };
     let options = |seed: u64| Options { aimed: seed % 2 == 1, ambush: seed % 4 < 2, ..fused };

@@ -174,13 +174,14 @@ impl Vandal {
             (0, _) => Call::Resolve(Address::Id(self.worker(random))),
             (1, _) => Call::Resolve(Address::Name("/".repeat(random.usize(..300)))),
             (2 | 3, Some(pin)) => Call::Put { pin, site: String::new(), to: hosts(pin) },
-            (4, Some(pin)) => Call::Wrap { pin },
+            (4, Some(pin)) => Call::Wrap { pin, to: self.worker(random).node },
             (5, _) if usable => Call::Resave(handle),
             (6, _) if usable => Call::Fetch { handle, slab: None },
             (7, _) if usable => {
                 let end = if seldom(random) { number(random) } else { random.u64(..=handle.size) };
                 Call::Fetch { handle, slab: Some(Slab::range(random.u64(..=end)..end)) }
             }
+            (8, _) if self.calls.is_multiple_of(3) => Call::Secure(hosts(self.calls)),
             (8, _) => Call::Flush(self.some_workers(random)),
             (9 | 10, _) => {
                 let ticket = self.ticket(random, others);
@@ -196,7 +197,7 @@ impl Vandal {
                 required: number(random) as usize,
             },
             (13, _) => Call::Cancel(self.forged_ticket(random, others)),
-            (14, _) if seldom(random) => Call::Leave,
+            (14, _) if seldom(random) => Call::Leave(hosts(self.calls)),
             // Never so much as to fill the store, which any worker may do by right.
             _ if self.creates && random.u8(..3) == 0 => match seldom(random) {
                 true => Call::Create { len: number(random) | 1 << 40 },
@@ -216,7 +217,7 @@ impl Vandal {
             _ => Call::Allocate { len: number(random) % 20_000 },
         };
         self.calls += u64::from(!(seldom(random) && seldom(random)));
-        self.leaves.extend(matches!(call, Call::Leave).then_some(CallId(self.calls)));
+        self.leaves.extend(matches!(call, Call::Leave(_)).then_some(CallId(self.calls)));
         if matches!(call, Call::AllocateAndPut { .. }) && !seldom(random) {
             self.writing.push(CallId(self.calls));
         }

@@ -218,7 +218,7 @@ impl Session {
         self.shared.wake_all();
     }
 
-    /// Leaves, and waits for the node to say that it has seen that.
+    /// Leaves, and waits for the node to say that it has seen that, and that the worker's messages are safe.
     pub fn close(&self, wait: Wait) -> Result<()> {
         let Some(call) = self.leave(true) else { return Ok(()) };
         let result = self.wait_for("the node to see this worker leave", wait, || {
@@ -243,7 +243,8 @@ impl Session {
                 // One that is too long to cancel was too long to make.
                 unfinished.extend(outbox.push(&cancel, true).ok().map(|()| ticket));
             }
-            outbox.push(&Request::Call(call, Call::Leave), true)
+            let hosts = outbox.unflushed.unsecured_hosts(self.welcome.worker.node);
+            outbox.push(&Request::Call(call, Call::Leave(hosts)), true)
         });
         // The node may die before it reads those, or fail them.
         notices::pass_on(unfinished, self);

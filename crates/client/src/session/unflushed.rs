@@ -11,7 +11,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use moorings_types::WorkerId;
+use moorings_types::{NodeId, WorkerId};
 use rustc_hash::FxHashMap;
 
 /// An error names no more receivers than this.
@@ -20,6 +20,8 @@ const MOST_NAMED: usize = 16;
 #[derive(Default)]
 pub(crate) struct Unflushed {
     messages: u64,
+    /// So many of those are known to be safe from the loss of this host.
+    secured: u64,
     /// For each receiver, who has sent to it, and the number of their last message.
     senders: FxHashMap<WorkerId, LastSent>,
     /// Receivers that a sender's messages may have missed, as another's flush has found.
@@ -83,6 +85,18 @@ impl Unflushed {
 
     pub fn now(&self) -> Beginning {
         Beginning { messages: self.messages, findings: self.findings }
+    }
+
+    /// The other hosts for which there may be messages that only this one has.
+    pub fn unsecured_hosts(&self, here: NodeId) -> Vec<NodeId> {
+        let receivers =
+            (self.secured < self.messages).then_some(&self.senders).into_iter().flatten();
+        let recent = receivers.filter(|(to, last)| last.number() > self.secured && to.node != here);
+        Vec::from_iter(BTreeSet::from_iter(recent.map(|(to, _)| to.node)))
+    }
+
+    pub fn note_secured(&mut self, since: Beginning) {
+        self.secured = self.secured.max(since.messages);
     }
 
     /// Also gives the receivers to ask after.

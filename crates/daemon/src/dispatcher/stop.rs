@@ -11,7 +11,7 @@ use crate::control::RESIGN_WITHIN;
 
 /// How long a node that is stopping tries to leave the cluster properly.
 const LEAVE_WITHIN: Duration = Duration::from_secs(1);
-/// How much longer it waits for one message's bytes, or a copy that began in time but has got no further than an earlier one.
+/// How much longer it waits for a copy that began in time but has got no further than an earlier one.
 const FINISH_COPY_WITHIN: Duration = Duration::from_secs(600);
 const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
 
@@ -24,23 +24,18 @@ pub(super) struct Handover {
     tries_from: Time,
     explain_at: Option<Time>,
     mail: usize,
-    /// How much of its long messages had been pulled, and when that last grew.
-    sent: (u64, Time),
 }
 
 impl Handover {
     /// Takes what is left to hand over, and says whether to go on waiting for it.
-    fn may_wait(&mut self, now: Time, copies: LastCopies, mail: usize, sent_bytes: u64) -> bool {
+    fn may_wait(&mut self, now: Time, copies: LastCopies, mail: usize) -> bool {
         if mail < replace(&mut self.mail, mail) || copies.has_advanced {
             (self.advanced_at, self.tries_from) = (now, now);
         } else if copies.is_interrupted {
             self.tries_from = now;
         }
-        if sent_bytes != self.sent.0 {
-            self.sent = (sent_bytes, now);
-        }
-        let is_under_way = mail > 0 && now < self.sent.1 + self.patience
-            || copies.copying_since.is_some_and(|at| at <= self.tries_from + self.patience);
+        let is_under_way =
+            copies.copying_since.is_some_and(|at| at <= self.tries_from + self.patience);
         let extra = if is_under_way { FINISH_COPY_WITHIN } else { Duration::ZERO };
         !self.patience.is_zero() && now < self.advanced_at + self.patience + extra
     }
@@ -76,7 +71,6 @@ impl Dispatcher {
                 tries_from: self.now,
                 explain_at,
                 mail: 0,
-                sent: (0, self.now),
             });
         }
         // Even a node that goes at once must be nobody's heir.
@@ -93,9 +87,7 @@ impl Dispatcher {
             (0, _) => "messages that its workers had sent".into(),
             (values, _) => format!("what may be the last copies of up to {values} values"),
         };
-        let own = self.host.node().and_then(|node| node.view().members.get(&node.id()));
-        let sent_bytes = own.map_or(0, |own| self.transport.sent_bytes_of(own.unlisted_group));
-        let may_wait = handover.may_wait(self.now, copies, mail, sent_bytes);
+        let may_wait = handover.may_wait(self.now, copies, mail);
         let standing = self.log.standing();
         if !may_wait || standing.has_halted() {
             let why = standing.trouble();

@@ -2,7 +2,9 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use moorings_ipc::{Call, Failure, LEAST_COLD_DRAFT_BYTES, MAX_INLINE_BODY, Notice, Outcome, Pin};
+use moorings_ipc::{
+    Call, Failure, LEAST_COLD_DRAFT_BYTES, LONG_BODY_SITE, MAX_INLINE_BODY, Notice, Outcome, Pin,
+};
 use moorings_protocol::{
     self as protocol, Handle, Host, Misuse, Reason, Slab, Time, ValueId, View, WorkerId,
     admission::{PutKind, PutRequest, State},
@@ -122,16 +124,10 @@ impl CallHandler<'_> {
                     giving_way: GivingWay::Never,
                 }
             }
-            Call::Wrap { pin } => {
+            Call::Wrap { pin, to } => {
                 let blob = self.workers.blob_to_save(worker, pin).ok_or(Misuse)?;
-                node.wrap(worker, id, blob.len())?;
-                Waiting::Saving {
-                    blob,
-                    site: "a long message".into(),
-                    room_by,
-                    retry: None,
-                    giving_way: GivingWay::Never,
-                }
+                node.wrap(worker, id, blob.len(), to)?;
+                Waiting::Body(blob)
             }
             Call::Resave(handle) if node.has_keepers(handle) => {
                 node.duplicate(worker, handle)?;
@@ -201,10 +197,14 @@ impl CallHandler<'_> {
                 node.cancel(worker, id, ticket.clone())?;
                 Waiting::Peers(Some(call))
             }
-            Call::Leave => {
+            Call::Secure(hosts) => {
+                self.host.secure_mail(worker, id, &hosts);
+                Waiting::Mail
+            }
+            Call::Leave(hosts) => {
                 self.remove_worker(worker);
-                self.answer(key, Ok(Outcome::Nothing));
-                return Ok(());
+                self.host.secure_mail(worker, id, &hosts);
+                Waiting::Mail
             }
         };
         self.wait(key, waiting);
@@ -307,7 +307,16 @@ impl CallHandler<'_> {
             Some(Waiting::Change { name, change }) => {
                 failures::not_changed(name, self.names.publications.abandon(self.host, *change))
             }
-            Some(Waiting::Saving { .. } | Waiting::Fetching { .. } | Waiting::Peers(_)) => {
+            Some(Waiting::Mail) => {
+                self.host.abandon_securing(worker, id);
+                failures::explain(Reason::Abandoned, &Waiting::Mail)
+            }
+            Some(
+                Waiting::Saving { .. }
+                | Waiting::Body(_)
+                | Waiting::Fetching { .. }
+                | Waiting::Peers(_),
+            ) => {
                 if let Some(node) = self.host.node_mut() {
                     node.abandon(worker, id);
                 }
@@ -339,6 +348,8 @@ impl CallHandler<'_> {
             for (id, waiting) in self.calls.close_all_of(worker) {
                 if let Waiting::Change { change, .. } = waiting {
                     self.names.publications.abandon(self.host, change);
+                } else if let Waiting::Mail = waiting {
+                    self.host.abandon_securing(worker, id);
                 } else if self.host.node().is_some_and(|node| node.is_put_awaited(worker, id))
                     && waiting.is_put()
                 {
@@ -354,10 +365,13 @@ impl CallHandler<'_> {
     }
 
     pub fn on_adopt(&mut self, key: CallKey, value: ValueId) {
-        if let Some(Waiting::Saving { blob, site, .. }) = self.calls.waiting(key) {
-            let written = self.workers.progress_with(key.0, blob);
-            self.copies.adopt(value, blob.clone(), written, site.clone(), self.now);
-        }
+        let (blob, site) = match self.calls.waiting(key) {
+            Some(Waiting::Saving { blob, site, .. }) => (blob, site.clone()),
+            Some(Waiting::Body(blob)) => (blob, LONG_BODY_SITE.into()),
+            _ => return,
+        };
+        let written = self.workers.progress_with(key.0, blob);
+        self.copies.adopt(value, blob.clone(), written, site, self.now);
     }
 
     pub fn on_done(&mut self, key: CallKey, result: Result<protocol::Outcome, Reason>) {
@@ -500,7 +514,9 @@ impl CallHandler<'_> {
         let view = self.view_revision();
         let Some(waiting) = self.calls.waiting(key) else { return };
         let retry = match (reason, &mut *waiting) {
-            (Reason::BackupFull, Waiting::Saving { giving_way: GivingWay::Done, .. }) => {
+            (Reason::BackupFull, Waiting::Saving { giving_way: GivingWay::Done, .. })
+            | (Reason::Down, Waiting::Body(_))
+            | (Reason::NoBackup, Waiting::Mail) => {
                 return self.answer(key, Ok(Outcome::Nothing));
             }
             (Reason::Behind, Waiting::Peers(call)) => {

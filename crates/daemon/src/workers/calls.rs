@@ -105,6 +105,10 @@ pub enum Waiting {
         retry: Option<(u64, Call)>,
         giving_way: GivingWay,
     },
+    /// For the receiver's host to pull this long body.
+    Body(Arc<Blob>),
+    /// For its worker's messages to be safe.
+    Mail,
     /// The protocol is bringing the whole value, of which the caller may want only a part.
     Fetching {
         handle: Handle,
@@ -312,8 +316,10 @@ impl Calls {
             Waiting::Fetching { handle, .. } => {
                 moving(handle.size + self.part_bytes + incoming_bytes)
             }
+            Waiting::Body(blob) => moving(blob.len()),
             Waiting::Backup { .. } => BACKUP_WAIT,
-            Waiting::View { .. }
+            Waiting::Mail
+            | Waiting::View { .. }
             | Waiting::Joiner { .. }
             | Waiting::Peers(_)
             | Waiting::Change { .. } => moving(0),

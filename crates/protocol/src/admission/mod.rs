@@ -5,7 +5,7 @@
 //! | who asks | is held to | and if refused |
 //! | --- | --- | --- |
 //! | a put | the capacity | is asked for again, oldest first. The largest has the `reservation`. |
-//! | a long body | the same, and a small reserve | the same |
+//! | a long body | the same, or on its way in a fetch's limit, and a small reserve | as they do |
 //! | a backup | the capacity, and what this host's own puts have yet to save | waits in line, and its owner is told |
 //! | a fetch | a quarter beyond the capacity | waits in line, and later fetches behind it |
 //! | a prefetch | the same | is given up |
@@ -141,11 +141,13 @@ impl<S: Space> Admission<S> {
         let PutRequest { call, len, since, kind } = request;
         let request = Request { by: Asker::Put(call), len, since };
         let limit = if kind == PutKind::Draft { Room::Cold } else { Room::Saved };
-        self.allocate_in_turn(request, limit, now).ok().or_else(|| {
-            let fits =
-                kind == PutKind::Body && self.space.reserved_with(len) <= self.body_reserve_bytes;
-            fits.then(|| self.space.allocate(len, Room::Reserved))?
-        })
+        let stretch = self.allocate_in_turn(request, limit, now).ok();
+        stretch.or_else(|| (kind == PutKind::Body).then(|| self.lend_to_a_body(len))?)
+    }
+
+    fn lend_to_a_body(&mut self, len: u64) -> Option<S::Stretch> {
+        let fits = self.space.reserved_with(len) <= self.body_reserve_bytes;
+        fits.then(|| self.space.allocate(len, Room::Reserved))?
     }
 
     /// In exchange for a draft's room, which is about to go back. So it waits for nobody, and evicts nothing.

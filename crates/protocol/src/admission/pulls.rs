@@ -105,6 +105,10 @@ impl<S: Space> Admission<S> {
         let wanted = self.wanted.get_mut(&value).filter(|it| it.state != State::Admitted)?;
         let Wanted { size: len, purpose, since, state, .. } = *wanted;
         let stretch = match purpose {
+            // Its sender waits for this, and may be the one that would make room.
+            Purpose::Fetch if node.is_body(value) => self
+                .room_to_fetch(value, len, purpose, now)
+                .or_else(|wait| self.lend_to_a_body(len).ok_or(wait)),
             Purpose::Fetch | Purpose::Prefetch => self.room_to_fetch(value, len, purpose, now),
             Purpose::Backup => self.room_to_back_up(value, len, since, unsaved_bytes, now),
             Purpose::Repair => {

@@ -6,8 +6,7 @@
 //! whole, so once the node is listed, holders can come and go here and further handoffs are covered
 //! without asking the owner.
 //!
-//! A long body is not listed. Its handoffs are numbered here, and the copy that has its bytes
-//! holds it.
+//! A long body is not listed, nor handed off. The copy that has its bytes holds it.
 
 mod account;
 mod changed;
@@ -21,7 +20,7 @@ use std::{
     mem::{replace, take},
 };
 
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use self::account::{Account, Batch, StandIn};
 pub(crate) use self::entries::{Entries, HoldKind};
@@ -106,9 +105,6 @@ impl Holdings {
     }
 
     pub fn release(&mut self, cx: &mut Context, handle: Handle, holder: Holder, kind: HoldKind) {
-        if handle.is_body {
-            return cx.signal(Signal::Release(smallvec![handle], holder, kind));
-        }
         self.reduce(cx, handle.value, |entries, handles| {
             let is_counted = matches!((holder, kind), (Holder::Worker(_), HoldKind::Handle));
             *handles -= u64::from(is_counted && entries.has_handle(holder));
@@ -421,16 +417,6 @@ impl Holdings {
 
     pub fn holders_of(&self, value: ValueId) -> impl Iterator<Item = LocalHold> {
         self.holds.get(&value).into_iter().flat_map(|hold| hold.entries.describe())
-    }
-
-    pub fn handoffs_to(&self, peer: NodeId) -> u64 {
-        self.accounts.get(&peer).map_or(0, |account| account.uncovered.last_number())
-    }
-
-    /// The handles of those of the first `count` handoffs to a peer that it has yet to cover.
-    pub fn uncovered_among(&self, peer: NodeId, count: u64) -> impl Iterator<Item = Handle> {
-        let uncovered = self.accounts.get(&peer).into_iter().flat_map(|a| a.uncovered.iter());
-        uncovered.take_while(move |(number, _)| *number <= count).map(|(_, (handle, _))| *handle)
     }
 
     pub fn handles_of_workers(&self) -> u64 {

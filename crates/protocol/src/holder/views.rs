@@ -38,10 +38,7 @@ impl Holdings {
 
         let mut by_owner: BTreeMap<NodeId, Vec<StandIn>> = BTreeMap::new();
         for stand_in @ StandIn { handle, sender, .. } in stand_ins {
-            match view
-                .owner_of(handle.value)
-                .filter(|_| !handle.is_body && !cx.has(Flaw::NoStandIn))
-            {
+            match view.owner_of(handle.value).filter(|_| !cx.has(Flaw::NoStandIn)) {
                 Some(owner) => by_owner.entry(owner).or_default().push(stand_in),
                 None => self.release(cx, handle, sender, HoldKind::Transit),
             }

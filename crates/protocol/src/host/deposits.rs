@@ -1,140 +1,277 @@
-//! When a host gives its mail for a peer to that peer's [deputy](crate::mail::deputy) as well,
-//! and how long it waits for its own.
+//! How a host gets its mail onto a second one: its receiver's, or while that is silent a
+//! [deputy](crate::mail::deputy). Senders wait while too much is on neither, or has been for too long.
+//!
+//! Invariant: each deputy has an unbroken run of a peer's mail, from the first that the peer may lack.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use super::{Host, TURNS};
-use crate::{Handle, NodeId, Relay, Time, ValueId, mail::deputy::deputies_of, wire::link::Link};
+use super::{Host, HostEvent, TURNS};
+use crate::{
+    CallId, Event, Flaw, KeptMail, Message, NodeId, Outcome, Reason, Relay, Time, WorkerId,
+    mail::deputy::{Deposit, allowance},
+};
 
-/// A peer that answers has this long to pull a body, beyond the window in which it would say so.
-const PULL_WITHIN: Duration = Duration::from_secs(1);
+/// A peer whose mail is older than the usual window explains is asked to answer at once...
+const ASK_AFTER: Duration = Duration::from_millis(750);
+/// ...and is silent once it has had this long to.
+const ANSWER_WITHIN: Duration = Duration::from_millis(500);
+const SILENT_AFTER: Duration = ASK_AFTER.saturating_add(ANSWER_WITHIN);
 
-/// A deputy is told of the same bodies this often, since it may have lacked room for them.
-const REMIND_EVERY: Duration = Duration::from_secs(2);
+/// Senders wait while unsafe mail is this old, if a third host could take it.
+const OLDEST_UNSAFE: Duration = Duration::from_secs(2);
 
-/// All the members share this much of a deputy's memory, for the messages to one of them.
-const DEPUTYS_BYTES: usize = 256 << 20;
+/// A deputy that had no room is asked again after this long.
+const REFUSAL_LASTS: Duration = Duration::from_secs(2);
 
-/// Deposits wait while the link to the deputy has this much, so that they throttle no worker.
-const MOST_BACKLOG: usize = 2 << 20;
+/// The next deposit waits for the receipt, so that these throttle no worker and hold up no turn.
+const DEPOSIT_BYTES: u64 = 256 << 10;
 
-/// A second deputy seldom has anything, so its silence should not hide a sender's death for long.
-const SECOND_ANSWERS_WITHIN: Duration = Duration::from_secs(5);
-
-/// Present while a peer's deputies have anything, or the peer may lack a long body.
 #[derive(Clone, Debug, Default, Hash)]
-pub(super) struct Deposited {
-    given: BTreeMap<NodeId, Given>,
-    /// The first body that the peer may lack, and since when it has been that.
-    oldest_body: Option<(ValueId, Time)>,
-    /// A deputy has had no room for one, since the peer last lacked none.
-    is_crowded_out: bool,
+pub(super) struct Safekeeping {
+    /// By receiver and deputy.
+    given: BTreeMap<NodeId, BTreeMap<NodeId, Given>>,
+    last_token: u64,
+    /// Each call with the hosts that it still waits for, and the number of the last mail for each.
+    waits: BTreeMap<(WorkerId, CallId), Vec<(NodeId, u64)>>,
 }
 
-/// What one deputy has.
+/// What one deputy has of the mail for one peer.
 #[derive(Clone, Debug, Default, Hash)]
 struct Given {
-    /// The deputy has the messages after `handled`, up to `last`.
-    handled: u64,
+    /// The number of the last, and the serial under which it keeps them.
     last: u64,
-    bodies: Vec<Handle>,
-    /// Absent if there are no bodies.
-    remind_at: Option<Time>,
-}
-
-/// A longer gap between two looks is this host's own pause, and no silence of its deputy's.
-const LONGEST_GAP: Duration = Duration::from_secs(1);
-
-/// A question that this host's deputies have yet to answer.
-#[derive(Clone, Copy, Debug, Hash)]
-pub(super) struct Unanswered {
-    view: u64,
-    looked_at: Time,
-    waited: Duration,
+    serial: u64,
+    /// The last that it had when the view was seen to say so.
+    safe: u64,
+    /// The token of the deposit that it has yet to answer, and the last number in that.
+    awaited: Option<(u64, u64)>,
+    refuses_until: Time,
 }
 
 impl Host {
-    /// A deputy that only this host can't hear is never expelled, so it gets as long as one that is.
-    pub(super) fn review_own_deputy(&mut self) {
-        let old = self.unanswered.take();
-        let Some(node) = &mut self.node else { return };
-        let Some((view, [first, _])) = node.awaited_deputies() else { return };
-        let waited = old
-            .filter(|old| old.view == view)
-            .map_or(Duration::ZERO, |old| old.waited + (self.now - old.looked_at).min(LONGEST_GAP));
-        if waited < self.settings.expel_after && (first.is_some() || waited < SECOND_ANSWERS_WITHIN)
-        {
-            self.unanswered = Some(Unanswered { view, looked_at: self.now, waited });
-        } else {
-            node.give_up_on_deputy();
-            self.turns_left = TURNS;
-        }
-    }
-
-    pub(super) fn review_deposits(&mut self) {
-        for peer in self.reach.doubts() {
-            self.deposited.entry(*peer).or_default();
-        }
-        let crowded_out = self.node.as_mut().map(|it| it.take_crowded_out()).unwrap_or_default();
-        for (peer, mut deposited) in std::mem::take(&mut self.deposited) {
-            deposited.is_crowded_out |= crowded_out.contains(&peer);
-            if self.review_deposit(peer, &mut deposited) {
-                self.deposited.insert(peer, deposited);
-            }
-        }
-    }
-
-    /// Returns whether there will be more to do.
-    fn review_deposit(&mut self, to: NodeId, all: &mut Deposited) -> bool {
-        let (Some(node), Some(link)) = (&mut self.node, self.links.get(&to)) else { return false };
-        let deputies @ [Some(first), _] = deputies_of(node.view(), to, Some(node.id())) else {
-            return false;
+    /// Ends with [`Event::Done`] once all the mail that is on its way to these hosts is safe, or with
+    /// [`Reason::NoBackup`] once the rest is for silent ones, and no third can take it. It outlasts the worker.
+    pub fn secure_mail(&mut self, worker: WorkerId, call: CallId, hosts: &[NodeId]) {
+        let unsafe_mail = |host: &NodeId| {
+            let mail = &self.links.get(host)?.unhandled;
+            (mail.safe() < mail.sent()).then(|| (*host, mail.sent()))
         };
-        all.given.retain(|deputy, _| deputies.contains(&Some(*deputy)));
-        let (lacked, handled) = (node.bodies_for(to), link.unhandled.forgotten());
-        all.oldest_body = lacked.first().map(|body| {
-            all.oldest_body.filter(|old| old.0 == body.value).unwrap_or((body.value, self.now))
-        });
-        all.is_crowded_out &= !lacked.is_empty();
-        let doubts = self.reach.doubts();
-        let is_silent = doubts.contains(&to) && !self.reach.is_misled();
-        let patience = PULL_WITHIN + self.settings.window;
-        let is_late = all.oldest_body.is_some_and(|(_, since)| since + patience <= self.now);
+        let awaited = Vec::from_iter(hosts.iter().filter_map(unsafe_mail));
+        for &(host, _) in &awaited {
+            self.ask_to_answer(host);
+            self.review_deposits_for(host, false);
+        }
+        self.safekeeping.waits.insert((worker, call), awaited);
+        self.review_waits();
+    }
 
-        for deputy in deputies.into_iter().flatten().filter(|it| !doubts.contains(it)) {
-            let is_needed = deputy == first || doubts.contains(&first) || all.is_crowded_out;
-            let (done, mut bodies) = (all.given.entry(deputy).or_default(), lacked.clone());
-            if !(is_needed && (is_silent || is_late)) {
-                let newest = done.bodies.last();
-                let told = bodies.iter().position(|body| Some(body) == newest);
-                bodies.truncate(told.map_or(0, |index| index + 1));
+    /// No event follows.
+    pub fn abandon_securing(&mut self, worker: WorkerId, call: CallId) {
+        self.safekeeping.waits.remove(&(worker, call));
+    }
+
+    #[inline]
+    pub(super) fn review_waits(&mut self) {
+        if !self.safekeeping.waits.is_empty() {
+            self.end_waits();
+        }
+    }
+
+    fn end_waits(&mut self) {
+        for ((worker, call), mut hosts) in std::mem::take(&mut self.safekeeping.waits) {
+            hosts.retain(|(host, last)| {
+                self.links.get(host).is_some_and(|link| link.unhandled.safe() < *last)
+            });
+            if hosts.iter().all(|(host, _)| self.is_silent(*host) && !self.has_a_third_for(*host)) {
+                let result = hosts.is_empty().then_some(Outcome::Nothing).ok_or(Reason::NoBackup);
+                self.events.push_back(HostEvent::Node(Event::Done { worker, call, result }));
+            } else {
+                self.safekeeping.waits.insert((worker, call), hosts);
             }
-            let is_due = done.remind_at.is_some_and(|at| at <= self.now);
-            if is_due || bodies != done.bodies || done.handled < handled.min(done.last) {
-                done.bodies.clone_from(&bodies);
-                done.remind_at = (!bodies.is_empty()).then(|| self.now + REMIND_EVERY);
-                node.relay(deputy, Relay::Outstanding { to, handled, bodies });
+        }
+    }
+
+    /// For each look, which is `step` after the last. Says whether there must be another.
+    pub(super) fn review_mail(&mut self, step: Duration) -> bool {
+        self.links.values_mut().for_each(|link| link.grow_older(step));
+        self.safekeeping.given.retain(|peer, _| self.links.contains_key(peer));
+        let mut has_mail = false;
+        for (peer, handled) in Vec::from_iter(self.links.iter().filter_map(|(peer, link)| {
+            let has_any = link.unhandled.room() > 0 || link.is_overdue;
+            (has_any || self.safekeeping.given.contains_key(peer))
+                .then(|| (*peer, link.unhandled.handled()))
+        })) {
+            if self.links[&peer].unhandled.age_after(handled) >= ASK_AFTER {
+                self.ask_to_answer(peer);
+            }
+            self.review_deposits_for(peer, true);
+            has_mail = true;
+        }
+        self.review_waits();
+        let Some(node) = &mut self.node else { return false };
+        let awaits_deputies = node.note_wait_for_deputies(step);
+        let lacking = Vec::from_iter(node.hosts_lacking_bodies());
+        lacking.iter().for_each(|host| self.review_bodies_for(*host));
+        has_mail || awaits_deputies || !lacking.is_empty()
+    }
+
+    /// For a new view, which may name deputies, or have lost some.
+    pub(super) fn review_deputies(&mut self) {
+        for peer in Vec::from_iter(self.safekeeping.given.keys().copied()) {
+            self.review_deposits_for(peer, false);
+        }
+        self.review_waits();
+    }
+
+    pub(super) fn on_receipt(
+        &mut self,
+        deputy: NodeId,
+        to: NodeId,
+        token: u64,
+        serial: Option<u64>,
+    ) {
+        let given = self.safekeeping.given.get_mut(&to).and_then(|all| all.get_mut(&deputy));
+        let Some(given) = given else { return };
+        let Some((_, last)) = given.awaited.take_if(|awaited| awaited.0 == token) else { return };
+        match serial {
+            Some(serial) => (given.last, given.serial) = (last, serial),
+            None => given.refuses_until = self.now + REFUSAL_LASTS,
+        }
+        self.review_deposits_for(to, false);
+        self.review_waits();
+    }
+
+    /// A body for a silent host is better put, if the others could keep that.
+    pub(super) fn review_bodies_for(&mut self, host: NodeId) {
+        self.probe(host);
+        let can_put = self.settings.copies > 1
+            && self.node.as_ref().is_some_and(|node| node.will_stay(node.id()))
+            && self.is_silent(host)
+            && self.thirds_for(host).count() + 1 >= self.settings.copies;
+        if let Some(node) = self.node.as_mut().filter(|_| can_put) {
+            node.give_up_bodies_for(host);
+        }
+    }
+
+    pub(super) fn ask_to_answer(&mut self, peer: NodeId) {
+        if self.links.get(&peer).is_some_and(|link| link.asked_for().is_none()) {
+            self.tell_host(peer, Message::AnswerNow);
+        }
+    }
+
+    /// One that acknowledges, but lacks the view to handle its mail, is no better.
+    fn is_silent(&self, peer: NodeId) -> bool {
+        self.reach.doubts().contains(&peer)
+            || self.links.get(&peer).is_some_and(|link| {
+                link.asked_for() >= Some(ANSWER_WITHIN)
+                    || link.unhandled.still_for() >= SILENT_AFTER
+            })
+    }
+
+    /// The other members that stay and answer. A host that doubts most has none, as the fault may be its own.
+    fn thirds_for(&self, peer: NodeId) -> impl Iterator<Item = NodeId> {
+        let is_misled = self.reach.is_misled() || self.reach.health().is_isolated;
+        self.node.iter().filter(move |_| !is_misled).flat_map(move |node| {
+            let others = node.view().members.keys().copied();
+            others.filter(move |&it| {
+                let answers = || !self.is_silent(it) && !self.is_away(it);
+                ![node.id(), peer].contains(&it)
+                    && node.will_stay(it)
+                    && (self.settings.has(Flaw::SilentDeputy) || answers())
+            })
+        })
+    }
+
+    /// The one that has most already. Or else one in another rack, and the next by id, which spreads the senders.
+    fn deputy_for(&self, peer: NodeId) -> Option<NodeId> {
+        let (node, room) = (self.node.as_ref()?, self.links.get(&peer)?.unhandled.room());
+        let (view, me) = (node.view(), node.id());
+        let given = |third| self.safekeeping.given.get(&peer)?.get(&third);
+        let has_room = |third: &NodeId| {
+            room <= allowance(view.members[third].profile.store_bytes)
+                && given(*third).is_none_or(|it| it.refuses_until <= self.now)
+        };
+        self.thirds_for(peer).filter(has_room).min_by_key(|&third| {
+            let has = given(third).map_or(0, |it| it.last);
+            (Reverse(has), !view.racks_differ(me, third), third < me, third)
+        })
+    }
+
+    /// With no leader, none could be named.
+    fn has_a_third_for(&self, peer: NodeId) -> bool {
+        self.has_fresh_beats() && self.deputy_for(peer).is_some()
+    }
+
+    /// At a look, the deputy is told even if there is nothing new, to find out that it still answers.
+    fn review_deposits_for(&mut self, peer: NodeId, is_look: bool) {
+        self.take_stock_of_deputies(peer);
+        let Some(mail) = self.links.get(&peer).map(|link| &link.unhandled) else { return };
+        // New mail is safe no sooner for a peer's working through a backlog.
+        let had_deputy = self.safekeeping.given.contains_key(&peer);
+        let is_behind = had_deputy && mail.age_after(mail.handled()) >= ASK_AFTER;
+        let needs_deputy = mail.room() > 0 && (is_behind || self.is_silent(peer));
+        let is_overdue = mail.age_after(mail.safe()) >= OLDEST_UNSAFE && self.has_a_third_for(peer);
+        if let Some(deputy) = needs_deputy.then(|| self.deputy_for(peer)).flatten() {
+            self.deposit(peer, deputy, is_look);
+        }
+        let (Some(node), Some(link)) = (&mut self.node, self.links.get_mut(&peer)) else { return };
+        // A peer that works through a backlog answers late too, and must not renew its allowance by that.
+        let may_allow = !had_deputy || link.unhandled.still_for() >= SILENT_AFTER;
+        if may_allow && self.safekeeping.given.contains_key(&peer) {
+            let unheard = self.reach.health().unheard.len();
+            link.allow_for_silence(self.safekeeping.given.len().max(unheard));
+        }
+        link.is_overdue = is_overdue;
+        node.set_link_full(peer, link.is_full());
+    }
+
+    /// Works out how much is safe, and releases the deputies that add nothing to that.
+    fn take_stock_of_deputies(&mut self, to: NodeId) {
+        let chosen = self.safekeeping.given.get(&to).and_then(|_| self.deputy_for(to));
+        let (Some(node), Some(link)) = (&mut self.node, self.links.get_mut(&to)) else { return };
+        let Some(all) = self.safekeeping.given.get_mut(&to) else { return };
+        let (view, from, handled) = (node.view().clone(), node.id(), link.unhandled.handled());
+        all.retain(|deputy, given| {
+            let Some(member) = view.members.get(deputy) else { return false };
+            if member.kept_mail.contains(&KeptMail { from, to, serial: given.serial }) {
+                given.safe = given.last;
+            }
+            true
+        });
+        let counted = all.iter().filter(|(deputy, _)| !self.reach.doubts().contains(deputy));
+        let best = counted.map(|(deputy, given)| (given.safe, *deputy)).max();
+        let safe = best.map_or(0, |(safe, _)| safe);
+        link.unhandled.set_deposited(safe);
+        all.retain(|&deputy, given| {
+            let is_in_use = best == Some((safe, deputy)) || chosen == Some(deputy);
+            let enough = if is_in_use { handled } else { safe.max(handled) };
+            let has_more = given.awaited.map_or(given.last, |(_, last)| last) > enough;
+            let is_kept = has_more || self.now < given.refuses_until;
+            if !is_kept {
+                node.relay(deputy, Relay::Release(to));
                 self.turns_left = TURNS;
             }
-            done.handled = handled;
-
-            let mut backlog = self.links.get(&deputy).map_or(0, Link::backlog);
-            // One member may be the second deputy of all that are silent.
-            let sharers = if deputy == first { 1 } else { doubts.len().max(1) };
-            let (share, mut bytes) = (DEPUTYS_BYTES / node.view().members.len() / sharers, 0);
-            for kept in link.unhandled.iter() {
-                bytes += kept.bytes();
-                if !(is_needed && is_silent) || bytes > share || backlog > MOST_BACKLOG {
-                    break;
-                }
-                if kept.number > done.last {
-                    (done.last, backlog) = (kept.number, backlog + kept.bytes());
-                    node.deposit(deputy, to, kept.number, kept.parcel.clone());
-                    self.turns_left = TURNS;
-                }
-            }
+            is_kept
+        });
+        if all.is_empty() {
+            self.safekeeping.given.remove(&to);
         }
-        let has_any = |done: &Given| done.handled < done.last || !done.bodies.is_empty();
-        all.given.values().any(has_any) || all.oldest_body.is_some()
+    }
+
+    fn deposit(&mut self, to: NodeId, deputy: NodeId, even_nothing: bool) {
+        let (Some(node), Some(link)) = (&mut self.node, self.links.get(&to)) else { return };
+        let Safekeeping { given, last_token, .. } = &mut self.safekeeping;
+        let (given, mail) =
+            (given.entry(to).or_default().entry(deputy).or_default(), &link.unhandled);
+        let (handled, bytes) = (mail.handled(), mail.room());
+        let last = given.last.max(handled);
+        if given.awaited.is_none() && (even_nothing || last < mail.sent()) {
+            let parcels = mail.parcels_after(last, DEPOSIT_BYTES);
+            *last_token += 1;
+            given.awaited = Some((*last_token, last + parcels.len() as u64));
+            let token = *last_token;
+            node.deposit(deputy, Deposit { to, token, handled, bytes, first: last + 1, parcels });
+            self.turns_left = TURNS;
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::{Host, HostEvent, TURNS};
 use crate::{
-    Event, Flaw, LinkError, Message, NodeId, ValueId,
+    Event, Flaw, LinkError, Message, NodeId, Relay, ValueId,
     context::QUEUE_KEPT,
     membership::reach::LOOK_EVERY,
     wire::{
@@ -18,9 +18,9 @@ pub struct Traffic {
     pub bytes: u64,
 }
 
-/// All the mail that a host had sent at some moment: for each peer, the last parcel and handoff.
+/// All the mail that a host had sent at some moment: for each peer, the last parcel.
 #[derive(Clone, Debug)]
-pub struct SentMail(Vec<(NodeId, Place, u64)>);
+pub struct SentMail(Vec<(NodeId, Place)>);
 
 impl Host {
     pub fn bookkeeping(&self) -> Traffic {
@@ -87,6 +87,7 @@ impl Host {
         outcome?;
         self.handle_host_message(from);
         self.handle_incoming(from);
+        self.review_waits();
         Ok(())
     }
 
@@ -100,36 +101,31 @@ impl Host {
     }
 
     pub fn sent_mail(&self) -> SentMail {
-        let handoffs = |peer| self.node.as_ref().map_or(0, |node| node.handoffs_to(peer));
-        SentMail(
-            self.links.iter().map(|(p, link)| (*p, link.last_parcel(), handoffs(*p))).collect(),
-        )
+        SentMail(self.links.iter().map(|(peer, link)| (*peer, link.last_parcel())).collect())
     }
 
     /// Whether this host could stop without any of that mail being lost. Ask until it could.
     pub fn has_delivered(&mut self, SentMail(sent): &SentMail) -> bool {
         let mut has_delivered = true;
-        for &(peer, parcel, handoffs) in sent {
+        for &(peer, parcel) in sent {
             if self.links.get(&peer).is_some_and(|link| !link.peer_has_handled(parcel)) {
                 // The acknowledgement will say which view it has.
                 self.probe(peer);
                 has_delivered = false;
             }
-            has_delivered &= self.node.as_ref().is_some_and(|n| n.bodies_owed(peer, handoffs) == 0);
         }
         has_delivered
     }
 
-    /// About how many messages, long bodies and ends of tickets have yet to reach a member, silent or not. Ask until none has.
+    /// About how many messages and ends of tickets have yet to reach a member, silent or not. Ask until none has.
     pub fn undelivered_mail(&mut self) -> usize {
         let sent = self.sent_mail();
         let is_awaited = !self.has_delivered(&sent);
         let Some(node) = &self.node else { return 0 };
-        let left = |&(peer, (parcel, _), handoffs): &(NodeId, Place, u64)| {
+        let left = |&(peer, (parcel, _)): &(NodeId, Place)| {
             parcel.saturating_sub(self.acknowledged_by(peer)) as usize
-                + node.bodies_owed(peer, handoffs)
         };
-        usize::from(is_awaited || node.holds_mail_back())
+        usize::from(is_awaited || !node.sent_puts().is_empty())
             + node.unconfirmed_ends()
             + sent.0.iter().map(left).sum::<usize>()
     }
@@ -203,12 +199,10 @@ impl Host {
     fn transmit(&mut self, to: NodeId, view: u64, message: Option<Message>) {
         let is_cargo = match &message {
             Some(Message::Parcel(_) | Message::Ahead(..) | Message::Short(_)) => true,
-            Some(Message::Relay(relay)) => relay.parcel().is_some(),
+            Some(Message::Relay(relay)) => !relay.parcels().is_empty(),
             _ => false,
         };
-        if matches!(&message, Some(Message::Parcel(parcel)) if parcel.long_body().is_some()) {
-            self.deposited.entry(to).or_default();
-        }
+        let is_body = matches!(&message, Some(Message::Expect(handle)) if handle.is_body);
         let link = self.links.entry(to).or_default();
         let mut must_hail = false;
         if let (Some(Message::Parcel(parcel)), Some(node)) = (&message, &self.node)
@@ -229,12 +223,19 @@ impl Host {
         }
         if let (true, Some(node)) = (link.is_full(), &mut self.node) {
             node.set_link_full(to, true);
+            // If the peer is silent, its senders need a deputy soon.
+            if is_cargo {
+                self.ask_to_answer(to);
+            }
         }
         self.written_to.insert(to);
         self.next_look.get_or_insert(self.now + LOOK_EVERY);
         // A peer that is well answers at once, so the senders don't wait for its next window.
         if must_hail {
             self.transmit(to, view, Some(Message::Hail));
+        }
+        if is_body {
+            self.review_bodies_for(to);
         }
     }
 
@@ -268,11 +269,18 @@ impl Host {
             self.tell_host(from, Message::Probe);
         }
         let Some(link) = self.links.get_mut(&from) else { return };
-        let Some((_, Message::Probe | Message::Aside(_) | Message::Ahead(..) | Message::Short(_))) =
-            link.incoming.back()
-        else {
-            return;
-        };
+        match link.incoming.back().map(|(_, message)| message) {
+            Some(Message::Probe | Message::AnswerNow) => {}
+            Some(Message::Aside(_) | Message::Ahead(..) | Message::Short(_)) => {}
+            Some(Message::Relay(relay)) => {
+                if let Relay::Receipt { to, token, serial } = **relay {
+                    link.incoming.pop_back();
+                    self.on_receipt(from, to, token, serial);
+                }
+                return;
+            }
+            _ => return,
+        }
         self.events.extend(match link.incoming.pop_back() {
             Some((_, Message::Aside(bytes))) => Some(HostEvent::Aside(from, bytes)),
             Some((_, Message::Ahead(value, bytes))) => Some(HostEvent::Ahead(value, bytes)),

@@ -290,6 +290,7 @@ impl Host {
         for peer in self.links.keys().copied().collect::<Vec<_>>() {
             self.handle_incoming(peer);
         }
+        self.review_deputies();
         self.turns_left = TURNS;
         self.wishes.review_at(Time::ZERO);
     }
@@ -297,8 +298,7 @@ impl Host {
     fn end_membership(&mut self, why: HostEvent) {
         self.collect_node_events();
         self.links.clear();
-        self.deposited.clear();
-        self.unanswered = None;
+        self.safekeeping = Default::default();
         self.written_to.clear();
         self.canvassed.clear();
         if let Some(node) = self.node.take() {

@@ -94,8 +94,7 @@ pub struct Host {
     /// When to look at who answers. Absent while nothing waits.
     next_look: Option<Time>,
     links: BTreeMap<NodeId, Link>,
-    deposited: BTreeMap<NodeId, deposits::Deposited>,
-    unanswered: Option<deposits::Unanswered>,
+    safekeeping: deposits::Safekeeping,
     /// Links with bytes that the driver has not been told of.
     written_to: BTreeSet<NodeId>,
     events: VecDeque<HostEvent>,
@@ -140,8 +139,7 @@ impl Host {
             is_stopping: false,
             next_look: None,
             links: BTreeMap::new(),
-            deposited: BTreeMap::new(),
-            unanswered: None,
+            safekeeping: Default::default(),
             written_to: BTreeSet::new(),
             events: VecDeque::new(),
             bookkeeping: Traffic::default(),

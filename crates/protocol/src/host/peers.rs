@@ -95,6 +95,7 @@ impl Host {
         let links = links.map(|(peer, link)| (*peer, progress(link))).collect();
         let neighbours = self.probes.neighbours(self.reach.doubts());
         let facts = (node.id(), &*table.view, &table.liveness);
+        let step = self.reach.step_to(self.now);
         self.reach.look(self.now, facts, &self.settings, &links, &neighbours);
 
         let health = self.reach.health();
@@ -110,18 +111,15 @@ impl Host {
         }
         for (peer, link) in self.links.iter_mut().filter(|(peer, _)| health.unheard.contains(peer))
         {
-            link.allow_for_silence(health.unheard.len(), &self.settings);
+            link.allow_for_silence(health.unheard.len());
             node.set_link_full(*peer, link.is_full());
         }
         if !health.is_isolated {
             health.unheard.difference(&old_health.unheard).for_each(|peer| node.suspect(*peer));
         }
         self.reach.tried().collect::<Vec<_>>().into_iter().for_each(|peer| self.probe(peer));
-        self.review_deposits();
-        self.review_own_deputy();
-        if !self.reach.reaches().is_empty()
-            || !self.deposited.is_empty()
-            || self.unanswered.is_some()
+        if self.review_mail(step)
+            || !self.reach.reaches().is_empty()
             || self.links.values().any(Link::awaits_acknowledgement)
         {
             self.next_look = Some(self.now + LOOK_EVERY);

@@ -1,60 +1,59 @@
 //! This node's workers, and the parcels between workers.
 //!
-//! Invariants: the parcels from one worker to another are opened once and in order, and none before
-//! its long body is here. A message that has reached this host whole is opened whatever becomes of
-//! its sender, unless an earlier one has not. A sender that was throttled is resumed as soon as its
-//! receiver and the link have room, or the receiver is gone. A receiver that follows a sender is told
-//! that it is exhausted only after the last of its parcels, and as soon as that is so.
+//! Invariants: the messages from one worker to another are opened once and in order, and none before
+//! its puts have ended. One that has reached this host is opened whatever becomes of its sender. A sender
+//! that was throttled is resumed as soon as its receiver and the link have room, or the receiver is gone.
+//! A receiver that follows a sender is told that it is exhausted only after the last of its parcels, and
+//! as soon as that is so.
 
 pub(crate) mod deputy;
+mod held_back;
 pub(crate) mod pledges;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     mem::take,
     ops::RangeBounds,
-    sync::Arc,
+    time::Duration,
 };
 
+use smallvec::smallvec;
+
+use self::held_back::HeldBack;
 use crate::{
-    Content, Event, Flaw, Message, NodeId, Outcome, Parcel, Reason, ValueId, View, WorkerId,
+    Content, Event, Flaw, Handle, Holder, Message, NodeId, Outcome, Parcel, Reason, Table, ValueId,
+    WorkerId,
     context::{CallKey, Context, Signal, calls_of},
     holder::HoldKind,
     tickets::withdrawals::Share,
 };
 
-/// While a receiver has this many parcels held back, a sender that adds one is deferred.
-const HELD_BACK_LIMIT: usize = 64;
+/// A sender is deferred while this many of its parcels for one receiver are held back.
+const HELD_BACK_LIMIT: usize = 1024;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Mail {
     mailboxes: BTreeMap<u32, Mailbox>,
     /// One for every member, this node included.
     flows: BTreeMap<NodeId, Flow>,
-    /// Parcels that wait for their long bodies, or behind one that does.
-    held_back: BTreeMap<Pair, VecDeque<Parcel>>,
-    /// Each of those pairs, under the body of its first parcel.
-    awaited: BTreeSet<(ValueId, Pair)>,
+    held_back: BTreeMap<Pair, HeldBack>,
     awaiting_receipts: BTreeMap<CallKey, Receipts>,
     /// By sender and receiver, whether that sender's node has said that it has gone. That comes behind
-    /// all its parcels but those that are owed, so a deputy has nothing to add.
+    /// all its messages, so a deputy has none to add.
     followed: BTreeMap<(WorkerId, u32), bool>,
-    /// The sender has gone, but its node still has parcels that wait for their puts.
-    owed: BTreeSet<Pair>,
-    /// This node's deputy may yet forward messages of the nodes that were expelled after this view.
-    forwards_since: Option<Arc<View>>,
+    /// How much mail this node has had of each peer's, for as long as more can come. Absent if it does not count.
+    received: Option<Table<NodeId, u64>>,
+    /// By expelled node and deputy, how long this node has waited for the rest of that mail.
+    deputies: BTreeMap<(NodeId, NodeId), Duration>,
 }
 
 /// A receiver here, and a sender anywhere.
 type Pair = (u32, WorkerId);
 
-const FIRST_PAIR: Pair = (0, WorkerId { node: NodeId(0), index: 0 });
-
 /// The driver keeps the messages themselves.
 #[derive(Clone, Debug, Default, Hash)]
 struct Mailbox {
     is_full: bool,
-    held_back: usize,
     /// Nodes that have been told that this worker is congested.
     warned: BTreeSet<NodeId>,
     /// A sender is deferred while it is in either: for its parcels that are held back, or because
@@ -77,16 +76,11 @@ struct Flow {
     /// These have pairs of a sender here and a receiver there.
     deferred: BTreeSet<(u32, u32)>,
     throttled: BTreeSet<(u32, u32)>,
-    /// Too many of their parcels wait here for a put.
-    backed_up: BTreeSet<(u32, u32)>,
 }
 
 impl Flow {
     fn blocks(&self, pair @ (_, receiver): (u32, u32)) -> bool {
-        self.is_link_full
-            || self.congested.contains(&receiver)
-            || self.deferred.contains(&pair)
-            || self.backed_up.contains(&pair)
+        self.is_link_full || self.congested.contains(&receiver) || self.deferred.contains(&pair)
     }
 }
 
@@ -115,13 +109,19 @@ impl Mail {
     }
 
     pub fn remove_worker(&mut self, cx: &mut Context, worker: u32) {
-        let pairs = self.held_back.range((worker, FIRST_PAIR.1)..).map(|(pair, _)| *pair);
-        for pair in pairs.take_while(|pair| pair.0 == worker).collect::<Vec<_>>() {
-            for parcel in self.take_held_back(pair) {
-                self.discard(cx, &parcel);
-                return_parcel(cx, pair.1.node, &parcel);
+        self.held_back.retain(|&(receiver, sender), queue| {
+            for parcel in
+                (receiver == worker).then(|| take(queue).into_parcels()).into_iter().flatten()
+            {
+                return_parcel(cx, sender.node, &parcel);
+                cx.signal(Signal::Release(
+                    parcel.handles.clone(),
+                    parcel.holder(),
+                    HoldKind::Handle,
+                ));
             }
-        }
+            receiver != worker
+        });
         self.mailboxes.remove(&worker);
         while let Some((&key, _)) = self.awaiting_receipts.range(calls_of(worker)).next() {
             self.awaiting_receipts.remove(&key);
@@ -149,14 +149,8 @@ impl Mail {
         for node in
             self.flows.keys().copied().filter(|node| !cx.is_member(*node)).collect::<Vec<_>>()
         {
-            let pairs = self.held_back.keys().copied().filter(|(_, sender)| sender.node == node);
-            for pair in pairs.collect::<Vec<_>>() {
-                // Its tickets were never confirmed.
-                self.thin_out(cx, pair, Parcel::is_message);
-            }
             self.update_flow(cx, node, |flow| {
-                (flow.is_link_full, flow.congested, flow.deferred, flow.backed_up) =
-                    Default::default()
+                (flow.is_link_full, flow.congested, flow.deferred) = Default::default()
             });
             self.flows.remove(&node);
             self.mailboxes.values_mut().for_each(|mailbox| _ = mailbox.warned.remove(&node));
@@ -181,39 +175,73 @@ impl Mail {
             }
         }
         cx.view().members.keys().for_each(|member| _ = self.flows.entry(*member).or_default());
-        self.tell_followers(cx, ..);
-    }
-
-    pub fn await_forwards(&mut self, since: &View) {
-        self.forwards_since.get_or_insert_with(|| Arc::new(since.clone()));
-    }
-
-    pub fn awaits_forwards_of(&self, expelled: NodeId) -> bool {
-        self.forwards_since.as_ref().is_some_and(|it| !it.has_expelled(expelled))
-    }
-
-    /// A body that can't come now never arrives, nor does any message after it.
-    pub fn on_forwarded(&mut self, cx: &mut Context, can_come: impl Fn(ValueId) -> bool) {
-        self.forwards_since = None;
-        self.owed.retain(|(_, sender)| cx.is_member(sender.node));
-        let pairs = self.held_back.keys().copied().filter(|(_, sender)| !cx.is_member(sender.node));
-        for pair in pairs.collect::<Vec<_>>() {
-            let mut is_unbroken = true;
-            self.thin_out(cx, pair, |parcel| {
-                is_unbroken &= parcel.long_body().is_none_or(|body| can_come(body.value));
-                is_unbroken
-            });
-        }
-        self.tell_followers(cx, ..);
     }
 
     /// Entries in every table, but for the mailboxes.
     pub fn len(&self) -> usize {
-        let len =
-            |f: &Flow| f.congested.len() + f.deferred.len() + f.throttled.len() + f.backed_up.len();
+        let len = |f: &Flow| f.congested.len() + f.deferred.len() + f.throttled.len();
         let in_flows: usize = self.flows.values().map(len).sum();
-        let held_back = self.held_back.len() + self.awaited.len() + self.owed.len();
-        in_flows + held_back + self.awaiting_receipts.len() + self.followed.len()
+        let waits = self.held_back.len() + self.deputies.len() + self.awaiting_receipts.len();
+        in_flows + waits + self.followed.len()
+    }
+}
+
+/// The last mail of expelled nodes.
+impl Mail {
+    pub fn count_mail(&mut self) {
+        self.received = Some(Table::default());
+    }
+
+    /// Each is an expelled node, and a deputy that has mail of it.
+    pub fn await_deputies(&mut self, kept: impl Iterator<Item = (NodeId, NodeId)>) {
+        self.deputies.extend(kept.map(|key| (key, Duration::ZERO)));
+    }
+
+    /// Says whether that has left any out.
+    pub fn await_deputies_only(
+        &mut self,
+        mut is_awaited: impl FnMut(NodeId, NodeId, &mut Duration) -> bool,
+    ) -> bool {
+        let count = self.deputies.len();
+        self.deputies.retain(|&(from, deputy), waited| is_awaited(from, deputy, waited));
+        self.deputies.len() < count
+    }
+
+    pub fn awaits_deputies(&self) -> bool {
+        !self.deputies.is_empty()
+    }
+
+    pub fn awaits_forwards_of(&self, expelled: NodeId) -> bool {
+        self.deputies.range((expelled, NodeId(0))..=(expelled, NodeId(u32::MAX))).next().is_some()
+    }
+
+    pub fn is_next_forward(&self, from: NodeId, number: u64) -> bool {
+        let received = self.received.as_ref().and_then(|all| all.get(&from));
+        self.awaits_forwards_of(from) && number == received.map_or(1, |count| count + 1)
+    }
+
+    /// Nothing more comes of an expelled node whose deputies are not awaited, so its puts are void.
+    pub fn close_expelled(&mut self, cx: &mut Context, mut name_void: impl FnMut() -> ValueId) {
+        let view = cx.view().clone();
+        let is_closed = |node| view.has_expelled(node) && !self.awaits_forwards_of(node);
+        let counted =
+            self.received.iter().flat_map(|all| all.keys_where(|node, _| is_closed(node)));
+        let counted = Vec::from_iter(counted);
+        for pair in Vec::from_iter(self.held_back.keys().copied().filter(|it| is_closed(it.1.node)))
+        {
+            let queue = self.held_back.get_mut(&pair).expect("it was just seen");
+            while let Some(put) = queue.awaited_put() {
+                queue.settle(put, Handle { value: name_void(), size: 0, is_body: false });
+            }
+            if cx.has(Flaw::LoseHeldBack) {
+                take(queue);
+            }
+            self.open_ready(cx, pair);
+        }
+        for node in counted {
+            self.received.as_mut().map(|all| all.remove(&node));
+        }
+        self.tell_followers(cx, ..);
     }
 }
 
@@ -322,15 +350,6 @@ impl Mail {
         self.tell_followers(cx, followers);
     }
 
-    pub fn set_backed_up(&mut self, cx: &mut Context, (sender, to): pledges::Route, is_so: bool) {
-        let (pair, Some(flow)) = ((sender, to.index), self.flows.get_mut(&to.node)) else { return };
-        if is_so {
-            flow.backed_up.insert(pair);
-        } else if flow.backed_up.remove(&pair) {
-            self.update_flow(cx, to.node, |_| ());
-        }
-    }
-
     pub fn set_link_full(&mut self, cx: &mut Context, peer: NodeId, is_full: bool) {
         self.update_flow(cx, peer, |flow| flow.is_link_full = is_full);
     }
@@ -354,16 +373,13 @@ impl Mail {
     }
 }
 
-/// Receiving. `is_here` says whether this host has a body.
+/// Receiving.
 impl Mail {
     /// If the receiver is here, the caller has acquired the parcel's handles for it.
-    pub fn on_parcel(
-        &mut self,
-        cx: &mut Context,
-        from: NodeId,
-        parcel: Parcel,
-        is_here: impl Fn(ValueId) -> bool,
-    ) {
+    pub fn on_parcel(&mut self, cx: &mut Context, from: NodeId, parcel: Parcel) {
+        if let Some(received) = self.received.as_mut().filter(|_| parcel.is_mail()) {
+            *received.entry(from).or_default() += 1;
+        }
         let (receiver, sender) = (parcel.receiver, WorkerId { node: from, index: parcel.sender });
         let Some(mailbox) = self.mailboxes.get_mut(&receiver) else {
             return return_parcel(cx, from, &parcel);
@@ -372,32 +388,21 @@ impl Mail {
             cx.tell(from, Message::Congested { receiver, congested: true });
         }
         let pair = (receiver, sender);
-        if let Some(queue) = self.held_back.get_mut(&pair) {
-            queue.push_back(parcel);
-        } else if let Some(body) = lacking(cx, &parcel, is_here) {
-            self.hold_back(pair, body, [parcel].into());
-        } else {
-            return open(cx, sender, parcel);
+        let has_pledge = parcel.handles.iter().any(|handle| handle.value.pledged_put().is_some());
+        match (&parcel.content, &parcel.handles[..], self.held_back.get_mut(&pair)) {
+            (Content::Outcome(put), &[outcome], Some(queue)) => {
+                let copies = smallvec![outcome; queue.settle(*put, outcome)];
+                cx.signal(Signal::Acquire(copies, parcel.holder(), HoldKind::Handle));
+                open(cx, sender, parcel);
+            }
+            // A ticket's parcels wait for no put, or its withdrawal could overtake them.
+            (Content::Body(_) | Content::Probe(_), _, Some(queue)) => queue.push(parcel),
+            (Content::Body(_), ..) if has_pledge => {
+                self.held_back.entry(pair).or_default().push(parcel)
+            }
+            _ => return open(cx, sender, parcel),
         }
-        self.update_mailbox(cx, receiver, |mailbox| mailbox.held_back += 1);
-        if self.mailboxes[&receiver].held_back >= HELD_BACK_LIMIT {
-            self.update_deferral(cx, pair, |mailbox| mailbox.held_up.insert(sender));
-        }
-    }
-
-    /// Opens the parcels that lacked only this body.
-    pub fn on_arrived(
-        &mut self,
-        cx: &mut Context,
-        value: ValueId,
-        is_here: impl Fn(ValueId) -> bool,
-    ) {
-        let waiting = self.awaited.range((value, FIRST_PAIR)..).take_while(|key| key.0 == value);
-        for key @ (_, pair) in waiting.copied().collect::<Vec<_>>() {
-            self.awaited.remove(&key);
-            let queue = self.held_back.remove(&pair).expect("only a parcel awaits a value");
-            self.open_or_hold_back(cx, pair, queue, &is_here);
-        }
+        self.open_ready(cx, pair);
     }
 
     /// `is_gone` if the sender's node has said so. Otherwise this asks, since it may have missed that.
@@ -407,11 +412,6 @@ impl Mail {
             true => self.tell_followers(cx, (sender, receiver)..=(sender, receiver)),
             false => cx.tell(sender.node, Message::Inquire { worker: sender.index }),
         }
-    }
-
-    pub fn on_owes(&mut self, cx: &mut Context, pair @ (receiver, sender): Pair, owes: bool) {
-        _ = if owes { self.owed.insert(pair) } else { self.owed.remove(&pair) };
-        self.tell_followers(cx, (sender, receiver)..=(sender, receiver));
     }
 
     pub fn on_inquiry(&self, cx: &mut Context, from: NodeId, worker: u32) {
@@ -424,9 +424,7 @@ impl Mail {
         let exhausted = self.followed.range(among).filter(|&(&(sender, receiver), is_gone)| {
             let is_all_forwarded =
                 cx.view().has_expelled(sender.node) && !self.awaits_forwards_of(sender.node);
-            (*is_gone || is_all_forwarded)
-                && !self.held_back.contains_key(&(receiver, sender))
-                && !self.owed.contains(&(receiver, sender))
+            (*is_gone || is_all_forwarded) && !self.held_back.contains_key(&(receiver, sender))
         });
         for key @ (sender, receiver) in exhausted.map(|(key, _)| *key).collect::<Vec<_>>() {
             self.followed.remove(&key);
@@ -435,7 +433,11 @@ impl Mail {
     }
 
     pub fn set_mailbox_full(&mut self, cx: &mut Context, worker: u32, is_full: bool) {
-        self.update_mailbox(cx, worker, |mailbox| mailbox.is_full = is_full);
+        let mailbox = self.mailboxes.get_mut(&worker).expect("the caller has seen it");
+        mailbox.is_full = is_full;
+        for node in if is_full { BTreeSet::new() } else { take(&mut mailbox.warned) } {
+            cx.tell(node, Message::Congested { receiver: worker, congested: false });
+        }
     }
 
     pub fn set_passed_over(&mut self, cx: &mut Context, pair @ (_, sender): Pair, is_so: bool) {
@@ -459,78 +461,21 @@ impl Mail {
         }
     }
 
-    fn open_or_hold_back(
-        &mut self,
-        cx: &mut Context,
-        pair @ (receiver, sender): Pair,
-        mut parcels: VecDeque<Parcel>,
-        is_here: impl Fn(ValueId) -> bool,
-    ) {
-        while let Some(parcel) = parcels.pop_front() {
-            if let Some(body) = lacking(cx, &parcel, &is_here) {
-                parcels.push_front(parcel);
-                return self.hold_back(pair, body, parcels);
-            }
+    fn open_ready(&mut self, cx: &mut Context, pair @ (receiver, sender): Pair) {
+        let queue = self.held_back.get_mut(&pair).expect("the caller has seen it");
+        while let Some(parcel) = queue.take_ready() {
             open(cx, sender, parcel);
-            self.update_mailbox(cx, receiver, |mailbox| mailbox.held_back -= 1);
         }
-        self.update_deferral(cx, pair, |mailbox| mailbox.held_up.remove(&sender));
-        self.tell_followers(cx, (sender, receiver)..=(sender, receiver));
-    }
-
-    /// If the pair's first parcel is not kept, none may be.
-    fn thin_out(&mut self, cx: &mut Context, pair: Pair, keep: impl FnMut(&Parcel) -> bool) {
-        let (kept, rest): (VecDeque<_>, _) = self.take_held_back(pair).into_iter().partition(keep);
-        rest.iter().for_each(|parcel| self.discard(cx, parcel));
-        match kept.front().and_then(Parcel::long_body) {
-            Some(body) => self.hold_back(pair, body.value, kept),
-            None => self.update_deferral(cx, pair, |mailbox| mailbox.held_up.remove(&pair.1)),
+        let left = queue.len();
+        self.update_deferral(cx, pair, |mailbox| match left >= HELD_BACK_LIMIT {
+            true => mailbox.held_up.insert(sender),
+            false => mailbox.held_up.remove(&sender),
+        });
+        if left == 0 {
+            self.held_back.remove(&pair);
+            self.tell_followers(cx, (sender, receiver)..=(sender, receiver));
         }
     }
-
-    fn hold_back(&mut self, pair: Pair, body: ValueId, queue: VecDeque<Parcel>) {
-        self.awaited.insert((body, pair));
-        self.held_back.insert(pair, queue);
-    }
-
-    fn take_held_back(&mut self, pair: Pair) -> VecDeque<Parcel> {
-        let queue = self.held_back.remove(&pair).expect("the caller has seen it");
-        self.awaited.remove(&(queue[0].long_body().expect("it waits for that").value, pair));
-        queue
-    }
-
-    /// Lets go of a parcel that was held back.
-    fn discard(&mut self, cx: &mut Context, parcel: &Parcel) {
-        cx.signal(Signal::Release(parcel.handles.clone(), parcel.holder(), HoldKind::Handle));
-        self.update_mailbox(cx, parcel.receiver, |mailbox| mailbox.held_back -= 1);
-    }
-
-    fn update_mailbox(
-        &mut self,
-        cx: &mut Context,
-        receiver: u32,
-        update: impl FnOnce(&mut Mailbox),
-    ) {
-        let mailbox =
-            self.mailboxes.get_mut(&receiver).expect("nothing is kept for a worker that has gone");
-        update(mailbox);
-        if !mailbox.is_full {
-            for node in take(&mut mailbox.warned) {
-                cx.tell(node, Message::Congested { receiver, congested: false });
-            }
-        }
-        if mailbox.held_back < HELD_BACK_LIMIT {
-            for sender in mailbox.held_up.clone() {
-                self.update_deferral(cx, (receiver, sender), |it| it.held_up.remove(&sender));
-            }
-        }
-    }
-}
-
-/// The parcel's long body, unless that is here.
-fn lacking(cx: &Context, parcel: &Parcel, is_here: impl Fn(ValueId) -> bool) -> Option<ValueId> {
-    let body = parcel.long_body()?.value;
-    (!is_here(body) && !cx.has(Flaw::DeliverWithoutBody)).then_some(body)
 }
 
 fn open(cx: &mut Context, sender: WorkerId, Parcel { receiver, handles, content, .. }: Parcel) {
@@ -542,6 +487,9 @@ fn open(cx: &mut Context, sender: WorkerId, Parcel { receiver, handles, content,
                 handles,
                 body,
             });
+        }
+        Content::Outcome(_) => {
+            return cx.signal(Signal::Release(handles, Holder::Worker(receiver), HoldKind::Handle));
         }
         Content::Probe(call) => call,
         Content::Ticket { call, ticket, ttl } => {
@@ -565,6 +513,7 @@ fn return_parcel(cx: &mut Context, from: NodeId, parcel: &Parcel) {
     let &Parcel { sender, receiver, .. } = parcel;
     let answer = match parcel.content {
         Content::Body(_) => Message::Bounced { sender, receiver },
+        Content::Outcome(_) => return,
         Content::Probe(call) | Content::Ticket { call, .. } | Content::Cancel { call, .. } => {
             Message::Receipt { sender, call }
         }
@@ -575,66 +524,10 @@ fn return_parcel(cx: &mut Context, from: NodeId, parcel: &Parcel) {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
-
     use super::*;
-    use crate::{Change, Handle, fixture::*};
+    use crate::{CallId, Change, Unsaved, fixture::*};
 
-    #[test]
-    fn a_parcel_waits_for_its_body_and_only_its_senders_later_ones_wait_with_it() {
-        let (mut mail, mut cx) = (Mail::default(), context(A));
-        mail.install(&mut cx);
-        mail.add_worker(7);
-        for (byte, (sender, is_body)) in (0..).zip([(1, true), (1, false), (2, false)]) {
-            let (handles, body) = (vec![Handle { is_body, ..handle(1) }].into(), vec![byte].into());
-            let parcel = Parcel { sender, receiver: 7, handles, content: Content::Body(body) };
-            mail.on_parcel(&mut cx, B, parcel, |_| false);
-        }
-        mail.on_arrived(&mut cx, handle(1).value, |_| true);
-        let byte = |event| if let Event::Deliver { body, .. } = event { body[0] } else { 9 };
-        assert_eq!((cx.events().into_iter().map(byte).collect(), mail.len()), (vec![2, 0, 1], 0));
-    }
-
-    fn with_body(sender: u32, serial: u64) -> Parcel {
-        let handles = vec![Handle { is_body: true, ..handle(serial) }].into();
-        Parcel { sender, receiver: 7, handles, content: Content::Body(vec![0].into()) }
-    }
-
-    /// Values 1 to `count` arrive in turn. Says how often the mail asked whether one was here.
-    fn looks_until_all_are_open(count: u64, parcels: Vec<Parcel>) -> u64 {
-        let ((mut mail, mut cx), looks, sent) = (mail_with_worker_7(), Cell::new(0), parcels.len());
-        parcels.into_iter().for_each(|parcel| mail.on_parcel(&mut cx, B, parcel, |_| false));
-        for serial in 1..=count {
-            mail.on_arrived(&mut cx, handle(serial).value, |value| {
-                looks.set(looks.get() + 1);
-                value <= handle(serial).value
-            });
-        }
-        let delivered = cx.events().into_iter().filter(|e| matches!(e, Event::Deliver { .. }));
-        assert_eq!((delivered.count(), mail.len()), (sent, 0));
-        looks.get()
-    }
-
-    #[test]
-    fn an_arrival_looks_only_at_the_parcels_that_await_it() {
-        let parcels = (1..=1000).map(|n| with_body(n as u32, n)).collect();
-        assert!(looks_until_all_are_open(1000, parcels) <= 2000);
-    }
-
-    #[test]
-    fn an_expelled_senders_messages_are_opened_as_far_as_their_bodies_have_come() {
-        let ((mut mail, mut cx), sender) = (mail_with_worker_7(), WorkerId { node: B, index: 1 });
-        [1, 2, 3].into_iter().for_each(|n| mail.on_parcel(&mut cx, B, with_body(1, n), |_| false));
-        mail.follow(&mut cx, 7, sender, true);
-        for n in [3, 1] {
-            mail.on_arrived(&mut cx, handle(n).value, |value| value != handle(2).value);
-        }
-        cx.change([Change::Expel(B)]);
-        mail.install(&mut cx);
-        mail.on_forwarded(&mut cx, |value| value != handle(2).value);
-        assert!(matches!(cx.events()[..], [Event::Deliver { .. }, Event::Exhausted { .. }]));
-        assert_eq!(mail.len(), 0);
-    }
+    const SENDER: WorkerId = WorkerId { node: B, index: 1 };
 
     fn mail_with_worker_7() -> (Mail, Context) {
         let (mut mail, mut cx) = (Mail::default(), context(A));
@@ -643,45 +536,91 @@ mod tests {
         (mail, cx)
     }
 
+    fn with_pledges(sender: u32, puts: &[u64]) -> Parcel {
+        let pledge = |put: &u64| Handle { value: ValueId::pledge(CallId(*put)), ..handle(0) };
+        let (handles, content) = (puts.iter().map(pledge).collect(), Content::Body(vec![0].into()));
+        Parcel { sender, receiver: 7, handles, content }
+    }
+
+    fn outcome(put: u64) -> Parcel {
+        let (handles, content) = (smallvec![handle(put)], Content::Outcome(CallId(put)));
+        Parcel { sender: 1, receiver: 7, handles, content }
+    }
+
+    fn delivered(cx: &mut Context) -> Vec<Vec<Handle>> {
+        let handles = |event| match event {
+            Event::Deliver { handles, .. } => Some(handles.to_vec()),
+            _ => None,
+        };
+        cx.events().into_iter().filter_map(handles).collect()
+    }
+
+    fn expel_b(mail: &mut Mail, cx: &mut Context) {
+        cx.change([Change::Expel(B)]);
+        mail.install(cx);
+        mail.close_expelled(cx, || ValueId::void(1, Unsaved::HostLost));
+    }
+
+    #[test]
+    fn a_parcel_waits_for_its_puts_and_only_its_senders_later_ones_wait_with_it() {
+        let (mut mail, mut cx) = mail_with_worker_7();
+        for parcel in [with_pledges(1, &[1, 2, 1]), with_pledges(1, &[]), with_pledges(2, &[])] {
+            mail.on_parcel(&mut cx, B, parcel);
+        }
+        mail.on_parcel(&mut cx, B, outcome(2));
+        assert_eq!(delivered(&mut cx), [vec![]]);
+        mail.on_parcel(&mut cx, B, outcome(1));
+        assert_eq!(delivered(&mut cx), [[1, 2, 1].map(handle).to_vec(), vec![]]);
+        assert_eq!(mail.len(), 0);
+    }
+
+    #[test]
+    fn an_expelled_senders_messages_are_opened_with_its_open_puts_void() {
+        let (mut mail, mut cx) = mail_with_worker_7();
+        for parcel in [with_pledges(1, &[1]), with_pledges(1, &[2]), outcome(2)] {
+            mail.on_parcel(&mut cx, B, parcel);
+        }
+        expel_b(&mut mail, &mut cx);
+        let void = Handle { value: ValueId::void(1, Unsaved::HostLost), ..handle(0) };
+        assert_eq!((delivered(&mut cx), mail.len()), (vec![vec![void], vec![handle(2)]], 0));
+    }
+
     #[test]
     fn a_sender_that_has_gone_is_exhausted_only_after_its_parcel_that_was_held_back() {
-        let ((mut mail, mut cx), sender) = (mail_with_worker_7(), WorkerId { node: B, index: 1 });
-        mail.follow(&mut cx, 7, sender, false);
+        let (mut mail, mut cx) = mail_with_worker_7();
+        mail.follow(&mut cx, 7, SENDER, false);
         assert_eq!(cx.sent_to(B), [Message::Inquire { worker: 1 }]);
-        let handles = vec![Handle { is_body: true, ..handle(1) }].into();
-        let content = Content::Body(vec![0].into());
-        mail.on_parcel(&mut cx, B, Parcel { sender: 1, receiver: 7, handles, content }, |_| false);
-        mail.on_gone(&mut cx, sender);
-        assert_eq!(cx.events(), [Event::Gone(sender)]);
-        mail.on_arrived(&mut cx, handle(1).value, |_| true);
+        mail.on_parcel(&mut cx, B, with_pledges(1, &[1]));
+        mail.on_gone(&mut cx, SENDER);
+        assert_eq!(cx.events(), [Event::Gone(SENDER)]);
+        mail.on_parcel(&mut cx, B, outcome(1));
         assert!(matches!(cx.events()[..], [Event::Deliver { .. }, Event::Exhausted { .. }]));
         assert_eq!(mail.len(), 0);
     }
 
     #[test]
     fn a_sender_is_exhausted_when_its_host_is_expelled() {
-        let ((mut mail, mut cx), sender) = (mail_with_worker_7(), WorkerId { node: B, index: 1 });
-        mail.follow(&mut cx, 7, sender, false);
+        let (mut mail, mut cx) = mail_with_worker_7();
+        mail.follow(&mut cx, 7, SENDER, false);
         cx.events();
-        cx.change([Change::Expel(B)]);
-        mail.install(&mut cx);
-        assert_eq!(cx.events(), [Event::Exhausted { receiver: cx.worker(7), sender }]);
+        expel_b(&mut mail, &mut cx);
+        assert_eq!(cx.events(), [Event::Exhausted { receiver: cx.worker(7), sender: SENDER }]);
     }
 
     #[test]
-    fn only_a_sender_that_had_gone_and_owed_nothing_is_exhausted_before_the_deputy_answers() {
+    fn only_a_sender_that_had_gone_and_had_no_open_put_is_exhausted_before_the_deputy_answers() {
         let (mut mail, mut cx) = mail_with_worker_7();
-        let [gone, owing, alive] = [1, 2, 3].map(|index| WorkerId { node: B, index });
-        mail.on_owes(&mut cx, (7, owing), true);
-        mail.await_forwards(cx.view());
-        cx.change([Change::Expel(B)]);
-        mail.install(&mut cx);
-        [gone, owing, alive].into_iter().for_each(|it| mail.follow(&mut cx, 7, it, it != alive));
+        let [gone, putting, alive] = [1, 2, 3].map(|index| WorkerId { node: B, index });
+        mail.on_parcel(&mut cx, B, with_pledges(2, &[1]));
+        mail.await_deputies([(B, C)].into_iter());
+        expel_b(&mut mail, &mut cx);
+        [gone, putting, alive].into_iter().for_each(|it| mail.follow(&mut cx, 7, it, it != alive));
         let receiver = cx.worker(7);
         let exhausted = |sender| Event::Exhausted { receiver, sender };
         assert_eq!(cx.events(), [exhausted(gone)]);
-        mail.on_forwarded(&mut cx, |_| false);
-        assert_eq!(cx.events(), [owing, alive].map(exhausted));
+        mail.await_deputies_only(|_, _, _| false);
+        mail.close_expelled(&mut cx, || ValueId::void(1, Unsaved::HostLost));
+        assert_eq!(cx.events()[1..], [putting, alive].map(exhausted));
         assert_eq!(mail.len(), 0);
     }
 
@@ -714,13 +653,13 @@ mod tests {
         let ((mut mail, mut cx), sender) = (mail_with_worker_7(), WorkerId { node: B, index: 1 });
         let deferred = |deferred| [Message::Deferred { sender: 1, receiver: 7, deferred }];
         for _ in 0..2 * HELD_BACK_LIMIT {
-            mail.on_parcel(&mut cx, B, with_body(1, 1), |_| false);
+            mail.on_parcel(&mut cx, B, with_pledges(1, &[1]));
         }
         assert_eq!(cx.sent_to(B), deferred(true));
         [true, false, true]
             .into_iter()
             .for_each(|it| mail.set_passed_over(&mut cx, (7, sender), it));
-        mail.on_arrived(&mut cx, handle(1).value, |_| true);
+        mail.on_parcel(&mut cx, B, outcome(1));
         assert_eq!(cx.sent_to(B), []);
         mail.set_passed_over(&mut cx, (7, sender), false);
         assert_eq!(cx.sent_to(B), deferred(false));

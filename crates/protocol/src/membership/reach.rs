@@ -111,6 +111,11 @@ impl Reach {
         self.answered_at.insert(node, now);
     }
 
+    /// How much the time since the last look counts for.
+    pub fn step_to(&self, now: Time) -> Duration {
+        now.saturating_sub(self.looked_at).min(LONGEST_STEP)
+    }
+
     pub fn look(
         &mut self,
         now: Time,
@@ -119,7 +124,7 @@ impl Reach {
         links: &BTreeMap<NodeId, Progress>,
         neighbours: &BTreeSet<NodeId>,
     ) {
-        let step = now.saturating_sub(self.looked_at).min(LONGEST_STEP);
+        let step = self.step_to(now);
         self.looked_at = now;
         let answers = links.values().map(|link| link.acknowledged).sum();
         let still = if answers == self.answers.0 { self.answers.1 + step } else { Duration::ZERO };

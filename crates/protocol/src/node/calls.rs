@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use super::Node;
 use crate::{
-    Body, CallId, Content, Flaw, Handle, Handles, Holder, Message, Misuse, NodeId, Outcome, Parcel,
-    Reason, WorkerId, context::CallKey, holder::HoldKind,
+    Body, CallId, Content, Flaw, Handle, Handles, Holder, Message, Misuse, NodeId, Parcel, Reason,
+    WorkerId, context::CallKey, holder::HoldKind,
 };
 
 impl Node {
@@ -36,6 +36,7 @@ impl Node {
             return;
         }
         self.leave_pledges(worker.index, puts);
+        self.end_wraps(Err(Reason::Abandoned), |key, _, _| key.0 == worker.index);
         let (index, cx) = (worker.index, &mut self.cx);
         let unfinished: Vec<_> = self.mail.unfinished_shares_of(index).collect();
         for share in if cx.has(Flaw::NoWithdrawal) { Vec::new() } else { unfinished } {
@@ -139,20 +140,8 @@ impl Node {
         Ok(())
     }
 
-    /// Makes bytes that the driver has into a long body, which is never listed.
-    pub fn wrap(&mut self, worker: WorkerId, call: CallId, size: u64) -> Result<(), Misuse> {
-        let key = self.check_call(worker, call, &[])?;
-        let group = self.view().members[&self.id()].unlisted_group;
-        let handle =
-            Handle { value: self.puts.name_value(&mut self.cx, key, group), size, is_body: true };
-        self.copies.adopt(handle);
-        self.acquire(handle, Holder::Worker(worker.index), HoldKind::Handle);
-        self.cx.finish(key, Ok(Outcome::Handle(handle)));
-        self.route_signals();
-        Ok(())
-    }
-
-    /// The sender keeps its own handles, and may drop them or go at once. Only the last can be a long body.
+    /// The sender keeps its own handles, and may drop them or go at once. Only the last can be a long body,
+    /// which was made for the receiver's host.
     pub fn send(
         &mut self,
         sender: WorkerId,
@@ -160,7 +149,7 @@ impl Node {
         handles: impl Into<Handles>,
         body: impl Into<Body>,
     ) -> Result<(), Misuse> {
-        let handles = handles.into();
+        let mut handles = handles.into();
         if self.check_holds(sender, &handles).is_err() {
             self.check_holds(sender, &[])?;
             handles.iter().try_for_each(|&handle| match handle.has_value() {
@@ -168,10 +157,16 @@ impl Node {
                 false => self.check_valueless(sender, handle),
             })?;
         }
-        if handles.iter().rev().skip(1).any(|handle| handle.is_body) {
+        let is_astray =
+            |body: &Handle| self.copies.host_for_body(body.value) != Some(receiver.node);
+        if handles.iter().rev().enumerate().any(|(at, it)| it.is_body && (at > 0 || is_astray(it)))
+        {
             return Err(Misuse);
         }
         if self.mail.admit(&mut self.cx, sender, receiver) {
+            for pledge in handles.iter_mut().filter(|handle| !handle.has_value()) {
+                self.send_pledge(sender.index, receiver, pledge);
+            }
             self.post(sender.index, receiver, handles, Content::Body(body.into()));
             self.route_signals();
         }
@@ -223,11 +218,12 @@ impl Node {
         Ok(())
     }
 
-    /// Ends a put, a fetch, a flush or the making of an open ticket now, and a load once its ticket is
+    /// Ends a put, a wrap, a fetch, a flush or the making of an open ticket now, and a load once its ticket is
     /// as it was. Others run to their end.
     pub fn abandon(&mut self, worker: WorkerId, call: CallId) {
         if self.has_worker(worker) || self.is_put_awaited(worker, call) {
             self.void_if_idle((worker.index, call));
+            self.end_wrap((worker.index, call), Err(Reason::Abandoned));
             let (key, cx) = ((worker.index, call), &mut self.cx);
             self.puts.abandon(cx, key);
             self.copies.abandon(cx, key);
@@ -266,34 +262,13 @@ impl Node {
         self.mail.await_receipts(&mut self.cx, key, awaited, shares);
     }
 
-    /// A ticket's parcels wait for no put, or its withdrawal could overtake them.
     #[inline]
-    fn post(&mut self, sender: u32, to: WorkerId, handles: Handles, content: Content) {
-        let must_wait = self.pledges.has_queue((sender, to))
-            || handles.iter().any(|handle| handle.value.pledged_put().is_some());
-        match must_wait && matches!(content, Content::Body(_) | Content::Probe(_)) {
-            true => self.post_in_turn((sender, to), handles, content),
-            false => self.post_now(sender, to, handles, content),
-        }
-    }
-
-    pub(super) fn post_now(
-        &mut self,
-        sender: u32,
-        to: WorkerId,
-        handles: Handles,
-        content: Content,
-    ) {
+    pub(super) fn post(&mut self, sender: u32, to: WorkerId, handles: Handles, content: Content) {
+        let parcel = Parcel { sender, receiver: to.index, handles, content };
         if !self.cx.has(Flaw::NoHoldInTransit) {
-            for &handle in &handles {
-                self.acquire(handle, Holder::Worker(sender), HoldKind::Transit);
-                self.holdings.hand_off(to.node, handle, Holder::Worker(sender));
-            }
+            self.hand_off(to.node, &parcel);
         }
-        self.cx.tell(
-            to.node,
-            Message::Parcel(Parcel { sender, receiver: to.index, handles, content }),
-        );
+        self.cx.tell(to.node, Message::Parcel(parcel));
     }
 
     pub(super) fn check_holds(
@@ -320,6 +295,7 @@ impl Node {
         let is_open = self.puts.is_open(key)
             || self.copies.is_open(key)
             || self.mail.is_open(key)
+            || self.wraps.contains_key(&key)
             || self.ticket_calls.is_open(key);
         if is_open { Err(Misuse) } else { Ok(key) }
     }

@@ -1,10 +1,11 @@
 //! The fused put and send: what joins a put's end to the messages that wait for it.
 
+use smallvec::smallvec;
+
 use super::Node;
 use crate::{
-    CallId, Content, Event, Flaw, Handle, Handles, Holder, Message, Misuse, NodeId, Outcome,
-    Parcel, Reason, Unsaved, ValueId, WorkerId, context::CallKey, holder::HoldKind,
-    mail::pledges::Route,
+    CallId, Content, Event, Flaw, Handle, Holder, Misuse, NodeId, Outcome, Reason, Unsaved,
+    ValueId, WorkerId, context::CallKey, holder::HoldKind,
 };
 
 impl Node {
@@ -31,7 +32,7 @@ impl Node {
     }
 
     fn has_refused_pledge(&self, worker: u32) -> bool {
-        self.pledges.receivers_of(worker).next().is_some()
+        self.pledges.awaited_of(worker).next().is_some()
             && self.puts.lacking_room(worker).any(|key| self.pledges.is_awaited(key))
     }
 
@@ -51,9 +52,10 @@ impl Node {
         }
     }
 
-    /// Whether this is a flush that waits for a put, which has a time limit of its own.
+    /// Whether this is a flush that may wait for a put, which has a time limit of its own.
     pub fn is_flush_behind_a_put(&self, worker: WorkerId, call: CallId) -> bool {
-        self.pledges.has_probe((worker.index, call))
+        self.mail.is_open((worker.index, call))
+            && self.pledges.awaited_of(worker.index).next().is_some()
     }
 
     /// The driver has given up a put that was waiting for room on this host.
@@ -88,40 +90,27 @@ impl Node {
         Ok(())
     }
 
-    /// For a parcel that has a pledge, or is behind one that does.
-    pub(super) fn post_in_turn(&mut self, route: Route, handles: Handles, content: Content) {
-        let (sender, receiver) = (route.0, route.1.index);
-        for &handle in &handles {
-            self.acquire(handle, Holder::Worker(sender), HoldKind::Transit);
-        }
-        let holds_values = handles.iter().any(|handle| handle.has_value());
-        self.pledges.enqueue(route, Parcel { sender, receiver, handles, content });
-        self.post_ready(route);
-        if holds_values {
-            self.pledges.ask_after_receiver(&mut self.cx, route);
+    /// For a handle with no value. A pledge goes as it is only while its put is open.
+    #[cold]
+    pub(super) fn send_pledge(&mut self, sender: u32, to: WorkerId, handle: &mut Handle) {
+        let Some(key) = handle.value.pledged_put().map(|put| (sender, put)) else { return };
+        if let Some(value) =
+            self.puts.first_attempt(key).filter(|_| self.cx.has(Flaw::SendBeforeSaved))
+        {
+            handle.value = value;
+        } else if let Some(outcome) = self.pledges.send(key, to) {
+            *handle = handle.settled_as(outcome);
         }
     }
 
-    /// Returns what waits to go to workers that have gone, and ends the puts that were only for them.
-    pub(super) fn give_up_routes(&mut self, has_gone: impl Fn(WorkerId) -> bool) {
-        for route @ (sender, to) in self.pledges.routes_to(has_gone) {
-            let (cx, puts) = (&mut self.cx, self.pledges.keys_of(sender));
-            while let Some(parcel) =
-                self.pledges.take_ready(cx, route, |key| Some(ValueId::pledge(key.1)))
-            {
-                match parcel.content {
-                    Content::Probe(call) => self.mail.on_receipt(cx, (sender, call), to.node),
-                    _ => self.mail.on_bounced(cx, sender, to),
-                }
+    /// Ends the puts that were only for these workers, if their own have gone too.
+    pub(super) fn forget_receivers(&mut self, has_gone: impl Fn(WorkerId) -> bool) {
+        for key @ (sender, call) in self.pledges.forget_receivers(has_gone) {
+            if !self.mail.has_worker(sender) && self.puts.is_open(key) {
+                self.puts.abandon(&mut self.cx, key);
+                let (worker, result) = (self.cx.worker(sender), Err(Reason::Abandoned));
+                self.cx.emit(Event::Done { worker, call, result });
             }
-            for key in puts.into_iter().filter(|_| !self.mail.has_worker(sender)) {
-                if self.puts.is_open(key) && !self.pledges.is_awaited(key) {
-                    self.puts.abandon(cx, key);
-                    let result = Err(Reason::Abandoned);
-                    cx.emit(Event::Done { worker: cx.worker(sender), call: key.1, result });
-                }
-            }
-            self.post_ready(route);
         }
     }
 
@@ -130,14 +119,13 @@ impl Node {
         let (has_worker, holder) = (self.mail.has_worker(key.0), Holder::Worker(key.0));
         match result {
             Ok(Outcome::Handle(saved)) => {
-                self.acquire(saved, holder, HoldKind::Transit);
+                self.settle(key, saved);
                 if !has_worker {
                     // The put has listed its worker. A hold that came and went unsaid would leave that.
                     let me = self.id();
                     self.holdings.flush_everything(&mut self.cx, me);
                     self.release(saved, holder, HoldKind::Handle);
                 }
-                self.settle(key, saved);
             }
             Err(Reason::NoBackup) => {}
             Err(Reason::BackupFull) => self.void(key, Unsaved::BackupFull),
@@ -154,18 +142,13 @@ impl Node {
         }
     }
 
-    /// For a worker that is about to go. Its receivers must hear what it owes them before they hear that.
+    /// For a worker that is about to go.
     pub(super) fn leave_pledges(&mut self, sender: u32, to_come: &[CallId]) {
-        for key in self.pledges.keys_of(sender) {
-            if !to_come.contains(&key.1) {
-                self.void_if_idle(key);
-            }
+        for key in Vec::from_iter(self.pledges.held_by(sender)) {
             self.pledges.set_held(&mut self.cx, key, |_| 0);
         }
-        for to in Vec::from_iter(self.pledges.receivers_of(sender)) {
-            self.pledges.ask_after_receiver(&mut self.cx, (sender, to));
-            self.cx.tell(to.node, Message::Owes { sender, receiver: to.index, owes: true });
-        }
+        let idle = self.pledges.awaited_of(sender).filter(|key| !to_come.contains(&key.1));
+        Vec::from_iter(idle).into_iter().for_each(|key| self.void_if_idle(key));
     }
 
     fn void(&mut self, key: CallKey, cause: Unsaved) {
@@ -174,22 +157,11 @@ impl Node {
     }
 
     fn settle(&mut self, key: CallKey, outcome: Handle) {
-        self.pledges.settle(key, outcome).into_iter().for_each(|route| self.post_ready(route));
-    }
-
-    fn post_ready(&mut self, route @ (sender, to): Route) {
-        let is_hasty = self.cx.has(Flaw::SendBeforeSaved);
-        while let Some(parcel) = (self.pledges).take_ready(&mut self.cx, route, |key| {
-            self.puts.first_attempt(key).filter(|_| is_hasty)
-        }) {
-            match self.cx.is_member(to.node) {
-                true => self.post_now(sender, to, parcel.handles, parcel.content),
-                false => self.mail.on_bounced(&mut self.cx, sender, to),
-            }
+        if self.pledges.is_held(key) {
+            self.acquire(outcome, Holder::Worker(key.0), HoldKind::Transit);
         }
-        self.mail.set_backed_up(&mut self.cx, route, self.pledges.is_full(route));
-        if !self.mail.has_worker(sender) && !self.pledges.has_queue(route) {
-            self.cx.tell(to.node, Message::Owes { sender, receiver: to.index, owes: false });
+        for to in self.pledges.settle(key, outcome) {
+            self.post(key.0, to, smallvec![outcome], Content::Outcome(key.1));
         }
     }
 }

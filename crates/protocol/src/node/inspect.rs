@@ -132,28 +132,18 @@ impl Node {
         self.copies.awaits_replacement(value)
     }
 
-    /// Whether this host's copy is a long body that somebody here holds. It may be the only one.
+    /// Whether this host's copy is a long body. It may be the only one.
     pub fn is_body(&self, value: ValueId) -> bool {
-        self.copies.holders_of_body(value).next().is_some()
+        self.copies.is_body(value)
     }
 
-    /// Whether any message waits here for a put that was sent, and so is on no link yet.
-    pub fn holds_mail_back(&self) -> bool {
-        !self.pledges.routes_to(|_| true).is_empty()
+    /// The host to whose workers this long body can be sent.
+    pub fn host_for_body(&self, value: ValueId) -> Option<NodeId> {
+        self.copies.host_for_body(value)
     }
 
     pub(crate) fn unconfirmed_ends(&self) -> usize {
         self.ticket_calls.unconfirmed_ends(self.view())
-    }
-
-    /// How many handles this node has handed to a peer.
-    pub(crate) fn handoffs_to(&self, peer: NodeId) -> u64 {
-        self.holdings.handoffs_to(peer)
-    }
-
-    /// For how many of the first `count` of those a peer may still need this host's bytes.
-    pub(crate) fn bodies_owed(&self, peer: NodeId, count: u64) -> usize {
-        self.holdings.uncovered_among(peer, count).filter(|handle| handle.is_body).count()
     }
 
     /// The nodes to ask for a listed value that is not on this host.
@@ -169,7 +159,8 @@ impl Node {
     pub(super) fn entries(&self) -> usize {
         let tickets = self.held_tickets.len() + self.ticket_calls.len() + self.withdrawals.len();
         self.mail.len()
-            + self.deputy.len()
+            + self.deputy.deposits.len()
+            + self.wraps.len()
             + self.pledges.len()
             + self.holdings.len()
             + self.copies.len()

@@ -3,6 +3,7 @@
 //! A part can't reach another. It leaves [`Event`]s for the driver and [`Signal`]s for other parts in
 //! the [`Context`], and the node routes every signal before the input that caused it returns.
 
+mod bodies;
 mod calls;
 mod description;
 mod fused;
@@ -13,16 +14,20 @@ mod relay;
 mod room;
 mod tickets;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 pub use description::Description;
 pub use inspect::{Census, Listing, Missing};
 pub use published::NODE_ITSELF;
 
 use crate::{
-    Change, Event, Flaw, Handle, Health, Holder, LastCopies, Load, Message, NodeId, Parcel,
+    Change, Event, Flaw, Handle, Health, Holder, LastCopies, Load, Message, NodeId, Parcel, Reason,
     Settings, Shortage, Store, Time, Unrepaired, ValueId, View, WorkerId,
-    context::{Context, Signal},
+    context::{CallKey, Context, Signal},
     holder::{HoldKind, Holdings},
     keeper::Keeper,
     mail::{Mail, deputy::Deputy, pledges::Pledges},
@@ -41,6 +46,8 @@ pub struct Node {
     mail: Mail,
     deputy: Deputy,
     pledges: Pledges,
+    /// The long bodies that their hosts have yet to pull.
+    wraps: BTreeMap<CallKey, (Handle, NodeId)>,
     holdings: Holdings,
     gathering: Gathering,
     copies: Copies,
@@ -74,6 +81,7 @@ impl Node {
             mail: Mail::default(),
             deputy: Deputy::default(),
             pledges: Pledges::default(),
+            wraps: BTreeMap::new(),
             holdings: Holdings::default(),
             gathering: Gathering::default(),
             copies,
@@ -142,7 +150,9 @@ impl Node {
         let cx = &mut self.cx;
         self.mail.install(cx);
         let view = cx.view().clone();
-        self.give_up_routes(|to| view.has_expelled(to.node));
+        self.close_mail_of_the_expelled();
+        self.forget_receivers(|to| view.has_expelled(to.node));
+        self.end_wraps(Err(Reason::PeerGone), |_, _, host| view.has_expelled(host));
         let cx = &mut self.cx;
         self.keeper.install(cx);
         self.puts.install(cx);
@@ -158,7 +168,8 @@ impl Node {
         let wary = &Health { unheard: &health.unheard | self.cx.shut_off(), ..health.clone() };
         let repairs = self.keeper.wanted_changes(&self.cx, health, wary);
         let records = self.cx.unrecorded().openings().cloned().map(Change::Record).collect();
-        [records, repairs, self.puts.wanted_changes(&self.cx, wary)].concat()
+        let mail = self.naming_as_deputy().into_iter().collect();
+        [records, repairs, mail, self.puts.wanted_changes(&self.cx, wary)].concat()
     }
 
     /// Handles a message that was made in the view `view`, or gives it back if this node must first
@@ -292,7 +303,7 @@ impl Node {
 
     /// The puts that messages wait for, each by its worker's index and its call.
     pub fn sent_puts(&self) -> BTreeSet<(u32, crate::CallId)> {
-        self.pledges.awaited()
+        self.pledges.awaited().collect()
     }
 
     pub(crate) fn begin_to_stop(&mut self) {
@@ -402,14 +413,15 @@ impl Node {
     fn route_message(&mut self, from: NodeId, view: u64, message: Message) {
         let (cx, there) = (&mut self.cx, |index| WorkerId { node: from, index });
         match message {
-            Message::Parcel(parcel) => self.route_parcel(from, parcel),
+            Message::Parcel(parcel) => self.route_parcel(from, from, parcel),
             Message::Relay(relay) => self.on_relay(from, *relay),
             Message::Receipt { sender, call } => self.mail.on_receipt(cx, (sender, call), from),
             Message::Withdrawn { receiver, ticket } => {
                 self.withdrawals.on_withdrawn((there(receiver), ticket))
             }
             Message::Bounced { sender, receiver } => {
-                self.mail.on_bounced(cx, sender, there(receiver))
+                self.mail.on_bounced(cx, sender, there(receiver));
+                self.forget_receivers(|to| to == there(receiver));
             }
             Message::Congested { receiver, congested } => {
                 self.mail.on_congested(cx, there(receiver), congested);
@@ -419,10 +431,7 @@ impl Node {
             }
             Message::Gone { worker } => {
                 self.mail.on_gone(cx, there(worker));
-                self.give_up_routes(|to| to == there(worker));
-            }
-            Message::Owes { sender, receiver, owes } => {
-                self.mail.on_owes(cx, (receiver, there(sender)), owes)
+                self.forget_receivers(|to| to == there(worker));
             }
             Message::Inquire { worker } => self.mail.on_inquiry(cx, from, worker),
             Message::AwaitEntry(index) => cx.emit(Event::AwaitsEntry { peer: from, index }),
@@ -441,6 +450,7 @@ impl Node {
             Message::Expect(handle) if self.keeper.is_unreadable(handle.value) => {}
             Message::Expect(handle) => self.copies.expect(cx, handle, from),
             Message::Unexpect(value) => self.unexpect(value),
+            Message::HasBody(value) => self.on_body_pulled(value),
             Message::Lost(value) => self.copies.on_lost(cx, value),
             Message::ShutOff(is_shut_off) => self.note_shut_off(from, is_shut_off),
             Message::AskShortage { round, silent } => {
@@ -487,22 +497,39 @@ impl Node {
         }
     }
 
-    fn route_parcel(&mut self, from: NodeId, parcel: Parcel) {
-        self.count_message(from, &parcel);
-        let has_receiver = self.mail.has_worker(parcel.receiver);
-        for &handle in &parcel.handles {
+    /// It comes `by` its sender's node, or a deputy.
+    fn route_parcel(&mut self, from: NodeId, by: NodeId, parcel: Parcel) {
+        let hold =
+            self.mail.has_worker(parcel.receiver).then(|| (parcel.holder(), HoldKind::Handle));
+        self.take_handoffs(by, &parcel, hold);
+        if let Some((body, (holder, kind))) = parcel.long_body().zip(hold) {
+            self.acquire(body, holder, kind);
+        }
+        self.mail.on_parcel(&mut self.cx, from, parcel);
+    }
+
+    /// Listing rule 2. The parcel must be the next on that link to have handles.
+    #[inline]
+    fn hand_off(&mut self, to: NodeId, parcel: &Parcel) {
+        for handle in parcel.listed() {
+            self.acquire(handle, Holder::Worker(parcel.sender), HoldKind::Transit);
+            self.holdings.hand_off(to, handle, Holder::Worker(parcel.sender));
+        }
+    }
+
+    /// Listing rule 3, whether or not anybody here is to hold them for this parcel.
+    #[inline]
+    fn take_handoffs(&mut self, from: NodeId, parcel: &Parcel, hold: Option<(Holder, HoldKind)>) {
+        for handle in parcel.listed() {
             let handoff = self.holdings.receive_handoff(from);
-            if !has_receiver || !handle.has_value() {
-                self.holdings.cover(&self.cx, handoff, handle.size);
-                continue;
+            if let Some((holder, kind)) = hold {
+                self.acquire(handle, holder, kind);
             }
-            self.acquire(handle, parcel.holder(), HoldKind::Handle);
-            match handle.is_body {
-                true => self.copies.on_body(&mut self.cx, handle, handoff),
-                false => self.holdings.cover_once_listed(&self.cx, handle, handoff),
+            match hold.is_some() || self.holdings.is_held(handle.value) {
+                true => self.holdings.cover_once_listed(&self.cx, handle, handoff),
+                false => self.holdings.cover(&self.cx, handoff, handle.size),
             }
         }
-        self.mail.on_parcel(&mut self.cx, from, parcel, |value| self.copies.has(value));
     }
 
     /// A node's update for itself waits until nothing else is left, so that it too has only net changes.
@@ -545,14 +572,10 @@ impl Node {
             Signal::Release(handles, holder, kind) => {
                 handles.into_iter().for_each(|handle| self.release(handle, holder, kind));
             }
-            Signal::Cover(handoff, size) => self.holdings.cover(cx, handoff, size),
             Signal::Review(value) => self.copies.review(cx, value, || self.holdings.is_held(value)),
             Signal::PullAgain(value) => self.copies.pull_again(cx, value),
             Signal::StartOver(value) => self.copies.start_over(cx, value),
             Signal::Unheld(value) => self.unexpect(value),
-            Signal::BodyArrived(value) => {
-                self.mail.on_arrived(cx, value, |value| self.copies.has(value))
-            }
             Signal::CallLost(value) => self.copies.call_lost(cx, value),
             Signal::Keep(handle, purpose) => self.copies.keep(cx, handle, purpose),
             Signal::Unkeep(value) => {

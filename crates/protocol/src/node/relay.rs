@@ -1,19 +1,15 @@
 //! A node's three parts in the mail that goes by way of a [deputy](crate::mail::deputy).
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use super::{NODE_ITSELF, Node};
 use crate::{
-    Handle, Holder, Message, NodeId, Parcel, Relay, View,
+    Change, Flaw, Holder, Message, NodeId, Relay, Unsaved, View,
     holder::HoldKind,
-    mail::deputy::{Deposits, Deputies, deputies_of},
+    mail::deputy::{Deposit, allowance},
 };
 
 const ITSELF: Holder = Holder::Worker(NODE_ITSELF);
-
-fn listed(parcel: &Parcel) -> impl Iterator<Item = Handle> {
-    parcel.handles.iter().copied().filter(|handle| handle.has_value() && !handle.is_body)
-}
 
 /// As the sender.
 impl Node {
@@ -21,201 +17,137 @@ impl Node {
         self.cx.tell(to, Message::Relay(Box::new(relay)));
     }
 
-    /// `to` must not have covered any of the parcel's handoffs.
-    pub(crate) fn deposit(&mut self, deputy: NodeId, to: NodeId, number: u64, parcel: Parcel) {
-        for handle in listed(&parcel) {
-            self.acquire(handle, Holder::Worker(parcel.sender), HoldKind::Transit);
-            self.holdings.hand_off(deputy, handle, Holder::Worker(parcel.sender));
-        }
-        self.relay(deputy, Relay::Deposit { to, number, parcel });
+    /// Their receiver must not have covered any of the parcels' handoffs.
+    pub(crate) fn deposit(&mut self, deputy: NodeId, deposit: Deposit) {
+        deposit.parcels.iter().for_each(|parcel| self.hand_off(deputy, parcel));
+        self.relay(deputy, Relay::Deposit(deposit));
     }
 
-    /// The long bodies that a peer may have yet to pull, oldest first.
-    pub(crate) fn bodies_for(&self, peer: NodeId) -> Vec<Handle> {
-        self.holdings.uncovered_among(peer, u64::MAX).filter(|handle| handle.is_body).collect()
-    }
-
-    /// The receivers for whose bodies a deputy has had no room, since this was last called.
-    pub(crate) fn take_crowded_out(&mut self) -> BTreeSet<NodeId> {
-        std::mem::take(&mut self.deputy.crowded_out)
+    /// Whether the member is neither being drained nor known to stop.
+    pub(crate) fn will_stay(&self, member: NodeId) -> bool {
+        self.view().is_staying(member) && !self.cx.is_known_to_stop(member)
     }
 }
 
 impl Node {
-    pub(crate) fn with_deputies(mut self) -> Self {
-        self.deputy.is_in_use = true;
-        self
-    }
-
     pub(super) fn on_relay(&mut self, peer: NodeId, relay: Relay) {
         match relay {
-            Relay::Deposit { to, number, parcel } => {
-                let is_wanted = self.cx.is_member(to);
-                self.take_handoffs(peer, &parcel, is_wanted.then_some((ITSELF, HoldKind::Transit)));
-                if is_wanted {
-                    let deposits = self.deputy.deposits.entry((peer, to)).or_default();
-                    deposits.parcels.insert(number, parcel);
-                }
+            Relay::Deposit(deposit) => self.on_deposit(peer, deposit),
+            Relay::Release(to) => self.end_deposits((peer, to)),
+            Relay::Forward { from, number, parcel } if self.mail.is_next_forward(from, number) => {
+                self.route_parcel(from, peer, parcel)
             }
-            Relay::Outstanding { to, handled, bodies } if self.cx.is_member(to) => {
-                self.on_outstanding((peer, to), handled, bodies)
+            Relay::Forward { parcel, .. } => self.take_handoffs(peer, &parcel, None),
+            Relay::Forwarded(from) => {
+                self.relay(peer, Relay::Taken(from));
+                self.mail.await_deputies_only(|sender, deputy, _| (sender, deputy) != (from, peer));
+                self.close_mail_of_the_expelled();
             }
-            Relay::Forward { from, number, parcel } => self.on_forward(peer, from, number, parcel),
-            Relay::Body(body) => {
-                let handoff = self.holdings.receive_handoff(peer);
-                match self.is_body(body.value) {
-                    true => self.copies.on_body(&mut self.cx, body, handoff),
-                    false => self.holdings.cover(&self.cx, handoff, body.size),
-                }
-            }
-            Relay::AskForwarded(view) => self.relay(peer, Relay::Forwarded(view)),
-            Relay::Forwarded(view) => self.on_deputys_answer(peer, view),
-            Relay::NoRoomFor(to) if !self.bodies_for(to).is_empty() => {
-                self.deputy.crowded_out.insert(to);
-            }
-            Relay::Outstanding { .. } | Relay::NoRoomFor(_) => {}
+            Relay::Taken(from) => self.end_deposits((from, peer)),
+            // The host takes that.
+            Relay::Receipt { .. } => {}
         }
     }
 
     pub(super) fn install_relays(&mut self, old: &View) {
-        let view = self.view().clone();
-        let joiners = (old.next_joiner().0..view.next_joiner().0).map(NodeId);
-        if old.members.is_empty()
-            || !old.members.keys().copied().chain(joiners).any(|node| view.has_expelled(node))
-        {
-            return;
-        }
-        for (pair @ (from, to), deposits) in std::mem::take(&mut self.deputy.deposits) {
+        let (view, me) = (self.view().clone(), self.id());
+        for pair @ (from, to) in Vec::from_iter(self.deputy.deposits.keys().copied()) {
             if view.has_expelled(to) {
-                self.let_go_of(deposits);
-            } else if view.has_expelled(from) {
-                self.forward(pair, deposits);
-            } else {
-                self.deputy.deposits.insert(pair, deposits);
+                self.end_deposits(pair);
+            } else if view.has_expelled(from) && !old.has_expelled(from) {
+                self.forward(pair);
             }
         }
-        let deputies = deputies_of(&view, self.id(), None);
-        if !self.deputy.is_in_use || deputies == [None; 2] {
-            return self.on_forwarded();
-        }
-        self.deputy.asked = Some((view.number, deputies));
-        self.mail.await_forwards(old);
-        for deputy in deputies.into_iter().flatten() {
-            self.relay(deputy, Relay::AskForwarded(view.number));
-        }
-    }
 
-    /// Listing rule 3, whether or not anybody here is to hold them for this parcel.
-    fn take_handoffs(&mut self, from: NodeId, parcel: &Parcel, hold: Option<(Holder, HoldKind)>) {
-        for handle in listed(parcel) {
-            let handoff = self.holdings.receive_handoff(from);
-            if let Some((holder, kind)) = hold {
-                self.acquire(handle, holder, kind);
-            }
-            match self.holdings.is_held(handle.value) {
-                true => self.holdings.cover_once_listed(&self.cx, handle, handoff),
-                false => self.holdings.cover(&self.cx, handoff, handle.size),
-            }
-        }
+        let kept = view.members.iter().flat_map(|(deputy, member)| {
+            let own = member.kept_mail.iter().filter(|it| it.to == me);
+            own.filter(|it| view.has_expelled(it.from)).map(|it| (it.from, *deputy))
+        });
+        let kept = BTreeSet::from_iter(kept.filter(|_| !self.cx.has(Flaw::NoWaitForDeputy)));
+        self.mail.await_deputies_only(|from, deputy, _| kept.contains(&(from, deputy)));
+        self.mail.await_deputies(kept.into_iter().filter(|(from, _)| !old.has_expelled(*from)));
     }
 }
 
 /// As the deputy.
 impl Node {
-    fn on_outstanding(&mut self, pair: (NodeId, NodeId), handled: u64, bodies: Vec<Handle>) {
-        let mut over = self.deputy.deposits.remove(&pair).unwrap_or_default();
-        let parcels = over.parcels.split_off(&handled.saturating_add(1));
-        let new = BTreeSet::from_iter(bodies.iter().map(|body| body.value));
-        let was_given_up =
-            |body: &Handle| new.contains(&body.value) && !self.copies.knows(body.value);
-        if over.bodies.iter().any(was_given_up) {
-            self.relay(pair.0, Relay::NoRoomFor(pair.1));
-        }
-        for &body in &bodies {
-            self.copies.expect(&mut self.cx, body, pair.0);
-        }
-        over.bodies.retain(|body| !new.contains(&body.value));
-        self.let_go_of(over);
-        if !parcels.is_empty() || !bodies.is_empty() {
-            self.deputy.deposits.insert(pair, Deposits { parcels, bodies });
-        }
+    pub(super) fn naming_as_deputy(&self) -> Option<Change> {
+        let kept = self.deputy.kept_mail();
+        (kept != self.view().members[&self.id()].kept_mail)
+            .then(|| Change::KeepMail(self.id(), kept))
     }
 
-    fn let_go_of(&mut self, deposits: Deposits) {
-        for handle in deposits.parcels.values().flat_map(listed) {
-            self.release(handle, ITSELF, HoldKind::Transit);
+    fn on_deposit(&mut self, from: NodeId, deposit: Deposit) {
+        let Deposit { to, token, handled, bytes, first, parcels } = deposit;
+        let (pair, room) = ((from, to), allowance(self.cx.settings().store_bytes));
+        if !self.deputy.deposits.contains_key(&pair) {
+            self.cx.want_view();
         }
-        deposits.bodies.iter().for_each(|body| self.unexpect(body.value));
+        self.let_go_of(pair, handled);
+        let is_open = self.cx.is_member(to) && self.cx.stays();
+        let serial = is_open.then(|| self.deputy.reserve(pair, bytes, room)).flatten();
+        for parcel in &parcels {
+            self.take_handoffs(from, parcel, serial.map(|_| (ITSELF, HoldKind::Transit)));
+        }
+        if let Some(deposits) = serial.and(self.deputy.deposits.get_mut(&pair)) {
+            deposits.parcels.extend((first..).zip(parcels));
+        }
+        self.relay(from, Relay::Receipt { to, token, serial });
     }
 
-    fn forward(&mut self, (from, to): (NodeId, NodeId), deposits: Deposits) {
-        for (number, parcel) in deposits.parcels {
-            listed(&parcel).for_each(|handle| self.holdings.hand_off(to, handle, ITSELF));
-            self.relay(to, Relay::Forward { from, number, parcel });
-        }
-        for body in deposits.bodies {
-            if self.copies.is_in_memory(body.value) {
-                self.acquire(body, ITSELF, HoldKind::Transit);
-                self.holdings.hand_off(to, body, ITSELF);
-                self.relay(to, Relay::Body(body));
+    fn let_go_of(&mut self, pair: (NodeId, NodeId), up_to: u64) {
+        let Some(deposits) = self.deputy.deposits.get_mut(&pair) else { return };
+        let count = deposits.parcels.partition_point(|(number, _)| *number <= up_to);
+        for (_, parcel) in deposits.parcels.drain(..count) {
+            for handle in parcel.listed() {
+                self.holdings.release(&mut self.cx, handle, ITSELF, HoldKind::Transit);
             }
         }
+    }
+
+    fn end_deposits(&mut self, pair: (NodeId, NodeId)) {
+        self.let_go_of(pair, u64::MAX);
+        if self.deputy.deposits.remove(&pair).is_some() {
+            self.cx.want_view();
+        }
+    }
+
+    fn forward(&mut self, pair @ (from, to): (NodeId, NodeId)) {
+        let deposits = self.deputy.deposits.get_mut(&pair).expect("the caller has seen it");
+        for (number, parcel) in std::mem::take(&mut deposits.parcels) {
+            parcel.listed().for_each(|handle| self.holdings.hand_off(to, handle, ITSELF));
+            self.relay(to, Relay::Forward { from, number, parcel });
+        }
+        self.relay(to, Relay::Forwarded(from));
     }
 }
 
 /// As the receiver.
 impl Node {
-    #[inline]
-    pub(super) fn count_message(&mut self, from: NodeId, parcel: &Parcel) {
-        if self.deputy.is_in_use && parcel.is_message() && from != self.id() {
-            *self.deputy.received.entry(from).or_default() += 1;
-        }
+    /// Only a host makes deposits, so a bare node need not count its mail.
+    pub(crate) fn with_deputies(mut self) -> Self {
+        self.mail.count_mail();
+        self
     }
 
-    fn on_forward(&mut self, deputy: NodeId, from: NodeId, number: u64, parcel: Parcel) {
-        let next = self.deputy.received.get(&from).map_or(1, |count| count + 1);
-        let is_next = self.mail.awaits_forwards_of(from) && number == next;
-        if is_next {
-            self.deputy.received.insert(from, number);
+    /// This node has run for so much longer. Says whether it still waits for a deputy.
+    /// One that only this node can't hear is never expelled, so it gets as long as one that is.
+    pub(crate) fn note_wait_for_deputies(&mut self, step: Duration) -> bool {
+        let patience = self.cx.settings().expel_after;
+        let has_given_up = self.mail.await_deputies_only(|_, _, waited| {
+            *waited += step;
+            *waited < patience
+        });
+        if has_given_up {
+            self.close_mail_of_the_expelled();
+            self.route_signals();
         }
-        let is_new = is_next && self.mail.has_worker(parcel.receiver);
-        self.take_handoffs(deputy, &parcel, is_new.then(|| (parcel.holder(), HoldKind::Handle)));
-        if is_new {
-            if let Some(body) = parcel.long_body() {
-                self.acquire(body, parcel.holder(), HoldKind::Handle);
-            }
-            self.mail.on_parcel(&mut self.cx, from, parcel, |value| self.copies.has(value));
-        }
+        self.mail.awaits_deputies()
     }
 
-    /// The view in which this node has asked its deputies, and those that have yet to answer.
-    pub(crate) fn awaited_deputies(&self) -> Option<(u64, Deputies)> {
-        self.deputy.asked
-    }
-
-    fn on_deputys_answer(&mut self, deputy: NodeId, view: u64) {
-        let Some((_, awaited)) = self.deputy.asked.as_mut().filter(|it| it.0 == view) else {
-            return;
-        };
-        *awaited = awaited.map(|it| it.filter(|it| *it != deputy));
-        if *awaited == [None; 2] {
-            self.on_forwarded();
-        }
-    }
-
-    pub(crate) fn give_up_on_deputy(&mut self) {
-        self.on_forwarded();
-        self.route_signals();
-    }
-
-    /// Nothing more is taken of any node that has been expelled, but for the bodies that are on their way.
-    fn on_forwarded(&mut self) {
-        let (cx, copies) = (&mut self.cx, &self.copies);
-        let view = cx.view().clone();
-        self.deputy.asked = None;
-        for node in self.deputy.received.keys_where(|node, _| !cx.is_member(node)) {
-            self.deputy.received.remove(&node);
-        }
-        self.mail.on_forwarded(cx, |body| copies.can_have_body(&view, body));
+    /// For each expelled node of which no deputy has more.
+    pub(super) fn close_mail_of_the_expelled(&mut self) {
+        self.mail.close_expelled(&mut self.cx, || self.puts.name_void(Unsaved::HostLost));
+        self.copies.forget_expelled(&mut self.cx, |node| self.mail.awaits_forwards_of(node));
     }
 }

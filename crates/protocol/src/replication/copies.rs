@@ -7,7 +7,7 @@
 //! those reasons is a *spare*, which stays while anyone here holds the value or is expected to,
 //! unless it is evicted.
 //!
-//! A long body has no keepers. It is pulled from its sender or a deputy, which holds it until it is here.
+//! A long body has no keepers. It is pulled from its sender's host, and is no spare while that has it.
 //!
 //! A repair keeps a fetched copy only within the host's capacity. The room beyond that is for fetches,
 //! and a kept copy would never leave it.
@@ -29,7 +29,7 @@ use crate::{
     Event, Flaw, Handle, Holder, LocalHold, Message, NodeId, Outcome, Purpose, Reason, Table,
     ValueId,
     context::{CallKey, Context, Signal, calls_of},
-    holder::{Entries, Handoff, HoldKind},
+    holder::{Entries, HoldKind},
 };
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -70,9 +70,9 @@ struct LocalCopy {
     /// Only of a long body.
     holders: Entries,
     fetches: BTreeSet<CallKey>,
-    /// The handoffs of a long body that has yet to come.
-    arriving: Vec<Handoff>,
-    /// The member that aimed a put at this host. It says when it no longer has the value.
+    /// Only of a long body: the host that it was made for.
+    body_for: Option<NodeId>,
+    /// The member that aimed a put or a long body at this host. It says when it no longer has the value.
     expected_from: Option<NodeId>,
 }
 
@@ -108,7 +108,11 @@ impl LocalCopy {
     }
 
     fn is_awaited_by_a_worker(&self) -> bool {
-        self.holders.is_held() || !self.fetches.is_empty()
+        self.holders.is_held() || !self.fetches.is_empty() || self.is_expected_body()
+    }
+
+    fn is_expected_body(&self) -> bool {
+        self.body_for.is_some() && self.expected_from.is_some()
     }
 
     fn serve(&mut self, cx: &mut Context, value: ValueId) {
@@ -129,10 +133,6 @@ impl LocalCopy {
             cx.emit(Event::Withhold(value));
             cx.signal(Signal::Review(value));
         }
-    }
-
-    fn cover_arriving(&mut self, cx: &mut Context) {
-        take(&mut self.arriving).into_iter().for_each(|it| cx.signal(Signal::Cover(it, self.size)));
     }
 }
 
@@ -160,6 +160,11 @@ impl Copies {
         self.kept_bytes += if handle.is_body { 0 } else { handle.size };
     }
 
+    pub fn adopt_body(&mut self, body: Handle, host: NodeId) {
+        self.adopt(body);
+        self.copy_of(body).body_for = Some(host);
+    }
+
     /// Leads to [`Signal::Arrived`].
     pub fn keep(&mut self, cx: &mut Context, handle: Handle, purpose: Purpose) {
         let copy = self.copy_of(handle);
@@ -181,7 +186,8 @@ impl Copies {
     }
 
     pub fn expect(&mut self, cx: &mut Context, handle: Handle, from: NodeId) {
-        self.copy_of(handle).expected_from = Some(from);
+        let copy = self.copy_of(handle);
+        (copy.expected_from, copy.body_for) = (Some(from), handle.is_body.then(|| cx.me()));
         self.expected.insert(handle.value);
         cx.signal(Signal::Review(handle.value));
     }
@@ -231,15 +237,6 @@ impl Copies {
                 cx.signal(Signal::Review(value));
             }
         }
-    }
-
-    /// The sender has the only bytes, so it holds on until they are here, or nobody here wants them.
-    pub fn on_body(&mut self, cx: &mut Context, body: Handle, handoff: Handoff) {
-        self.copy_of(body).arriving.push(handoff);
-        if cx.has(Flaw::DeliverWithoutBody) {
-            self.copy_of(body).cover_arriving(cx);
-        }
-        cx.signal(Signal::Review(body.value));
     }
 
     fn set_keeping(&mut self, value: ValueId, keeping: Keeping) {
@@ -292,6 +289,9 @@ impl Copies {
                 if copy.replacement.is_some() {
                     copy.serve(cx, value);
                 }
+                if let Some(sender) = copy.expected_from.filter(|_| copy.is_expected_body()) {
+                    cx.tell(sender, Message::HasBody(value));
+                }
                 self.set_bytes(value, Bytes::Here);
                 self.sought.remove(&value);
             }
@@ -300,21 +300,33 @@ impl Copies {
         cx.signal(Signal::Review(value));
     }
 
-    /// Any pull may have other sources in a new view, and an expelled node takes nothing back.
+    /// An expelled node takes nothing back. But its bodies stay while a deputy may have their messages.
+    pub fn forget_expelled(&mut self, cx: &mut Context, has_more_mail: impl Fn(NodeId) -> bool) {
+        let is_orphan = |value: &ValueId| {
+            let copy = &self.copies[value];
+            let is_awaited = |node| copy.is_expected_body() && has_more_mail(node);
+            copy.expected_from.is_some_and(|node| !cx.is_member(node) && !is_awaited(node))
+                && !cx.has(Flaw::ExpectFromExpelled)
+        };
+        for value in Vec::from_iter(self.expected.iter().copied().filter(is_orphan)) {
+            self.unexpect(value);
+            cx.signal(Signal::Review(value));
+        }
+    }
+
+    /// Any pull may have other sources in a new view.
     pub fn install(&mut self, cx: &mut Context) {
-        let has_gone = |node| !cx.is_member(node) && !cx.has(Flaw::ExpectFromExpelled);
-        let is_orphan = |value: &ValueId| self.copies[value].expected_from.is_some_and(has_gone);
-        let orphans = Vec::from_iter(self.expected.iter().copied().filter(is_orphan));
-        orphans.iter().for_each(|value| self.unexpect(*value));
         let incomplete =
             Vec::from_iter(self.sought.iter().copied().filter(|v| self.copies[v].is_incomplete()));
         debug_assert_eq!(incomplete, self.copies.keys_where(|_, copy| copy.is_incomplete()));
-        orphans.into_iter().chain(incomplete).for_each(|value| cx.signal(Signal::Review(value)));
+        incomplete.into_iter().for_each(|value| cx.signal(Signal::Review(value)));
     }
 
     /// Discards a copy if it is a spare, or is only expected.
     pub fn evict(&mut self, cx: &mut Context, value: ValueId) {
-        self.unexpect(value);
+        if !self.is_body(value) {
+            self.unexpect(value);
+        }
         if self.copies.get(&value).is_some_and(|c| c.replacement.is_some() && c.is_spare()) {
             self.set_bytes(value, Bytes::Wanted);
             cx.emit(Event::Discard(value));
@@ -406,10 +418,6 @@ impl Copies {
             cx.signal(Signal::Arrived(value));
         }
         let copy = self.copies.get_mut(&value).expect("the caller has seen it");
-        if !copy.arriving.is_empty() {
-            copy.cover_arriving(cx);
-            cx.signal(Signal::BodyArrived(value));
-        }
         for key in take(&mut copy.fetches) {
             self.end_fetch(cx, key, Ok(Outcome::Fetched(value)));
         }
@@ -438,7 +446,7 @@ impl Copies {
             _ => keepers_to_ask(cx, value).into_iter().collect(),
         };
         let mut sources = Vec::new();
-        for source in copy.arriving.iter().map(|(sender, _)| *sender).chain(keepers) {
+        for source in keepers {
             sources.extend((cx.is_member(source) && !sources.contains(&source)).then_some(source));
         }
         if sources.is_empty() {
@@ -480,14 +488,16 @@ impl Copies {
     }
 
     fn discard(&mut self, cx: &mut Context, value: ValueId) {
-        let mut copy = self.copies.remove(&value).expect("the caller has seen it");
+        let copy = self.copies.remove(&value).expect("the caller has seen it");
         assert!(!copy.is_needed(), "{value} is still needed");
         self.all_bytes -= copy.size;
         for index in [&mut self.sought, &mut self.expected, &mut self.bodies, &mut self.unkept] {
             index.remove(&value);
         }
         cx.emit(Event::Discard(value));
-        copy.cover_arriving(cx);
+        if let Some(host) = copy.body_for.filter(|host| *host != cx.me()) {
+            cx.tell(host, Message::Unexpect(value));
+        }
     }
 }
 
@@ -497,19 +507,12 @@ impl Copies {
         self.size_of(value).is_some()
     }
 
-    /// Whether the bytes are here, or sought.
-    pub fn knows(&self, value: ValueId) -> bool {
-        self.copies.contains_key(&value)
+    pub fn is_body(&self, value: ValueId) -> bool {
+        self.host_for_body(value).is_some()
     }
 
-    pub fn is_in_memory(&self, value: ValueId) -> bool {
-        self.copies.get(&value).is_some_and(|copy| copy.bytes == Bytes::Here && !copy.is_spilled)
-    }
-
-    /// Whether this long body is here, or a member holds it until it is.
-    pub fn can_have_body(&self, view: &crate::View, body: ValueId) -> bool {
-        let mut senders = self.copies.get(&body).into_iter().flat_map(|copy| &copy.arriving);
-        self.has(body) || senders.any(|(sender, _)| view.members.contains_key(sender))
+    pub fn host_for_body(&self, value: ValueId) -> Option<NodeId> {
+        self.copies.get(&value)?.body_for
     }
 
     /// Absent unless the bytes are here.

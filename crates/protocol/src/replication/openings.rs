@@ -116,16 +116,17 @@ impl Unrecorded {
 
     /// Those that the peer must be told of ahead of this message.
     pub fn take_news(&mut self, peer: NodeId, message: &Message) -> Vec<Arc<Opening>> {
-        let handles = match message {
-            Message::Parcel(parcel) => &parcel.handles[..],
-            Message::Relay(relay) => relay.parcel().map_or(&[][..], |parcel| &parcel.handles),
-            Message::Expect(handle) => std::slice::from_ref(handle),
-            _ => &[],
+        let (parcels, expected) = match message {
+            Message::Parcel(parcel) => (std::slice::from_ref(parcel), None),
+            Message::Relay(relay) => (relay.parcels(), None),
+            Message::Expect(handle) => (&[][..], Some(handle)),
+            _ => (&[][..], None),
         };
+        let handles = parcels.iter().flat_map(|parcel| &parcel.handles).chain(expected);
         let news = |group| {
             let (opening, told) = self.0.get_mut(&group)?;
             told.insert(peer).then(|| opening.clone())
         };
-        handles.iter().map(|it| it.value.group()).chain(message.group()).filter_map(news).collect()
+        handles.map(|it| it.value.group()).chain(message.group()).filter_map(news).collect()
     }
 }

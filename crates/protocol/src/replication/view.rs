@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    ClusterId, GroupId, GroupSet, IdMap, NodeId, Opening, Settings, ValueId,
+    ClusterId, GroupId, GroupSet, IdMap, KeptMail, NodeId, Opening, Settings, ValueId,
     replication::{
         openings::{OWN_IDS, OWN_IDS_EACH},
         placement,
@@ -77,6 +77,8 @@ pub struct Member {
     pub unlisted_group: GroupId,
     /// The ids of the groups that it may open by itself.
     pub own_groups: Range<u32>,
+    /// What it keeps as a deputy.
+    pub kept_mail: Vec<KeptMail>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -147,6 +149,8 @@ pub enum Change {
     Drain(NodeId),
     /// The drain has been refused, so the node takes puts and copies again.
     Undrain(NodeId),
+    /// This is all that the member keeps as a deputy.
+    KeepMail(NodeId, Vec<KeptMail>),
     /// A new, empty group with these keepers, of which the first owns it.
     Open(Vec<NodeId>),
     /// The same, for the puts that are aimed at the second.
@@ -385,6 +389,11 @@ impl View {
             Change::Drain(node) => {
                 self.members.get_mut(&node).into_iter().for_each(|it| it.draining = true)
             }
+            Change::KeepMail(node, kept) => {
+                if let Some(member) = self.members.get_mut(&node) {
+                    member.kept_mail = kept;
+                }
+            }
             Change::Undrain(node) => self.undrain(node),
             Change::Open(keepers) => self.open(keepers, None),
             Change::OpenAimed(keepers) => self.open(keepers.clone(), keepers.get(1).copied()),
@@ -405,8 +414,13 @@ impl View {
         let own_groups =
             self.next_own_group..self.next_own_group.saturating_add(OWN_IDS_EACH).min(OWN_IDS.end);
         self.next_own_group = own_groups.end;
-        let member =
-            Member { profile, draining: false, unlisted_group: self.new_group_id(), own_groups };
+        let member = Member {
+            profile,
+            draining: false,
+            unlisted_group: self.new_group_id(),
+            own_groups,
+            kept_mail: Vec::new(),
+        };
         self.members.insert(joiner, member);
         self.next_node += 1;
         if let Some(old) = former {

@@ -4,25 +4,20 @@
 //! oldest that is kept. So the receiver may see repeats, but a gap means a broken connection.
 //!
 //! A throttled worker stops for all its receivers. So a link may keep far more while its peer does not
-//! answer, and gives that allowance up only as fast as it drains.
+//! answer, if a deputy has the mail, and gives that allowance up only as fast as it drains.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use crate::{
-    Flaw, Message, Settings,
+    Flaw, Message, Relay, Settings,
     wire::{self, Frame, pinned::Pinned, unhandled::Unhandled},
 };
 
-/// Above this many unacknowledged bytes, workers that send on the link are throttled.
+/// Above this many unacknowledged bytes, or bytes of unsafe mail, workers that send on the link are throttled.
 const BACKLOG_LIMIT: usize = 4 << 20;
 
 /// The links to peers that don't answer share this much more. It has to last until a dead one is expelled.
 const EXTRA_FOR_THE_UNHEARD: usize = 128 << 20;
-
-/// Bodies for peers that don't answer may take this share of the store, all together.
-const BODIES_SHARE_OF_STORE: u64 = 4;
-/// After this many bytes of bodies an acknowledgement goes without waiting for the window.
-const ACKNOWLEDGE_BODY_BYTES: usize = BACKLOG_LIMIT / 4;
 
 /// After this many messages an acknowledgement goes without waiting for the window.
 const ACKNOWLEDGE_EVERY: u64 = 64;
@@ -48,12 +43,8 @@ pub(crate) struct Link {
     outgoing: Vec<u8>,
     forgotten: usize,
     written: usize,
-    /// The `sent` count, the length and the bodies' bytes of each frame from `forgotten` on.
-    frames: VecDeque<(u64, usize, usize)>,
-    /// The sum of the last.
-    body_bytes: usize,
-    /// Of the bodies that have been received since the peer was last told.
-    body_bytes_untold: usize,
+    /// The `sent` count and the length of each frame from `forgotten` on.
+    frames: VecDeque<(u64, usize)>,
     sent: u64,
     acknowledged: u64,
     received: u64,
@@ -63,8 +54,12 @@ pub(crate) struct Link {
     pub incoming: VecDeque<(u64, Message)>,
     /// What is left of this link's share of [`EXTRA_FOR_THE_UNHEARD`].
     extra_backlog: usize,
-    /// How much of that may be bodies.
-    extra_body_bytes: usize,
+    /// The last message that the peer is to acknowledge at once, and how long it has acknowledged nothing since.
+    asked: Option<(u64, Duration)>,
+    /// This node has received such a message.
+    is_asked: bool,
+    /// Its unsafe mail is too old.
+    pub is_overdue: bool,
     last_parcel: Place,
     /// The latest view that the peer is known to have.
     peers_view: u64,
@@ -75,10 +70,13 @@ pub(crate) struct Link {
 /// A message's number on its link, and the view that the peer needs to handle it.
 pub(crate) type Place = (u64, u64);
 
-fn body_bytes_of(message: &Message) -> usize {
-    let Message::Parcel(parcel) = message else { return 0 };
-    // It waits in the sender's store, and counts as backlog.
-    parcel.long_body().map_or(0, |body| body.size as usize)
+/// Whether it is acknowledged at once, so that its sender soon knows a peer to be silent.
+fn is_urgent(message: &Message) -> bool {
+    match message {
+        Message::Expect(handle) => handle.is_body,
+        Message::Relay(relay) => matches!(**relay, Relay::Deposit(_)),
+        other => matches!(other, Message::AnswerNow),
+    }
 }
 
 impl Link {
@@ -86,22 +84,23 @@ impl Link {
     pub fn push(&mut self, view: u64, message: Option<Message>) -> usize {
         self.sent += u64::from(message.is_some());
         if matches!(message, Some(Message::Parcel(_)))
-            || matches!(&message, Some(Message::Relay(relay)) if relay.is_last_copy())
+            || matches!(&message, Some(Message::Relay(relay)) if matches!(**relay, Relay::Forward { .. } | Relay::Forwarded(_)))
         {
             self.last_parcel = (self.sent, view);
         }
-        (self.received_told, self.body_bytes_untold) = (self.received, 0);
-        let body_bytes = message.as_ref().map_or(0, body_bytes_of);
-        self.body_bytes += body_bytes;
+        if message.as_ref().is_some_and(is_urgent) {
+            self.asked = Some((self.sent, self.asked_for().unwrap_or_default()));
+        }
+        (self.received_told, self.is_asked) = (self.received, false);
         let start = self.outgoing.len();
         let frame = Frame { received: self.received, sent: self.sent, view, message };
         wire::encode(&frame, &mut self.outgoing);
         let length = self.outgoing.len() - start;
-        self.frames.push_back((self.sent, length, body_bytes));
+        self.frames.push_back((self.sent, length));
         if let Some(Message::Parcel(parcel)) = frame.message
-            && parcel.is_message()
+            && parcel.is_mail()
         {
-            self.unhandled.push((self.sent, view), parcel);
+            self.unhandled.push((self.sent, view), length, parcel);
         }
         length
     }
@@ -111,7 +110,11 @@ impl Link {
         if before > self.received || frame.received > self.sent {
             return Err(LinkError::Gap);
         }
-        self.acknowledged = self.acknowledged.max(frame.received);
+        if frame.received > self.acknowledged {
+            self.acknowledged = frame.received;
+            let unanswered = self.asked.filter(|(number, _)| *number > frame.received);
+            self.asked = unanswered.map(|(number, _)| (number, Duration::ZERO));
+        }
         self.pinned.on_acknowledged(self.acknowledged);
         self.peers_view = self.peers_view.max(frame.view);
         self.unhandled.forget_up_to((self.acknowledged, self.peers_view));
@@ -126,7 +129,7 @@ impl Link {
             return Err(LinkError::TooFarAhead);
         }
         self.received = self.received.max(frame.sent);
-        self.body_bytes_untold = self.body_bytes_untold.saturating_add(body_bytes_of(&message));
+        self.is_asked |= is_urgent(&message);
         self.incoming.push_back((frame.view, message));
         Ok(())
     }
@@ -152,8 +155,7 @@ impl Link {
     }
 
     pub fn owes_acknowledgement_now(&self) -> bool {
-        self.received - self.received_told >= ACKNOWLEDGE_EVERY
-            || self.body_bytes_untold >= ACKNOWLEDGE_BODY_BYTES
+        self.received - self.received_told >= ACKNOWLEDGE_EVERY || self.is_asked
     }
 
     pub fn awaits_acknowledgement(&self) -> bool {
@@ -187,35 +189,39 @@ impl Link {
     }
 
     pub fn is_full(&self) -> bool {
-        if self.pinned.is_too_much() {
-            return true;
-        }
-        self.weight() > BACKLOG_LIMIT + self.extra_backlog
-            || self.body_bytes > BACKLOG_LIMIT.max(self.extra_body_bytes)
+        self.pinned.is_too_much()
+            || self.is_overdue
+            || self.unhandled.unsafe_bytes() > BACKLOG_LIMIT as u64
+            || self.backlog() > BACKLOG_LIMIT + self.extra_backlog
     }
 
-    fn weight(&self) -> usize {
-        self.backlog() + self.body_bytes
+    /// For how long the peer has acknowledged nothing, if it has been asked to at once.
+    pub fn asked_for(&self) -> Option<Duration> {
+        self.asked.map(|(_, waited)| waited)
+    }
+
+    /// The host has run for so much longer.
+    pub fn grow_older(&mut self, step: Duration) {
+        self.asked.iter_mut().for_each(|(_, waited)| *waited += step);
+        self.unhandled.grow_older(step);
     }
 
     /// The peer is one of `unheard` that don't answer.
-    pub fn allow_for_silence(&mut self, unheard: usize, settings: &Settings) {
+    pub fn allow_for_silence(&mut self, unheard: usize) {
         self.extra_backlog = EXTRA_FOR_THE_UNHEARD / unheard;
-        self.extra_body_bytes = (settings.store_bytes / BODIES_SHARE_OF_STORE) as usize / unheard;
     }
 
     fn forget_acknowledged(&mut self) {
         // A frame that is half written must be finished, even if an older connection delivered it.
-        while let Some(&(sent, length, body_bytes)) = self.frames.front()
+        while let Some(&(sent, length)) = self.frames.front()
             && sent <= self.acknowledged
             && self.forgotten + length <= self.written
         {
             self.forgotten += length;
-            self.body_bytes -= body_bytes;
             self.frames.pop_front();
             // Senders get half of the room that this makes, so they go on and the backlog still shrinks.
-            let given_up = (length + body_bytes).div_ceil(2);
-            self.extra_backlog = self.extra_backlog.saturating_sub(given_up).min(self.weight());
+            let given_up = length.div_ceil(2);
+            self.extra_backlog = self.extra_backlog.saturating_sub(given_up).min(self.backlog());
         }
         if self.forgotten > self.backlog() {
             self.outgoing.drain(..self.forgotten);

@@ -1,6 +1,6 @@
 //! What nodes say to each other. Links deliver these once and in order.
 //!
-//! Each handle in a `Parcel` is a handoff. Both ends number a link's
+//! Each listed handle in a `Parcel` is a handoff. Both ends number a link's
 //! handoffs by counting, so the numbers are not sent. Workers are named by their index on their node.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -14,7 +14,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
     Parcel(Parcel),
-    /// A parcel that asked for a receipt has arrived, with every long body before it.
+    /// A parcel that asked for a receipt has been opened, like all before it.
     Receipt {
         sender: u32,
         call: CallId,
@@ -96,9 +96,11 @@ pub enum Message {
     Pulling,
     Free(ValueId),
     /// To a host that a put was aimed at, and that does not keep it: a worker there will want this.
+    /// A long body is acknowledged at once, never evicted, and answered by `HasBody`.
     Expect(Handle),
     /// The sender no longer has a value that it said to expect.
     Unexpect(ValueId),
+    HasBody(ValueId),
 
     /// Owner to follower: I can't read my copy. Answered only by `MissingToo`.
     Missing {
@@ -163,21 +165,15 @@ pub enum Message {
         barrier: u64,
     },
 
-    // Hosts handle these three, whatever their views, and their nodes never see them.
+    // Hosts handle these four, whatever their views, and their nodes never see them.
     /// It only gives the receiver something to acknowledge.
     Probe,
+    /// The same, and is acknowledged at once.
+    AnswerNow,
     /// For the driver, which alone knows what it means.
     Aside(Vec<u8>),
     /// For the driver too: the bytes of a short value that it is about to be told to pull.
     Ahead(ValueId, Body),
-
-    /// Whether a sender that has gone has messages for this receiver which still wait for their puts.
-    /// It is for the node.
-    Owes {
-        sender: u32,
-        receiver: u32,
-        owes: bool,
-    },
 
     /// A group that no view of the sender's has had. It goes ahead of any handle or message of that group.
     Opened(Arc<Opening>),
@@ -394,6 +390,11 @@ impl Parcel {
         self.handles.last().copied().filter(|last| last.is_body)
     }
 
+    /// Whether it is a message, or completes some. No other parcel is given to a deputy.
+    pub(crate) fn is_mail(&self) -> bool {
+        matches!(self.content, Content::Body(_) | Content::Outcome(_))
+    }
+
     /// Who holds its handles on the receiver's node.
     pub(crate) fn holder(&self) -> Holder {
         match self.content {
@@ -419,6 +420,8 @@ pub enum Content {
     },
     /// The same for a ticket whose call has no worker any more.
     Withdraw(TicketId),
+    /// Its one handle takes the place of this put's pledge in earlier parcels.
+    Outcome(CallId),
 }
 
 /// All the bookkeeping that one node has for another, in one message a window.

@@ -1,42 +1,55 @@
-//! The messages between workers that a link's peer is not known to have handled, for its deputy.
+//! The mail that a link's peer is not known to have handled. It is *unsafe* until a deputy has it.
+//!
+//! Its ages go by the host's looks at its peers, so they leave out the host's own pauses, and may be one look too great.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use super::link::Place;
-use crate::{Handle, Parcel};
-
-/// A message that would bring their memory above this is not kept.
-const MOST_BYTES: usize = 16 << 20;
+use crate::Parcel;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Unhandled {
-    count: u64,
     kept: VecDeque<Kept>,
-    bytes: usize,
+    /// Of all the mail ever, of that which the peer has handled, and of that which is safe.
+    sent: Total,
+    handled: Total,
+    safe: Total,
+    clock: Duration,
+    /// When the peer last handled any, or had none to.
+    moved_at: Duration,
 }
 
-#[derive(Clone, Debug, Hash)]
-pub(crate) struct Kept {
-    pub number: u64,
-    place: Place,
-    pub parcel: Parcel,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Total {
+    count: u64,
+    frame_bytes: u64,
 }
 
-impl Kept {
-    pub fn bytes(&self) -> usize {
-        let body = self.parcel.body().map_or(0, |body| body.len());
-        size_of::<Self>() + body + self.parcel.handles.len() * size_of::<Handle>()
+impl Total {
+    /// About what the mail since then takes in a deputy's memory.
+    fn room_since(self, earlier: Total) -> u64 {
+        let overhead = (self.count - earlier.count) * size_of::<Kept>() as u64;
+        self.frame_bytes - earlier.frame_bytes + overhead
     }
 }
 
+#[derive(Clone, Debug, Hash)]
+struct Kept {
+    /// Up to and with this one.
+    total: Total,
+    place: Place,
+    since: Duration,
+    parcel: Parcel,
+}
+
 impl Unhandled {
-    pub fn push(&mut self, place: Place, parcel: Parcel) {
-        self.count += 1;
-        let kept = Kept { number: self.count, place, parcel };
-        if self.bytes + kept.bytes() <= MOST_BYTES {
-            self.bytes += kept.bytes();
-            self.kept.push_back(kept);
+    pub fn push(&mut self, place: Place, frame_bytes: usize, parcel: Parcel) {
+        if self.kept.is_empty() {
+            self.moved_at = self.clock;
         }
+        self.sent.count += 1;
+        self.sent.frame_bytes += frame_bytes as u64;
+        self.kept.push_back(Kept { total: self.sent, place, since: self.clock, parcel });
     }
 
     /// The peer has acknowledged so many frames, and has that view.
@@ -45,20 +58,69 @@ impl Unhandled {
             && kept.place.0 <= frames
             && kept.place.1 <= view
         {
-            self.bytes -= kept.bytes();
+            (self.handled, self.moved_at) = (kept.total, self.clock);
             self.kept.pop_front();
         }
+        self.safe = self.safe.max(self.handled);
         if self.kept.capacity() > (8 * self.kept.len()).max(64) {
             self.kept.shrink_to((2 * self.kept.len()).max(32));
         }
     }
 
-    /// No message up to this number is kept.
-    pub fn forgotten(&self) -> u64 {
-        self.kept.front().map_or(self.count, |kept| kept.number - 1)
+    /// Deputies have the mail up to this number, and no more.
+    pub fn set_deposited(&mut self, number: u64) {
+        self.safe = self.total_at(number);
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Kept> {
-        self.kept.iter()
+    pub fn grow_older(&mut self, step: Duration) {
+        self.clock += step;
+    }
+
+    pub fn sent(&self) -> u64 {
+        self.sent.count
+    }
+
+    pub fn handled(&self) -> u64 {
+        self.handled.count
+    }
+
+    pub fn safe(&self) -> u64 {
+        self.safe.count
+    }
+
+    pub fn unsafe_bytes(&self) -> u64 {
+        self.sent.frame_bytes - self.safe.frame_bytes
+    }
+
+    pub fn room(&self) -> u64 {
+        self.sent.room_since(self.handled)
+    }
+
+    /// Of the mail after this number. Zero if there is none.
+    pub fn age_after(&self, number: u64) -> Duration {
+        let oldest = self.kept.get(self.index_after(number));
+        oldest.map_or(Duration::ZERO, |kept| self.clock - kept.since)
+    }
+
+    /// For how long the peer has had mail, and has handled none.
+    pub fn still_for(&self) -> Duration {
+        if self.kept.is_empty() { Duration::ZERO } else { self.clock - self.moved_at }
+    }
+
+    /// The mail after this number, until it has taken so much room.
+    pub fn parcels_after(&self, number: u64, room: u64) -> Vec<Parcel> {
+        let (start, mut is_full) = (self.total_at(number), false);
+        let some = self.kept.range(self.index_after(number)..).take_while(|kept| {
+            !std::mem::replace(&mut is_full, kept.total.room_since(start) >= room)
+        });
+        some.map(|kept| kept.parcel.clone()).collect()
+    }
+
+    fn index_after(&self, number: u64) -> usize {
+        number.saturating_sub(self.handled.count) as usize
+    }
+
+    fn total_at(&self, number: u64) -> Total {
+        self.index_after(number).checked_sub(1).map_or(self.handled, |index| self.kept[index].total)
     }
 }

@@ -2,6 +2,7 @@
 //! the small cluster that the tests drive.
 
 mod deaths;
+mod deputies;
 mod early_repair;
 mod inventories;
 mod joins;

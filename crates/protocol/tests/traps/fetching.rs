@@ -33,12 +33,26 @@ fn a_fetch_that_is_waiting_fails_when_the_last_copy_is_lost() {
 }
 
 #[test]
-fn a_message_whose_body_went_with_its_senders_host_holds_nothing() {
+fn a_long_message_that_has_reached_its_host_outlives_its_senders() {
     for (lose, _) in LOSSES {
         let (mut k, [o, _b, a, c, _d]) = cluster();
-        let (v, body) = (k.put_for(o, a), k.wrap(a));
+        let (v, body) = (k.put_for(o, a), k.wrap(a, c));
         k.begin(a, Op::Send(c, vec![v, body]));
         k.deliver(a, c);
+        k.step(lose(a.node));
+        k.settle();
+        k.fetch(c, body).unwrap();
+        k.drop(c, body);
+        k.assert_last_holder(c, v);
+    }
+}
+
+#[test]
+fn a_body_whose_message_went_with_its_senders_host_is_discarded() {
+    for (lose, _) in LOSSES {
+        let (mut k, [o, _b, a, c, _d]) = cluster();
+        let (v, body) = (k.put_for(o, a), k.wrap(a, c));
+        k.begin(a, Op::Send(c, vec![v, body]));
         k.step(lose(a.node));
         k.install(c);
         k.assert_all_freed();
@@ -94,20 +108,24 @@ fn forgetting_a_holder_does_not_break_a_forward_that_is_in_flight() {
 }
 
 #[test]
-fn a_sender_keeps_a_long_body_until_its_receiver_has_pulled_it() {
+fn a_sender_gets_a_long_body_only_once_its_receivers_host_has_pulled_it() {
     let (mut k, [_o, _b, a, c]) = cluster();
-    let body = k.wrap(a);
-    k.pass(a, c, body);
+    k.begin(a, Op::Wrap(c.node));
     k.settle_only(|step| !matches!(step, Step::Pull { .. }));
-    assert_eq!((k.handles(c), k.copies(body)), (vec![], vec![a.node]));
+    assert_eq!(k.handles(a), []);
+    k.settle();
+    let body = k.handles(a)[0];
+    assert_eq!(k.copies(body), [a.node, c.node]);
+    k.pass(a, c, body);
     k.assert_last_holder(c, body);
 }
 
 #[test]
-fn a_long_body_goes_only_last_in_a_message_and_in_no_ticket() {
+fn a_long_body_goes_only_last_in_a_message_for_its_host_and_in_no_ticket() {
     let (mut k, [o, _b, a, c]) = cluster();
-    let (v, body) = (k.put_for(o, a), k.wrap(a));
+    let (v, body) = (k.put_for(o, a), k.wrap(a, c));
     assert!(k.node(a.node).clone().send(a, c, vec![body, v], vec![0]).is_err());
+    assert!(k.node(a.node).clone().send(a, o, vec![body], vec![0]).is_err());
     for kind in [TicketKind::Open, TicketKind::Reusable, TicketKind::Addressed(vec![c])] {
         let ticket = k.ticket(a, kind, body);
         assert!(k.node(a.node).clone().make_ticket(a, CallId(9), ticket, 1, None).is_err());

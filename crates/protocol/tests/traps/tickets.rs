@@ -135,16 +135,15 @@ fn a_cancel_that_an_expulsion_cut_short_is_finished_when_the_host_returns() {
 }
 
 #[test]
-fn a_withdrawal_does_not_overtake_a_ticket_that_waits_behind_a_long_body() {
+fn a_withdrawal_does_not_overtake_a_ticket_that_follows_a_message_with_an_open_put() {
     let (mut k, [o, _b, c, a]) = cluster();
     let v = k.put_for(o, a);
-    let body = k.wrap(a);
-    k.pass(a, c, body);
+    k.begin(a, Op::PutAndSend(c));
     k.begin(a, Op::MakeTicket(k.ticket(a, TicketKind::Addressed(vec![c]), v), None));
     k.begin(a, Op::Exit);
     k.settle_only(all_but_pulls);
     k.settle();
-    k.drop(c, body);
+    k.drop(c, k.handles(c)[0]);
     k.assert_all_freed();
 }
 

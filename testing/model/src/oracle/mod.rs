@@ -35,8 +35,6 @@ pub(crate) struct Oracle {
     mail: Vec<(WorkerId, WorkerId)>,
     /// The same for those that have reached the receiver's node, and so outlive their sender's.
     arrived: Vec<(WorkerId, WorkerId)>,
-    /// Pairs of which that does not hold, since they have sent bytes that have to be pulled.
-    pulling: BTreeSet<(WorkerId, WorkerId)>,
     /// How many puts have been sent before they ended.
     fused: u64,
     /// Some store has had no room.
@@ -52,12 +50,7 @@ impl Oracle {
         let unused = (0..).map(CallId).find(|call| !is_used((worker, *call)));
         let call = unused.expect("there are ids enough");
         match op {
-            Op::Send(to, handles) => {
-                insert_sorted(&mut self.mail, (worker, *to));
-                if handles.iter().any(|handle| handle.is_body) {
-                    self.pulling.insert((worker, *to));
-                }
-            }
+            Op::Send(to, _) => insert_sorted(&mut self.mail, (worker, *to)),
             Op::Drop(handle) => remove_one(&mut self.handles, &(worker, *handle)),
             Op::PutAndSend(to) => {
                 // A pledge outlasts its call, so that id is never used again.
@@ -87,7 +80,6 @@ impl Oracle {
         self.abandoned.retain(|(worker, _)| !is_gone(*worker));
         self.mail.retain(|(_, receiver)| !is_gone(*receiver));
         self.arrived.retain(|(_, receiver)| !is_gone(*receiver));
-        self.pulling.retain(|(_, receiver)| !is_gone(*receiver));
     }
 
     pub fn note_no_room(&mut self) {
@@ -135,9 +127,6 @@ impl Cluster {
                     remove_one(&mut oracle.mail, &pair);
                     if oracle.arrived.contains(&pair) {
                         remove_one(&mut oracle.arrived, &pair);
-                    }
-                    if !oracle.mail.contains(&pair) {
-                        oracle.pulling.remove(&pair);
                     }
                     oracle.give(receiver, &outer);
                 });
@@ -212,7 +201,7 @@ impl Cluster {
             (Op::Put(inner), Outcome::Handle(new)) => {
                 self.note_saved(worker, *new, inner.clone())?
             }
-            (Op::PutTo(_) | Op::PutAndSend(_) | Op::Wrap, Outcome::Handle(new)) => {
+            (Op::PutTo(_) | Op::PutAndSend(_) | Op::Wrap(_), Outcome::Handle(new)) => {
                 self.note_saved(worker, *new, Vec::new())?
             }
             (Op::Fetch(handle), Outcome::Fetched(value)) if *value == handle.value => {
@@ -307,6 +296,7 @@ impl Cluster {
                 self.oracle.abandoned.contains(&(worker, call))
             }
             (Op::FlushMail(to), Reason::PeerGone) => !self.is_member(to.node),
+            (Op::Wrap(host), Reason::PeerGone) => !self.is_member(*host),
             (Op::Fetch(handle), Reason::Down) => is_down(handle, view),
             (Op::Fetch(handle), Reason::ValueLost) => is_lost(handle, view),
             (

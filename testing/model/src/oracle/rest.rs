@@ -28,8 +28,7 @@ impl Cluster {
         }
         let in_calls = self.check_calls()?;
         for pair @ &(sender, receiver) in &self.oracle.mail {
-            let is_whole =
-                self.oracle.arrived.contains(pair) && !self.oracle.pulling.contains(pair);
+            let is_whole = self.oracle.arrived.contains(pair);
             ensure(!(self.is_member(sender.node) || is_whole) || !self.is_live(receiver), || {
                 format!("a message from {sender} to {receiver} never arrives")
             })?;

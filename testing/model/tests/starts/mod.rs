@@ -138,10 +138,10 @@ impl Start {
             }
             Self::Body => {
                 k.drop(first, value);
-                k.wrap(first);
+                k.wrap(first, third);
             }
             Self::BodyOnItsWay => {
-                let body = k.wrap(first);
+                let body = k.wrap(first, fourth);
                 k.begin(first, Op::Send(fourth, vec![value, body]));
                 [value, body].into_iter().for_each(|handle| k.drop(first, handle));
                 k.deliver(first, fourth);

@@ -36,8 +36,12 @@ const REJOIN_BITS: u32 = 16;
 pub enum Notice {
     /// For a worker: a delivery, the end of a call, or back-pressure. A fetch comes with its bytes.
     ForWorker(Event, Option<Tag>),
-    /// These handles have been sent to a deputy, which may hold them from now on.
-    Deposited(NodeId, moorings_protocol::Handles),
+    /// One host's mail for another has been sent to a deputy, which may hold these handles from now on.
+    Deposited {
+        hosts: (NodeId, NodeId),
+        deputy: NodeId,
+        handles: moorings_protocol::Handles,
+    },
     Adopted {
         machine: usize,
         worker: WorkerId,
@@ -362,6 +366,13 @@ impl Cluster {
         let result = call(self.process(machine).host.node_mut().expect("the machine is serving"));
         self.settle(machine);
         result
+    }
+
+    /// The same for [`Host::secure_mail`].
+    pub fn secure_mail(&mut self, machine: usize, worker: WorkerId, call: CallId, to: &[NodeId]) {
+        self.tick(machine);
+        self.process(machine).host.secure_mail(worker, call, to);
+        self.settle(machine);
     }
 
     /// Gives an operator's order to a machine that is serving.

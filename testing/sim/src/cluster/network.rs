@@ -109,7 +109,7 @@ impl Cluster {
         let peer = self.process(machine).peers.entry(to).or_default();
         let dial = || Connection::open(from, to, Some(now));
         let connection = peer.connection.get_or_insert_with(dial).clone();
-        self.note_deposits(machine, to);
+        self.note_deposits(machine, from, to);
         while let mut length @ 1.. = self.process(machine).host.unwritten(to).len() {
             if self.happens(self.network.mishaps.split) {
                 length = self.rng.usize(1..=length);
@@ -121,15 +121,18 @@ impl Cluster {
         }
     }
 
-    fn note_deposits(&mut self, machine: usize, to: NodeId) {
+    fn note_deposits(&mut self, machine: usize, from: NodeId, deputy: NodeId) {
         let Some(process) = &self.machines[machine].process else { return };
-        let mut bytes = process.host.unwritten(to);
+        let mut bytes = process.host.unwritten(deputy);
         while let Ok(Some((frame, length))) = wire::decode(bytes) {
             bytes = &bytes[length..];
             if let Some(moorings_protocol::Message::Relay(relay)) = frame.message
-                && let moorings_protocol::Relay::Deposit { parcel, .. } = *relay
+                && let moorings_protocol::Relay::Deposit(deposit) = *relay
+                && !deposit.parcels.is_empty()
             {
-                self.notices.push_back(super::Notice::Deposited(to, parcel.handles));
+                let handles = deposit.parcels.into_iter().flat_map(|it| it.handles).collect();
+                let hosts = (from, deposit.to);
+                self.notices.push_back(super::Notice::Deposited { hosts, deputy, handles });
             }
         }
     }

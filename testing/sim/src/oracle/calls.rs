@@ -1,6 +1,8 @@
 //! How calls end: with the right answer, or with an error that a fault explains.
 
-use moorings_protocol::{CallId, Handle, Outcome, Reason, TicketKind, Time, ValueId, WorkerId};
+use moorings_protocol::{
+    CallId, Handle, NodeId, Outcome, Reason, TicketKind, Time, ValueId, WorkerId,
+};
 
 use super::{Oracle, Verdict, Violation, Worker, damage::Fate, ensure};
 use crate::cluster::{Cluster, Tag};
@@ -29,6 +31,8 @@ pub enum Goal {
     Fetch,
     /// Covers the messages to these workers up to this number.
     Flush(Vec<WorkerId>, u64),
+    /// The same for these hosts, or their deputies.
+    Secure(Vec<NodeId>, u64),
     MakeTicket(usize),
     Load(usize),
     Cancel(usize),
@@ -77,7 +81,9 @@ impl Oracle {
                 };
                 let is_down = |h: &Handle| view.is_down(h.value.group());
                 let is_stuck = match call.goal {
-                    Goal::Put { .. } | Goal::Flush(..) | Goal::Cancel(_) => false,
+                    Goal::Put { .. } | Goal::Flush(..) | Goal::Secure(..) | Goal::Cancel(_) => {
+                        false
+                    }
                     Goal::MakeTicket(index) if !self.is_open(index) => false,
                     _ => call.handles.iter().any(began_down) || call.handles.iter().all(is_down),
                 };
@@ -148,6 +154,9 @@ impl Oracle {
                     let arrived = next.is_none_or(|(id, _)| *id > last);
                     ensure!(arrived, OnceInOrder, "{worker} flushed, and {to} lacks {next:?}");
                 }
+            }
+            (Goal::Secure(hosts, last), Outcome::Nothing) => {
+                self.note_secured(worker, &hosts, last)
             }
             (Goal::MakeTicket(index), Outcome::Nothing) => {
                 self.tickets[index].made_at = Some(cluster.now);
@@ -260,6 +269,8 @@ impl Oracle {
                     && unheard_of(handle).is_some_and(|it| node.view().has_expelled(it.keepers[0].0))
         };
         match (&call.goal, why) {
+            (Goal::Put { is_body: true, .. }, Reason::Down | Reason::PeerGone)
+            | (Goal::Secure(..), Reason::NoBackup) => self.may_seem_silent(cluster, call.began),
             (Goal::Put { .. }, Reason::NoBackup) => {
                 let others = node.view().members.keys().filter(|member| **member != worker.node);
                 let backups = others.filter(|member| !self.drained.contains(member));

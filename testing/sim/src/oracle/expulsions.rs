@@ -21,7 +21,7 @@ const GRACE: Duration = Duration::from_secs(9);
 const SKEW: Duration = Duration::from_secs(26);
 
 /// A link may take this long to connect again when a fault has ended.
-const RECONNECTED_WITHIN: Duration = Duration::from_secs(4);
+pub(super) const RECONNECTED_WITHIN: Duration = Duration::from_secs(4);
 
 /// The leader takes this long to find that it no longer hears a node.
 const MISSED_WITHIN: Duration = Duration::from_secs(2);

@@ -1,8 +1,8 @@
 //! Puts that were sent before they ended. Each one's message is due with whatever it ends with.
 
-use moorings_protocol::{CallId, Handle, Outcome, Reason, ValueId, WorkerId};
+use moorings_protocol::{CallId, Handle, Outcome, Reason, Unsaved, ValueId, WorkerId};
 
-use super::{Goal, Oracle, Verdict, ensure};
+use super::{Goal, Oracle, Verdict, ensure, messages::Part};
 use crate::cluster::Cluster;
 
 pub(super) struct SentPut {
@@ -28,6 +28,7 @@ impl Oracle {
         result: &Result<Outcome, Reason>,
     ) -> Verdict {
         let Some(SentPut { to, number, .. }) = self.sent_puts.remove(&put) else { return Ok(()) };
+        self.note_outcome(cluster.now, (put.0, to.0), number);
         let &Ok(Outcome::Handle(saved)) = result else {
             let has_cause = !matches!(result, Err(Reason::Abandoned | Reason::BackupFull))
                 || self.workers.contains_key(&put.0)
@@ -47,7 +48,26 @@ impl Oracle {
     }
 
     /// Checks a delivery against its put, if it has one. A void handle is taken out.
-    pub(super) fn check_fused(&mut self, number: u64, handles: &mut &[Handle]) -> Verdict {
+    pub(super) fn check_fused(
+        &mut self,
+        cluster: &Cluster,
+        pair: (WorkerId, WorkerId),
+        number: u64,
+        handles: &mut &[Handle],
+    ) -> Verdict {
+        if matches!(handles, [only] if only.value.why_void() == Some(Unsaved::HostLost)) {
+            ensure!(
+                self.is_lost(pair.0.node),
+                Cause,
+                "message {number} says that its host is lost"
+            );
+            let is_promised = self.is_promised(cluster, pair, (number, Part::Outcome));
+            ensure!(!is_promised, Outlives, "message {number} came without the outcome of its put");
+            let letter = self.mail.get_mut(&pair).and_then(|letters| letters.front_mut());
+            letter.filter(|it| it.0 == number).into_iter().for_each(|it| it.1.outer.clear());
+            *handles = &[];
+            return Ok(());
+        }
         let is_open = self.sent_puts.values().any(|put| put.number == number);
         ensure!(!is_open, Saved, "message {number} came before its put had ended");
         if self.void_letters.remove(&number) {

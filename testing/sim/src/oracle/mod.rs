@@ -10,6 +10,7 @@ mod damage;
 mod expulsions;
 mod fused;
 mod keeping;
+mod messages;
 mod reclaiming;
 mod recoveries;
 mod roots;
@@ -52,6 +53,8 @@ pub enum Promise {
     StaysLost,
     /// Messages arrive once and in order.
     OnceInOrder,
+    /// A message that is safe outlives its sender's host.
+    Outlives,
     /// Every error, expulsion and take-over has a cause.
     Cause,
     /// Once the faults are over or steady, every call, repair and drain ends.
@@ -91,6 +94,7 @@ pub struct Oracle {
     /// Those whose node still takes them for its workers.
     pub workers: BTreeMap<WorkerId, Worker>,
     pub mail: Mail,
+    messages: messages::Messages,
     sent_puts: BTreeMap<(WorkerId, CallId), fused::SentPut>,
     /// The numbers of the messages whose puts have failed.
     void_letters: BTreeSet<u64>,
@@ -144,6 +148,7 @@ pub struct Oracle {
 
 impl Oracle {
     pub fn observe(&mut self, cluster: &Cluster, notice: Notice) -> Verdict {
+        self.make_promises(cluster);
         self.check_those_that_have_ended(cluster)?;
         self.note_ends(cluster);
         match notice {
@@ -166,10 +171,11 @@ impl Oracle {
             Notice::Adopted { machine, worker, call, value } => {
                 self.on_adopted(cluster.now, machine, worker, call, value)?;
             }
-            Notice::Deposited(to, handles) => self.note_touched(
-                handles.iter().filter(|it| it.has_value() && !it.is_body),
-                cluster.log.machine_of(to),
-            ),
+            Notice::Deposited { hosts, deputy, handles } => {
+                let listed = handles.iter().filter(|it| it.has_value() && !it.is_body);
+                self.note_touched(listed, cluster.log.machine_of(deputy));
+                self.note_deputy(cluster.now, hosts, deputy);
+            }
             Notice::Stored { machine, value } => self.add_copy(cluster.now, machine, value),
             Notice::Discarded { machine, value } => {
                 self.remove_copy(machine, value);
@@ -239,6 +245,7 @@ impl Oracle {
             let is_owed = !letters.is_empty() && self.is_owed(*sender, *receiver);
             ensure!(!is_owed, OnceInOrder, "{sender} to {receiver}: {letters:?} never came");
         }
+        self.check_promised_have_come(cluster)?;
         self.check_all_is_kept(cluster)
     }
 

@@ -149,7 +149,7 @@ impl Oracle {
             return Ok(());
         }
         let number = number_of(body);
-        self.check_fused(number, &mut handles)?;
+        self.check_fused(cluster, (sender, receiver), number, &mut handles)?;
         let due = self.mail.get_mut(&(sender, receiver)).and_then(VecDeque::pop_front);
         let is_due = due.as_ref().is_some_and(|due| due.0 == number && due.1.all().eq(handles));
         ensure!(is_due, OnceInOrder, "{receiver} got {number}, {handles:?}, and not {due:?}");

@@ -192,12 +192,21 @@ impl Trial {
             }
             Action::Wrap => {
                 let (bytes, size) = self.new_bytes();
+                let host = self.any_receiver(actor).map_or(id.node, |(to, _)| to.node);
+                let host = if self.oracle.is_lost(host) { id.node } else { host };
                 let call = self.begin_put(actor, bytes, size, true, Vec::new());
-                self.call(actor, |node| node.wrap(id, call, size))
+                self.call(actor, |node| node.wrap(id, call, size, host))
             }
             Action::Fetch => self.fetch(actor, handle),
             Action::Flush => {
                 let to: Vec<_> = (0..2).filter_map(|_| Some(self.any_receiver(actor)?.0)).collect();
+                if self.serial.is_multiple_of(2) {
+                    let hosts = Vec::from_iter(to.iter().map(|to| to.node));
+                    let call =
+                        self.begin(actor, Goal::Secure(hosts.clone(), self.serial), Vec::new());
+                    self.cluster.secure_mail(actor.1, id, call, &hosts);
+                    return self.judge();
+                }
                 let call = self.begin(actor, Goal::Flush(to.clone(), self.serial), Vec::new());
                 self.call(actor, |node| node.flush_mail(id, call, &to))
             }
@@ -279,6 +288,7 @@ impl Trial {
         let (id, number) = (actor.0, self.next_serial());
         self.log(format_args!("{id} sends {number} to {}: that put", to.0));
         self.oracle.note_fused((id, call), to, number);
+        self.oracle.note_posted(self.cluster.now, (id, to.0), number);
         let pledge = Handle { value: ValueId::pledge(call), size, is_body: false };
         self.call(actor, |node| {
             node.pledge(id, call)?;
@@ -324,7 +334,10 @@ impl Trial {
         actor @ (id, _): Actor,
         handles: Vec<Handle>,
     ) -> Result<bool, crate::Violation> {
-        let receiver = self.any_receiver(actor);
+        let receiver = match handles.last().filter(|last| last.is_body) {
+            Some(body) => self.any_receiver_of(actor, body.value),
+            None => self.any_receiver(actor),
+        };
         let Some(to) = receiver.filter(|to| !self.worker(id).throttled.contains(&to.0)) else {
             return Ok(false);
         };
@@ -347,6 +360,7 @@ impl Trial {
         self.log(format_args!("{id} sends {number} to {}: {handles:?}", to.0));
         self.report.handoffs += handles.len() as u64;
         self.oracle.note_sent(id, to, number, bundle);
+        self.oracle.note_posted(self.cluster.now, (id, to.0), number);
         self.call(actor, |node| node.send(id, to.0, handles, body))
     }
 
@@ -447,6 +461,13 @@ impl Trial {
             .filter_map(|_| self.rng.choice(held).copied())
             .filter(|handle| !handle.is_body)
             .collect()
+    }
+
+    /// One on the host that this long body was made for.
+    fn any_receiver_of(&mut self, (_, machine): Actor, body: ValueId) -> Option<Actor> {
+        let host = self.cluster.node(machine)?.host_for_body(body)?;
+        let there = self.oracle.workers.iter().filter(|(id, _)| id.node == host);
+        self.rng.choice(Vec::from_iter(there.map(|(id, worker)| (*id, worker.machine))))
     }
 
     /// Now and then one that has gone. A driver catches up before it names a node that is new to it.

@@ -8,6 +8,7 @@ mod faults;
 #[cfg(test)]
 mod joins;
 mod losses;
+mod mail;
 mod plots;
 mod recovery;
 mod room;
@@ -109,6 +110,11 @@ pub struct Options {
     /// Send half of the puts before they have ended.
     #[arg(long, conflicts_with = "steady")]
     pub fused: bool,
+    // Gains the deaths that deputies are for, which plain seeds draw once in a thousand. Off, since it
+    // takes the place of other faults. Turn it on after a change to mail. See journal/safe-mail.md.
+    /// Have hosts die while their mail waits for a silent receiver or a put, with few other faults.
+    #[arg(long, conflicts_with_all = ["steady", "plots", "losses"])]
+    pub mail: bool,
     // Gains an exact replay of those seeds; there is nothing to measure. Off, since it checks less.
     // Turn it on only for them. See journal/test-changes.md.
     /// End without loading open tickets first, as trials did when the older failed seeds were found.
@@ -148,6 +154,7 @@ impl Default for Options {
             slices: false,
             gathered: false,
             fused: false,
+            mail: false,
             plain_ending: false,
             flaw: None,
             client_flaw: None,
@@ -281,7 +288,10 @@ impl Trial {
         if options.laggards {
             shape.faults.extend(faults::Fault::OF_LAGGARDS);
         }
-        shape.is_fused = options.fused;
+        shape.is_fused = options.fused || options.mail;
+        if options.mail {
+            (shape.machines, shape.fault_gap) = (shape.machines.max(3), shape.length * 2);
+        }
         if options.slices {
             shape.settings.slice_limit = rng.usize(1..=8);
         }
@@ -378,6 +388,10 @@ impl Trial {
             } else {
                 self.play_any_plot()?;
             }
+        }
+        while options.mail && self.cluster.now < self.shape.length {
+            self.work_until(self.cluster.now + Duration::from_secs(5))?;
+            self.die_with_mail()?;
         }
         self.work_until(self.shape.length)
     }

@@ -214,6 +214,7 @@ impl Trial {
         for (id, worker) in self.oracle.workers.iter().filter(|(_, w)| w.machine != victim) {
             for call in worker.calls.values().filter(|call| now > call.began + limit) {
                 let may_wait = match call.goal {
+                    Goal::Put { is_body: true, .. } if copies == 1 => true,
                     Goal::Put { .. } => !view.is_staying(id.node) || fit < copies,
                     Goal::Fetch => !is_replaceable,
                     Goal::MakeTicket(index) | Goal::Cancel(index) => {
@@ -221,6 +222,7 @@ impl Trial {
                     }
                     Goal::Load(_) => !is_replaceable,
                     Goal::Flush(..) => true,
+                    Goal::Secure(..) => false,
                 };
                 ensure!(may_wait, Progress, "{kind:?} of {victim} holds up {id}: {call:?}");
             }

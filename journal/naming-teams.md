@@ -50,6 +50,20 @@ MPI moves a long message only while its sender is in MPI, so an `isend` followed
 The limit is 3,000 bytes, since Open MPI's shared memory sends only 4 KiB eagerly. If the put fails, the body goes in the message as it used to. Otherwise an object that is larger than the store could no longer be sent at all.
 So the old wait is left in two corners: a store with no room, and a ticket of hundreds of handles.
 
+## Cost
+
+Two ranks on two nodes of one busy machine, in quick builds, four runs of each in turn. Each figure is a run's median in µs.
+
+| call | the commit before | with these rules | 8aeee3aa, in a full build |
+| --- | --- | --- | --- |
+| `plan` | 242 to 319 | 253 to 331 | 93 to 122 |
+| `put_global` of 800 bytes a rank | 446 to 630 | 446 to 584 | 264 to 374 |
+| a run of 800 bytes a rank | 158 to 228 | 165 to 181 | 54 to 85 |
+| a run of 256 KiB a rank | 874 to 1,104 | 880 to 924 | 719 to 1,204 |
+
+The rules cost nothing that this can show, since only a call that has waited 0.1 s looks at every message. The first comparison was with 8aeee3aa alone, and seemed to show a threefold cost.
+That gap is there without this change. 8aeee3aa has direct delivery and was built otherwise, and which of those explains it was not measured.
+
 ## Checks
 
 `tests/api/test_seeded_teams.py` plays programs of two or three ranks with spares, skips, late threads, calls that are given up, repeated plans and names, and programs of four ranks with sparse plans and calls out of order.

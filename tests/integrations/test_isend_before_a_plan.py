@@ -4,7 +4,9 @@ import os
 import subprocess
 import sys
 
-from support import demand
+import pytest
+
+from support import WrongAnswer, demand
 from support.toolchain import MPI_SETTINGS, need
 
 SOURCE = """
@@ -50,4 +52,11 @@ def test_a_run_may_come_between_an_isend_and_its_wait(start):
 def test_so_it_may_if_the_message_itself_is_long(start):
     need("mpirun")
     wrong = scene(start(2, memory="64MiB"), seconds=8, own_bytes=1 << 20)
+    demand(not wrong, wrong)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 4081")
+def test_and_if_the_store_has_no_room_for_that_message(start):
+    need("mpirun")
+    wrong = scene(start(2, memory="16MiB"), seconds=2, own_bytes=17 << 20)
     demand(not wrong, wrong)

@@ -64,6 +64,20 @@ def test_more_than_mpi_can_count_is_refused_and_leaves_the_ranks_in_step(tools, 
     assert sorted(output.splitlines()) == ALL_PASSED
 
 
+BROKEN_MPROBE = """#include <mpi.h>
+int MPI_Mprobe(int s, int t, MPI_Comm c, MPI_Message *m, MPI_Status *x) { return MPI_ERR_OTHER; }
+"""
+
+
+@pytest.mark.parametrize("scene", ["point_to_point", "interrupted_wait"])
+def test_recv_needs_no_matched_probes_if_mpi4py_is_told_so(tools, cluster, tmp_path, scene):
+    (tmp_path / "broken.c").write_text(BROKEN_MPROBE)
+    tools.run("mpicc", "-shared", "-fPIC", tmp_path / "broken.c", "-o", tmp_path / "broken.so")
+    words = python_ranks(4, scene, cluster)
+    words[2:2] = "env", f"LD_PRELOAD={tmp_path}/broken.so", "MPI4PY_RC_RECV_MPROBE=0"
+    assert sorted(tools.run("mpirun", "--timeout", 60, *words).splitlines()) == ALL_PASSED
+
+
 RECURSION = """
 import sys, moorings.mpi
 

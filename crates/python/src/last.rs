@@ -3,7 +3,7 @@
 //! Python runs signals' handlers as a native call returns, and one that raises throws the result away.
 //! It runs none after a subscript. `moorings._mail` makes the methods that programs use out of these.
 
-use pyo3::{IntoPyObjectExt, prelude::*, types::PyTuple};
+use pyo3::{prelude::*, types::PyTuple};
 
 use crate::worker::Worker;
 
@@ -38,8 +38,8 @@ impl Last {
         let timeout = named("timeout", given(arguments.len() - 1)?)?;
         match self.0 {
             Method::Send => worker
-                .send(&*given(1)?, &*given(2)?, optional(3)?.as_deref(), timeout)?
-                .into_py_any(py),
+                .send(&*given(1)?, &*given(2)?, optional(3)?.as_deref(), timeout)
+                .map(|()| py.None()),
             Method::Recv => worker
                 .recv(py, optional(1)?.as_deref(), optional(2)?.as_deref(), timeout)
                 .map(Py::into_any),

@@ -43,3 +43,5 @@ We ran 5,000 seeds from 100,000 in each of five modes, with 1,000 actions. No na
 
 A later run of that mode also failed **100310** and **101731**, with a value that was not freed in 15 s. In each, a join landed after its process had died, and the group's new owner had that silent member to wait for.
 Promise 5 allows that, but the oracle does not count such a member as silent. We read this from the traces, and left the oracle as it is.
+
+All of these [have since been mended](unread-joins.md).

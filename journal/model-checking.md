@@ -63,7 +63,7 @@ So only the checks with `early_repairs` or `false_alarms` race proposals against
 There are 95 searches, of 26 million states in all, and 30,000 walks. With the planted flaws they took 412 s of CPU time, which was
 120 s on 8 cores of a very busy machine. The old design's searches alone took 1,150 s. That is not a speed-up: the bounds were smaller.
 [The old ones are back](test-changes-recovery.md#weaker-for-no-rules-sake-and-restored), so `cargo test` now runs 20 more searches than the table below shows, and 330,000 walks.
-With fewer than 16 cores only the small ones run, in about 75 s of CPU time. `MODEL_THREADS` overrides the number of cores.
+With fewer than 16 cores only the small ones run, in about 75 s of CPU time. `MODEL_THREADS` overrides the number of cores. A search uses at most four, and [several run at once](test-lanes.md).
 
 `testing/model/tests/checks.rs` has the bounds, and `starts/` beside it the starts. Node 1 owns the value and node 2 backs it up.
 `AT_OWNER` and `AT_THIRD` are three nodes, and say where the first holder is.

@@ -1,5 +1,7 @@
 # Fitting `make test` into 20 minutes
 
+The tests have since grown threefold, and [now run in lanes](test-lanes.md).
+
 ## The problem
 
 On 32 cores it took 1,396 s, one step after another, and the model checks were about to grow. No test was to be shortened. That run spent:

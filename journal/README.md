@@ -21,6 +21,9 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Who may have the last copy](who-may-keep.md): why the ready line warns of every silent node.
 - [Hearing of a later generation](later-generations.md): what keeps a returning voter from recovering into a second cluster.
 - [Going back to a recovered log](going-back.md): how a node that had applied lost entries returns with its copies.
+- [Recovering only when it is safe, and freezing](freezing.md): why a wronged host is never merged back, and what the first design got wrong. It supersedes going back.
+- [Salvage](salvage.md): writing a save with no leader, no worker and no room.
+- [A launcher replaces its arbiter](launchers-replace-their-arbiter.md), and [where a node remembers its cluster](notes-for-a-successor.md).
 - [Repairs in few round trips](repairs-in-few-round-trips.md): a wait that was blamed on elections, and bundles of short values.
 - [Reading the log](reading-the-log.md): eight faults in starting and stopping, and what held.
 - [Simulating the log](simulating-the-log.md): a real log for seeds and a perfect one for searches.
@@ -60,6 +63,8 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Direct delivery](direct-delivery.md): a message goes in one datagram, and its copy takes the old way. What that gains, and where it lost.
 - [Reading direct delivery](reading-direct-delivery.md): four faults that a second reading found, one of them a leak.
 - [Deputies](deputies.md): a third host keeps the mail that is slow to arrive, and forwards it if its sender's host is lost.
+- [Safe mail](safe-mail.md): how a sender knows that a second host has its mail, who the deputy is, and why long bodies go ahead. It supersedes the first deputies.
+- [Removing direct delivery](removing-direct-delivery.md): what gave the full load its rate back, and the trials that did not.
 - [Room ahead](room-ahead.md): why no room is leased, and reused pages are made huge instead.
 - [Cold hops](cold-hops.md): where one exchange's microseconds go, through each interface.
 - [Page tables](page-tables.md): a protection key in place of `mprotect`, huge pages, and eight stripes.
@@ -136,6 +141,10 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Reading arrays and saves](reading-arrays-and-saves.md): their promises under kills and pauses, and seven faults.
 - [Keeping teams in step](teams-in-step.md): when a collective call is over, what ends a team, and what only a program can know.
 - [A team's identity](team-identity.md): matching teams by counting, and the spare teams that can't be told from correct programs.
+- [Teams: a local rule, one series of calls, and a name](naming-teams.md): why a rank with an unused team stops by itself. It supersedes matching by count alone.
+- [Saves in doubt](saves-in-doubt.md): why a load is refused when two histories leave the same directory, and the port in the lock's file.
+- [A stored object does not depend on a file](lazy-objects.md): lazy objects, buffers, and pickles that no reader can load.
+- [Nine bugs that seemed beyond a fix](what-stays-unfixed.md): each attempt to break their arguments.
 - [A child waits for no thread](a-child-waits-for-no-thread.md): what a fork finishes first, and what its child leaves alone.
 - [Late parts and small loads](late-parts-and-small-loads.md): why the inbox lets go of a dropped team's parts, and a tenth off loads of small values.
 - [Sixteen megabytes](sixteen-megabytes.md): where that exchange's time goes, beside its roofline.
@@ -182,6 +191,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Every promise](promise-list.md), with its last verdict under faults.
 - [What the manual admits](admitted-limits.md): which of its limits are bugs.
 - [Making way](making-way.md): groups that move, so that a repair fits.
+- [Overdrafts and moves](overdrafts-and-moves.md): a repair may go beyond `--memory`, and backups leave full hosts. It supersedes making way.
 - [Narrowing what the judges excuse](narrower-excuses.md), and what is still wide.
 - [Earlier bugs](bugs.md): each one, with the run that showed it.
 - [Measuring](measuring.md): making a load that does not flatter.

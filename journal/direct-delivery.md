@@ -10,7 +10,7 @@ Superseded: [direct delivery was removed](removing-direct-delivery.md).
 
 ## The design
 
-The message goes in one datagram, and **a copy goes the old way, with slack.** [The protocol](../docs/internals/protocol.md#direct-delivery) has the rules.
+The message goes in one datagram, and **a copy goes the old way, with slack.** The protocol, as it was then, has the rules.
 
 We had expected a whole new protocol, with acknowledgements, retransmission and back-pressure for each of a million pairs. The copy makes all that needless. It is the
 retransmission, it fills the mailbox that throttles the sender, and `flush` waits behind it. It is also the word of the handoff that the two nodes needed anyway, so its only extra cost is the body's bytes.

@@ -10,8 +10,8 @@ from support import ROOT
 # Where each version is, the crates whose types it covers, and the digest of those under it.
 # A digest that has been released never changes: raise the version, and replace the pair.
 FORMATS = {
-    "between hosts": ("transport/src/handshake.rs", "*", (39, "e82ef64f51a0fcc5")),
-    "on a host": ("ipc/src/lib.rs", "client ipc types", (26, "26e5f17f4a1722f0")),
+    "between hosts": ("transport/src/handshake.rs", "*", (40, "885230d6cf23b7a4")),
+    "on a host": ("ipc/src/lib.rs", "client ipc types", (27, "2b5ed7db9dbdfe7b")),
 }
 # Saves have a version and samples of their own.
 STORED = "client/src/saves/manifest.rs"

@@ -4,6 +4,7 @@ import bisect
 import collections
 from math import inf
 
+from .record import Event
 from .values import KB
 
 # All from docs/reference/promises.md.
@@ -12,6 +13,7 @@ RECLAIM = 15
 NEVER_EXPELLED, SURELY_EXPELLED, LEASE = 29, 33, 25
 REPAIRED = 9.5  # Keepers that fail 10 s apart must lose nothing.
 CARRIED = 16 * KB
+VOID_GROUP = "v16777215."
 
 
 def grouped(events, key):
@@ -61,6 +63,11 @@ class History:
                 (value,) = arrival[0].got
                 is_void = value not in fetched
                 put.update(value=value, is_void=is_void, nbytes=0 if is_void else put.size)
+            elif arrival and VOID_GROUP in (value := arrival[0].got[0]):
+                # Its host must have been lost before word of the put's end had left it.
+                void = {"value": value, "is_void": True, "nbytes": 0, "error": "NotSaved"}
+                self.of["put"].append(put := Event(**put | void))
+                send["is_voided"] = True
             send["values"] = [put.value] if put.value else []
 
     def host(self, worker):

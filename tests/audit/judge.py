@@ -93,6 +93,8 @@ class Judge:
             self.demand(
                 "exact bytes", sent == (got.worker, got.got, got.digest, got.tag), got, send
             )
+            if send and send.is_voided:
+                self.demand("saved values survive", not history.is_safe(send), got, send)
             self.demand("chosen", sender in (None, got.sender) and tag in (None, got.tag), got)
             is_next = got.number > max(latest[pair], latest[pair, got.tag]) and pair not in gone
             self.demand("once and in order", is_next, got, gone.get(pair))

@@ -81,6 +81,12 @@ def test_a_void_handle_needs_a_put_that_failed_alike_and_with_a_cause(
     assert violations(events, [Fault("drain", 5, 20, [0])] * is_drained) == expected
 
 
+@pytest.mark.parametrize(("host", "expected"), [(0, []), (2, ["void though saved"])])
+def test_a_saved_puts_handle_is_void_only_if_its_senders_host_was_lost(violations, host, expected):
+    events = {0: put(10)[:2], 1: [[50, "void", "w0", KEY, ["NotSaved"]]]}
+    assert violations(events, [Fault("kill-node", 11, 60, [host])]) == expected
+
+
 @pytest.mark.parametrize(("backup", "is_explained"), [(1, True), (2, False)])
 def test_a_listed_name_may_be_lost_only_with_its_own_backup(violations, backup, is_explained):
     published = [*put(1), [2, "changing", "e", "name", [KEY]], [2, "change_made", "e"]]

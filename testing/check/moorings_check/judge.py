@@ -180,10 +180,16 @@ class Judge:
                 self.broken("cause", odd.at, f"recover failed: {why}")
 
     def judge_void(self, receiver: Worker, at: float, id: str, key: str, errors: set[str]) -> None:
-        """A sent put's handle is void only if that put failed, and then raises the same error."""
+        """A sent put's handle is void only if that put failed, and then raises the same error.
+
+        Or else its sender's host was expelled before it had said how the put ended.
+        """
         if self.causes.may_be_expelled(receiver, at):
             errors.discard("Expelled")
         value, sender = self.history.values.get(key), self.history.workers.get(id)
+        dooms = self.causes.dooms(sender) if sender else []
+        if errors == {"NotSaved"} and any(doom.may_have_expelled(at) for doom in dooms):
+            return
         puts = (f for f in self.history.failures if (f.call, f.subject) == ("put", key))
         told = {put.error for put in puts} - {"Expelled"}
         text = f"{receiver.id} got {key} from {id}, and it raises {sorted(errors)}"

@@ -272,8 +272,10 @@ def test_a_message_that_its_senders_socket_has_taken_whole_is_not_started_again(
     """)
     # Only a new connection gets the larger buffer.
     with hosts.losing((0, 1)):
-        a.send(b.id, [handle] * count)
+        a.send(b.id, "on a new connection")
         time.sleep(3)
+    b.recv(timeout=60)
+    a.send(b.id, [handle] * count)
     assert len(b.recv(timeout=60).body) == count
 
 

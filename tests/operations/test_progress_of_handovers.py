@@ -41,7 +41,7 @@ def test_a_stop_sees_the_bytes_of_values_that_are_still_arriving(start, tmp_path
 
 
 @isolated
-def test_a_stop_sees_the_bytes_of_one_long_message(start, connect, tmp_path):
+def test_a_stop_waits_while_its_mail_is_being_taken(start, connect, tmp_path):
     cluster = start(1, memory="64MiB", copies=1)
     address, receiver = f"{cluster.directory}/leaver", connect(cluster.nodes[0])
     words = [MOORINGS, "node", "--listen=127.0.0.1:0", f"--join={cluster.join}", "--copies=1"]
@@ -52,13 +52,14 @@ def test_a_stop_sees_the_bytes_of_one_long_message(start, connect, tmp_path):
             assert leaver.stdout.readline()
             shell("""
                 ip link set lo mtu 1500
-                tc qdisc add dev lo root tbf rate 48mbit burst 64k latency 20ms
+                tc qdisc add dev lo root tbf rate 4mbit burst 64k latency 20ms
             """)
             with moorings.connect(address) as sender:
-                sender.send(receiver.id, bytes(40 << 20))
-                sender.stats()
-                # It has 2 s of patience, and the message takes 7 s.
+                for _ in range(110):
+                    sender.send(receiver.id, bytes(30_000))
+                # It has 2 s of patience, and the messages take 7 s.
                 leaver.stdin.close()
-                assert receiver.recv(timeout=40).body == bytes(40 << 20)
+                for _ in range(110):
+                    assert receiver.recv(timeout=40).body == bytes(30_000)
         finally:
             leaver.kill()

@@ -51,3 +51,4 @@ Each class is looked at once, and one table now says how its instances are reduc
 | packing 1,000 named tuples | 1,422, 1,355, 1,389 | 1,818, 1,472, 1,469 |
 
 The first three rows show the noise. A named tuple has a `__new__` in Python, so each that goes by pickle costs about 0.2 µs more.
+Since the put looked slower there, we ran five more pairs. Its best was 18.7 before and 19.6 after, and its median 27.0 and 26.6. The named tuple's best was 16.3 and 15.9, and the dataclass's 19.8 and 20.7.

@@ -68,3 +68,7 @@ That gap is there without this change. 8aeee3aa has direct delivery and was buil
 
 `tests/api/test_seeded_teams.py` plays programs of two or three ranks with spares, skips, late threads, calls that are given up, repeated plans and names, and programs of four ranks with sparse plans and calls out of order.
 It demands that no result is mixed, that no call with a long timeout reaches it, that every step without a slip is right if the teams have names, and that no part is left in a store.
+It passed 520 programs of each kind, and its usual 60 ten times in ten on four loaded cores. The released guide's ensemble, which gives no names, ended right five times in five.
+
+The seeded test under faults is unchanged, and passed ten seeds with Python's ranks and ten with C and Fortran among them, five at a time on four cores. [Its two old failures](rare-failures.md#two-failures-of-the-teams-seeded-test) did not recur, and are still unexplained.
+Reading its ranks shows one way in which one could exit early: the timer of an order's last call stays armed, and its handler also raises inside the next `Team()`, where nothing catches it. That would print a traceback, and the exit was silent, so it is only a guess.

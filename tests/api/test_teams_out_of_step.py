@@ -135,6 +135,8 @@ def test_letting_go_of_a_plan_whose_run_is_unfinished_ends_the_team(a, b):
     plans = on_each(teams, lambda it: it.plan(it.rank, 1, np.s_[:]))
     assert isinstance(on_each([0], lambda n: plans[n].run([0], timeout=0.1))[0], moorings.Timeout)
     del plans[0]
+    a.send(b, "behind its news")
+    b.recv(timeout=SECONDS)
     for error in on_each(teams, lambda it: put_day(it, 1)):
         assert isinstance(error, moorings.PeerGone) and "let go of a plan" in str(error)
 

@@ -48,6 +48,7 @@ We took it, since such a job has no memory for a full host's fetches either, and
 - **That a busy taker can drop offers.** Hosts review their room when a view comes, so their offers came in the same millisecond, and one host lost every time for over 5 s. Offers now wait for 1 s, and the fullest giver's is taken first.
 - **That full newcomers take equal turns.** Of two, one stays for 10 s and the other for half a second, for ever: by the time that the second refuses, the first is due again.
 - **That a moved copy's room is free at once.** If a worker there holds the value, the copy stays as a spare until the next eviction. The newcomer had given up by then, and the taker moved the group back.
+- **That any newcomer's bytes may count towards being overdrawn.** A group in one rack tries the full hosts of another once a minute, and each try set off one more move. Seed 4269 was the one in 5,000 that showed it.
 
 ## What it costs
 

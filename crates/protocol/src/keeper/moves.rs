@@ -85,7 +85,7 @@ enum Need {
     Laden,
     /// A worker here waits for room.
     Full,
-    /// Its groups take more than its capacity, or would with one that is being repaired.
+    /// Its groups take more than its capacity, or would with a repair that is stuck.
     Overdrawn,
 }
 
@@ -179,12 +179,18 @@ impl Keeper {
         self.moves.made_way_for.get(&id).is_some_and(|first| Some(first) == turn)
     }
 
+    /// Any other newcomer's bytes are left out, since a full host is tried again and again.
+    fn bytes_to_keep(&self, cx: &Context) -> u64 {
+        let stuck = self.moves.made_way_for.keys().filter(|id| self.is_making_way_for(cx, **id));
+        let stuck_bytes = stuck.filter_map(|id| Some(self.replicas.get(id)?.values.bytes()));
+        stuck_bytes.fold(self.bytes_as_keeper(cx), u64::saturating_add)
+    }
+
     /// A host that spills has none.
     fn need(&self, cx: &Context) -> Option<Need> {
-        let bytes = self.replicas.values().map(|replica| replica.values.bytes());
         if cx.settings().capacity == u64::MAX || !cx.stays() {
             None
-        } else if bytes.fold(0, u64::saturating_add) > cx.settings().capacity {
+        } else if self.bytes_to_keep(cx) > cx.settings().capacity {
             Some(Need::Overdrawn)
         } else if cx.now() < self.moves.put_waits_until {
             Some(Need::Full)
@@ -253,10 +259,7 @@ impl Keeper {
         giving: &Giving,
         answers: &BTreeMap<NodeId, Option<Occupancy>>,
     ) -> Option<(GroupId, NodeId)> {
-        let stuck = self.replicas.iter().filter(|(id, _)| self.is_making_way_for(cx, **id));
-        let stuck_bytes = stuck.map(|(_, replica)| replica.values.bytes());
-        let kept_bytes = stuck_bytes.fold(self.bytes_as_keeper(cx), u64::saturating_add);
-        let store_bytes = cx.settings().capacity;
+        let (kept_bytes, store_bytes) = (self.bytes_to_keep(cx), cx.settings().capacity);
         let own = Occupancy { kept_bytes, store_bytes, ..Occupancy::default() }.share_with(0);
         let below_share = own.saturating_sub(if need == Need::Laden { LEAST_GAIN } else { 0 });
         let mut choices = Vec::new();

@@ -18,6 +18,8 @@ pub const IS_FROZEN: &str = "this node is frozen: the cluster went on without it
 pub struct Standing {
     pub status: Status,
     pub is_in_doubt: bool,
+    /// Here, so that `status` need not wait for the log's thread.
+    pub is_loss_counted: bool,
     /// The addresses of the nodes that the log knows to be frozen.
     pub frozen: BTreeSet<String>,
     /// Of this node. The loop says so, since the log may have no leader to tell.

@@ -192,6 +192,7 @@ impl Driver {
         }
         let is_stale = |table: &Table| {
             table.is_in_doubt != self.last.is_in_doubt
+                || table.has_uncounted_loss == self.last.is_loss_counted
                 || table.liveness.opinions.frozen != self.last.frozen
         };
         if self.control.table().is_some_and(is_stale) {
@@ -205,6 +206,7 @@ impl Driver {
         self.announce(Standing {
             status: self.control.status(),
             is_in_doubt: table.is_some_and(|table| table.is_in_doubt),
+            is_loss_counted: table.is_some_and(|table| !table.has_uncounted_loss),
             frozen: table.map(|it| it.liveness.opinions.frozen.clone()).unwrap_or_default(),
             ..Standing::default()
         });

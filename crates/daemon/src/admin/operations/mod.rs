@@ -350,7 +350,7 @@ impl<'a> Cluster<'a> {
         let is_unavailable =
             |id: &&_| Reach::of(**id, view, &surveyed.missing) == Some(Reach::Unavailable);
         let unavailable_groups = view.groups.keys().filter(is_unavailable).count() as u64;
-        let is_loss_counted = self.log.look(|table| table.has_uncounted_loss) == Some(false);
+        let is_loss_counted = self.log.standing().is_loss_counted;
         let status = Status {
             cluster: view.cluster.to_string(),
             view: view.number,

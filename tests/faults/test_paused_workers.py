@@ -107,10 +107,11 @@ OVERTAKEN = """
 
 def test_the_room_of_a_fetch_that_another_thread_has_overtaken_comes_back(start, connect):
     """The call has the large value at once, and waits for the other, whose hosts are paused."""
-    cluster = start(2, memory=MEMORY, expel_after=EXPEL_AFTER_SECONDS)
+    # Fuller hosts would move their backups to the third.
+    cluster = start(2, memory=4 * MEMORY, expel_after=EXPEL_AFTER_SECONDS)
     writer, sources = connect(cluster.nodes[0]), [node.pid for node in cluster.nodes]
     handles = [writer.put(noise(size)) for size in (SIZE, 30_000)]
-    host = cluster.add_node()
+    host = cluster.add_node(memory=MEMORY)
     with script(OVERTAKEN, host.address) as caller, contextlib.ExitStack() as stack:
         caller.stdout.readline()
         writer.send("caller", handles)

@@ -13,12 +13,12 @@ Nothing recorded how long a stage took, and we had only three cores to measure o
 | the other Python tests | Every twelfth: 225 tests, 625 s, of which 264 s were CPU | 7,000 s, at about half a core |
 | Rust tests | 213 s in turn, with two files of a minute each. About 1,000 s of CPU to build. | |
 | simulator | 191 s for the seeds, and 185 s for the other files, one after another | 3,700 s of CPU for the seeds, which grow with the cores |
-| model checks | The first 70 million states took about 1,150 s of CPU | They had taken 434 s on 32 cores, which is 13,900 s of cores. |
+| model checks | 165 million states took 3,250 s of CPU and 8 GB, side by side. We stopped it before the last walks. | They had taken 434 s on 32 cores, which is 13,900 s of cores. |
 
 The two samples of Python tests ran at once, eight tests on three cores, with other work at low priority. That is like 85 on 32 cores, and all passed.
 So the largest stage used a fifth of the machine, and 24 processes would need 13 minutes for it.
 
-One search of the model gains little from more threads, since each thread has its own memory of what a node does with an input. A search of 167,552 states took 1.4 s on one thread and 0.77 s on three.
+The largest search has 33 million states, so its four threads may end the first stage. One search of the model gains little from more threads, since each thread has its own memory of what a node does with an input. A search of 167,552 states took 1.4 s on one thread and 0.77 s on three.
 
 ## What changed
 

@@ -19,7 +19,15 @@ The six have one cause. The sender never knew whether a second host had its mail
 Since the message is sent last, a send that raises has still sent nothing. No parcel ever waits for a body, so the handoffs of bodies, their weight on links and a stop's watch on their bytes all went.
 The receiver's side needed no new table: the body is *expected*, as an aimed put is, and only may not be evicted.
 
-**What it costs.** A long send no longer overlaps with the next.
+**What it costs.** A long send no longer overlaps with the next. Three runs of each in turn, between two nodes on four cores of a very busy machine, in µs a message:
+
+| | a stream of 40 kB | a stream of 1 MiB |
+| --- | --- | --- |
+| before | 358, 504, 357 | 2,304, 2,719, 2,751 |
+| after | 585, 914, 685 | 1,599, 2,707, 1,447 |
+
+So one thread's stream of bodies just over the limit is about half as fast, and for large ones the noise hides any cost. The time from a single `send` to its `recv` varied too much to compare.
+The source of the crates grew by about 190 lines. Bodies and futures lost their queues, but the choice of a deputy, its naming and the waits are new.
 
 **What it breaks.** A program that sent a long message to a host with no room, and made that room later from the same thread, now waits 45 s and gets `StoreFull`. A host refuses a body only when it is already a quarter beyond its size, so that is rare.
 But the tests of bug 530 swap small values between two such hosts, and each frees its room only after its own send. So the 2 MiB that a full store lends to outgoing bodies are now lent to incoming ones too.
@@ -50,6 +58,8 @@ A long body, a deposit and a `publish` ask at the start, so they go round a paus
 A slow link that still moves gets no deputy. Deposits would double the traffic of a host whose own link is the slow one. Its senders wait once their mail is 2 s old.
 
 **A wrong guess.** The allowance for a silent peer's backlog was first renewed whenever the peer counted as silent. One that is working through 32 MiB is slow to reach the question behind them, so the allowance ratcheted up, and the backlog grew to 69 MB. `a_flood_does_not_keep_the_backlog_of_a_peer_that_has_returned` caught it.
+
+A flood reaches 4 MiB long before its mail is 750 ms old, and its sender then stood still for 1.25 s. So a link that fills up also asks at once.
 
 **With no third host,** as in a cluster of two, senders to a silent host now wait at 4 MiB, and not at 132. That bounds what a death can take. The age does not count there, since waiting would make nothing safe.
 

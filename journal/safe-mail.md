@@ -68,6 +68,8 @@ A flood reaches 4 MiB long before its mail is 750 ms old, and its sender then st
 The message leaves with its pledge, and the put's outcome follows as one more piece of mail, which deputies keep like the rest. The queue moved from the sender's node to the receiver's, where it replaced the queue for bodies.
 `Owes` went, because a sender's going now comes behind all its messages.
 
+The audit found what this did to teams. A rank whose host died with its part unsaved used to be silent, and now sent a void handle, so the others raised `Refused` and not `PeerGone`. A team now takes such a handle for its rank's going.
+
 ## The judge
 
 `oracle/messages.rs` demands a message once its node has called it safe, or 3 s after it was sent if its host could reach a third. It excuses only the failure of a host that was given the message.

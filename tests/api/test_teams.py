@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -250,6 +251,25 @@ def test_a_run_is_right_or_fails_when_a_ranks_host_dies(start, connect):
     *survivors, fifth, sixth = on_each(teams, scene)
     assert all(isinstance(error, moorings.PeerGone) for error in survivors), survivors
     assert type(fifth) is type(sixth) is moorings.Expelled
+
+
+def test_a_rank_whose_host_dies_before_its_part_is_saved_has_gone(start, connect):
+    nodes = start(2, memory="32MiB").nodes
+    workers = [connect(node) for node in nodes]
+    teams = [moorings.Team(worker, [it.id for it in workers]) for worker in workers]
+    _leaves_no_room_for_the_backup = workers[0].create(30 << 20, "u1")
+    death = threading.Timer(2, nodes[1].restart, kwargs={"repaired": False})
+
+    def scene(team):
+        offset, size, wanted = [(0, 10, slice(None)), (10, 1 << 20, slice(10, 20))][team.rank]
+        plan = team.plan(offset, size, wanted)
+        if team.rank == 1:
+            death.start()
+        return plan.run(np.zeros(size))
+
+    survivor, _ = on_each(teams, scene)
+    death.join()
+    assert isinstance(survivor, moorings.PeerGone), survivor
 
 
 def test_a_run_that_was_cancelled_is_carried_on(a, b):

@@ -148,6 +148,11 @@ impl Handle {
         Some((std::mem::replace(&mut self.first_saved_as, self.value), self.value))
     }
 
+    /// Whether it was sent before its put had ended, by a host that was then lost.
+    pub(crate) fn went_with_its_sender(&self) -> bool {
+        self.value.why_void() == Some(protocol::Unsaved::HostLost)
+    }
+
     /// A pledge, or the handle of a put that failed, can only be sent.
     fn check_is_saved(&self) -> Result<()> {
         match self.value.why_void().map(Error::from) {

@@ -142,6 +142,9 @@ impl Line<'_> {
             let message = worker.recv_selected(select, self.wait).map_err(|error| {
                 if error.kind == ErrorKind::PeerGone { has_gone(rank) } else { error }
             })?;
+            if message.handles.iter().any(Handle::went_with_its_sender) {
+                return Err(has_gone(rank));
+            }
             self.awaited.borrow_mut().pop();
             self.check_heading(rank, Heading::of(&message.body).ok_or_else(garbled)?)?;
             self.round.heard.push(message);

@@ -23,11 +23,6 @@ const BRIEF_SPIN: Duration = Duration::from_micros(200);
 
 const LONGEST_SPIN: Duration = Duration::from_millis(2);
 
-/// A yield that takes this long has given the core to another thread. The node's own threads may
-/// want it once or twice, but after that the host is crowded, and the spin only holds others up.
-const YIELD_TO_ANOTHER: Duration = Duration::from_micros(20);
-const MOST_YIELDS_TO_OTHERS: u32 = 2;
-
 /// On a slow network or a crowded core a spin is wasted. So it then has at most 1% of the time.
 const PAUSE_PER_TIME_WASTED: u32 = 100;
 
@@ -46,20 +41,16 @@ pub(super) fn spin_until(bytes: u64, is_done: impl Fn() -> bool) -> Result<()> {
     if bytes < LEAST_BYTES {
         return Ok(());
     }
-    let (began, mut yields_to_others) = (boottime(), 0);
+    let began = boottime();
     while began.as_millis() as u64 >= PAUSED_UNTIL_MS.load(Relaxed) && !is_done() {
         // The node may need this very core.
-        let before = boottime();
         thread::yield_now();
-        yields_to_others += u32::from(boottime() - before > YIELD_TO_ANOTHER);
         task::pause(Duration::ZERO, &mut || true)?;
         let spent = boottime() - began;
         if spent > LONGEST_SPIN {
             let until = began + spent.min(10 * LONGEST_SPIN) * PAUSE_PER_TIME_WASTED;
             PAUSED_UNTIL_MS.store(until.as_millis() as u64, Relaxed);
-        } else if yields_to_others > MOST_YIELDS_TO_OTHERS
-            || spent > BRIEF_SPIN && bytes > MOST_AWAITED_BYTES
-        {
+        } else if spent > BRIEF_SPIN && bytes > MOST_AWAITED_BYTES {
             break;
         }
     }

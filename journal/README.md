@@ -192,6 +192,8 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [What the manual admits](admitted-limits.md): which of its limits are bugs.
 - [Making way](making-way.md): groups that move, so that a repair fits.
 - [Overdrafts and moves](overdrafts-and-moves.md): a repair may go beyond `--memory`, and backups leave full hosts. It supersedes making way.
+- [`make test` in lanes](test-lanes.md): where its 37 minutes went, and what now runs side by side.
+- [Nine seeds that failed](unread-joins.md): one id for two nodes, and three joins that the simulator's judge misread.
 - [Narrowing what the judges excuse](narrower-excuses.md), and what is still wide.
 - [Earlier bugs](bugs.md): each one, with the run that showed it.
 - [Measuring](measuring.md): making a load that does not flatter.

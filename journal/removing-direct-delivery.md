@@ -64,3 +64,12 @@ These were switches in one build that was not kept, in runs of 8 s. The first ro
 
 We had guessed that the busiest node was starved of its fair share, and that more threads would give it more. They made things worse.
 No switch stands out of the noise in the waits. The last row shows that the subscripts have left little to gain there.
+
+Never spinning did seem to save half a core. So a spin was made to end once three of its yields had given the core to another thread ("End a worker's spin once others keep taking its core", undone by the next commit).
+
+| 12 s | handoffs a second | p99, ms | seconds waited for the host's processors | an idle cluster's p50, ms |
+| --- | --- | --- | --- | --- |
+| spinning as before | 197,961, 199,781, 199,909 | 86, 53, 32 | 51, 20, 5 | 2.6, 2.6, 2.9 |
+| ending it | 200,034, 199,831, 198,622 | 42, 45, 82 | 7, 13, 57 | 2.8, 3.1, 2.5 |
+
+Both follow the time that the host took away, and nothing else shows. The margin that is wanted must come from fewer hops in a put.

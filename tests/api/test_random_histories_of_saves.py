@@ -31,6 +31,7 @@ class Save(NamedTuple):
     prefix: str
     own: set
     had: set
+    loaded: frozenset = frozenset()
 
 
 class Job:
@@ -38,6 +39,7 @@ class Job:
         self.cluster = moorings.LocalCluster(1, copies=1, memory="16MiB")
         self.worker = moorings.connect(self.cluster.nodes[0].address)
         self.had = set()
+        self.used = set()
         # For each directory, how many saves had been made when it last looked, or loaded it all.
         self.looked, self.loaded = {}, {}
 
@@ -67,7 +69,8 @@ class World:
         except moorings.NotFound:
             return set()
         if job:
-            self.used |= {at for _, at in names}
+            job.used |= {at for _, at in names}
+            self.used |= job.used
         present = self.saves_in(path).keys() if path.parent == self.top else ()
         for name, at in self.doubtful:
             assert at not in present or at in self.used or name in dict(names), "it left one out"
@@ -85,12 +88,21 @@ class World:
                     assert self.read(folder / name) == self.saves[self.at[folder / name]].own
             doubts = [folder / it for it in re.findall(IN_DOUBT, str(refusal))]
             for at in map(self.at.get, doubts):
-                later = range(at + 1, len(self.saves))
-                assert at in self.old or any(
-                    self.saves[it].job is self.saves[at].job for it in later
-                ), "there was no ground for doubt"
+                assert at in self.old or self.was_only_heard_of(at, folder), "no ground for doubt"
             return doubts
         return []
+
+    def was_only_heard_of(self, at, folder):
+        """Its maker saved again, but not here, and then a job that had not loaded it saved here."""
+        maker, later = self.saves[at].job, list(enumerate(self.saves))[at + 1 :]
+        elsewhere = [n for n, it in later if it.job is maker and self.made_in.get(n) != folder]
+        return elsewhere and any(
+            n > elsewhere[0]
+            and self.made_in.get(n) == folder
+            and it.job is not maker
+            and at not in it.loaded
+            for n, it in later
+        )
 
     def read_without_doubts(self, folder):
         if not self.doubts_in(folder):
@@ -104,6 +116,7 @@ class World:
             return self.read(copy)
         except moorings.Refused as refusal:
             for name in re.findall(IN_DOUBT, str(refusal)):
+                assert self.at[folder / name] in self.old
                 shutil.rmtree(copy / name)
             return self.read(copy)
         finally:
@@ -254,7 +267,7 @@ class World:
         number, prefix = len(self.saves), self.random.choice(PREFIXES)
         own = self.change(job.worker, prefix)
         had = {it for it in job.had if it[0].startswith(prefix)}
-        self.saves.append(Save(job, prefix, own, had))
+        self.saves.append(Save(job, prefix, own, had, frozenset(job.used)))
         job.had |= own
         earlier, before = self.saves_in(folder), self.state[folder]
         looked = job.looked.setdefault(folder, number)

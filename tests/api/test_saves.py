@@ -84,6 +84,14 @@ def test_the_committed_save_of_version_3_is_as_specified(file):
     assert lineage["unneeded"] == [1]
 
 
+def test_the_committed_salvage_of_a_frozen_node_opens(a, b):
+    assert a.load(sample_save.SALVAGED) == ["mesh", "state"] and b.lookup("state") == "afresh"
+    grid, text = b.fetch_many(b.lookup("mesh").fetch())
+    assert (grid.tolist(), text) == ([0, 1, 2, 3], b"tide")
+    assert a.load(sample_save.SALVAGED / "aside-000001") == ["state"]
+    assert b.lookup("state").fetch().tolist() == [0, 1, 2, 3, 4]
+
+
 def test_numpy_alone_reads_the_arrays_and_each_host_has_written_a_share(a, b, c, folder):
     arrays = sample_save.arrays() + [noise(n) for n in (300_000, 4 * MB, 9 * MB + 1, 21 * MB)]
     arrays += [noise(6 * MB) for _ in range(6)]

@@ -21,6 +21,10 @@ import moorings
 VERSION_1 = Path(__file__).parents[1] / "saves" / "version-1"
 VERSION_2 = VERSION_1.with_name("version-2")
 VERSION_3 = VERSION_1.with_name("version-3")
+# Whole directories. The run's manifests are from before `doubted`.
+IN_DOUBT = VERSION_1.with_name("version-3-in-doubt")
+RUN = VERSION_1.with_name("version-3-run")
+SALVAGED = VERSION_1.with_name("version-3-salvaged")
 PLAIN = {"none": None, "truth": (True, False), 7: [-(2**63), 0.25, "sjø", b"\0\xff"]}
 BEYOND_PLAIN = [np.float32(1.5), datetime.date(1999, 12, 31), {1, 2}, range(3), slice(1, None)]
 

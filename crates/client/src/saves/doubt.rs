@@ -2,12 +2,13 @@
 //!
 //! Invariant: such a save is neither removed nor left out of a load. The load is refused instead.
 
-use std::path::Path;
+use std::{collections::BTreeSet, path::Path};
 
 use rustc_hash::FxHashSet;
 
 use super::{
     family::{Family, Selection},
+    history::History,
     lineage::{Found, Lineage},
 };
 use crate::{Error, error::refused};
@@ -30,6 +31,27 @@ impl Family {
         };
         self.saves.iter().enumerate().filter_map(lacking).collect()
     }
+
+    /// For a manifest that has no list. A save that it replaces is here only if it was spared, was kept
+    /// as a job's previous one, or could not be removed.
+    pub fn seemingly_doubted_by(&self, later: &Found) -> BTreeSet<(String, u64)> {
+        let (lineage, names) = (&later.lineage, Vec::from_iter(later.names()));
+        let is_outdated_here = |save: &Found, name: &str| {
+            let mut own = self.saves.iter().filter(|it| it.lineage.cluster == save.lineage.cluster);
+            own.any(|it| it.number > save.number && save.is_inherited(name, &it.lineage.history))
+        };
+        let is_doubted = |save: &&Found| {
+            save.may_be_apart_from(lineage, &names)
+                || save.lineage.cluster != lineage.cluster
+                    && lineage.replaces(save)
+                    && save.names().any(|name| {
+                        !later.has(name)
+                            && save.is_overtaken(name, &lineage.history)
+                            && !is_outdated_here(save, name)
+                    })
+        };
+        self.saves.iter().filter(is_doubted).map(Found::id).collect()
+    }
 }
 
 impl Found {
@@ -48,14 +70,11 @@ impl Found {
             })
     }
 
-    /// For a manifest that has no list of those that it doubts. It would have removed any other that it replaces.
-    pub fn seems_to_doubt(&self, earlier: &Self) -> bool {
-        let Lineage { cluster, time_us, .. } = &earlier.lineage;
-        earlier.may_be_apart_from(&self.lineage, &Vec::from_iter(self.names()))
-            || *cluster != self.lineage.cluster
-                && self.lineage.history.comes_from_after(cluster, *time_us)
-                && self.lineage.replaces(earlier)
-                && earlier.names().any(|name| !self.has(name))
+    /// Whether the history descends from a later save of this name by the same maker. If not, it has
+    /// the name from somebody who loaded this very save.
+    pub fn is_overtaken(&self, name: &str, by: &History) -> bool {
+        let Lineage { cluster, time_us, .. } = &self.lineage;
+        by.ancestors.prefixes(cluster, time_us.saturating_add(1)).any(|it| name.starts_with(it))
     }
 }
 

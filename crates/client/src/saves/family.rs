@@ -7,7 +7,7 @@
 //! - A load leaves a name out in silence only if a descendant of its save has done without it.
 //!   Where that is [in doubt](super::doubt), the load is refused.
 
-use std::{collections::BTreeSet, path::PathBuf};
+use std::path::PathBuf;
 
 use rustc_hash::FxHashSet;
 
@@ -79,16 +79,6 @@ impl Family {
             }
         }
         family
-    }
-
-    fn seemingly_doubted_by(&self, later: &Found) -> BTreeSet<(String, u64)> {
-        // Its own maker may have replaced it here, and have failed to remove it.
-        let is_outdated = |save: &Found| {
-            let mut own = self.saves.iter().filter(|it| it.lineage.cluster == save.lineage.cluster);
-            own.any(|it| it.number > save.number && it.lineage.replaces(save))
-        };
-        let doubted = self.saves.iter().filter(|it| later.seems_to_doubt(it) && !is_outdated(it));
-        doubted.map(Found::id).collect()
     }
 
     pub fn may_have_names(&self) -> bool {
@@ -201,14 +191,16 @@ impl Family {
         let (in_doubt, loaded) =
             (Vec::from_iter(in_doubt), before.parts.iter().map(|it| it.0.number));
         let live = FxHashSet::from_iter(loaded.chain(in_doubt.iter().copied()));
+        let given = FxHashSet::from_iter(before.names().map(|(save, name)| (save.number, name)));
         let is_doubted = |save: &&Found| {
-            let mut lacking = save.names().filter(|it| names.binary_search(it).is_err());
+            let (was_in_doubt, is_spared) = (in_doubt.contains(&save.number), is_spared(save));
             let is_hidden = |name| {
-                save.is_covered(name, &new.history)
-                    && (is_spared(save) || !save.is_inherited(name, &new.history))
+                (was_in_doubt || is_spared && given.contains(&(save.number, name)))
+                    && save.is_covered(name, &new.history)
+                    && (is_spared && save.is_overtaken(name, &new.history)
+                        || !save.is_inherited(name, &new.history))
             };
-            (is_spared(save) && live.contains(&save.number) || in_doubt.contains(&save.number))
-                && lacking.any(is_hidden)
+            save.names().filter(|it| names.binary_search(it).is_err()).any(is_hidden)
                 || live.contains(&save.number) && save.may_be_apart_from(&new, names)
         };
         let doubted = Vec::from_iter(self.saves.iter().filter(is_doubted));

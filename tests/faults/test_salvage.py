@@ -13,7 +13,7 @@ import moorings
 from moorings_check import disk
 from support import MB, MOORINGS, await_empty, await_stats, command, eventually, noise, sample_save
 from support.faults import declare_dead, keepers, paused
-from support.recoveries import is_frozen
+from support.recoveries import force_recovery, is_frozen
 
 
 @pytest.fixture
@@ -176,6 +176,17 @@ def test_a_run_that_goes_on_from_it_removes_no_earlier_save(a, cluster, folder, 
     assert (earlier / "save-000001").exists()
 
 
+@pytest.mark.slow
+def test_it_says_when_the_names_are_in_doubt(start, connect, folder):
+    cluster = start(3, copies=3, restart_arbiter=False)
+    here, _, doomed = cluster.nodes
+    connect(here).publish("day", 1)
+    cluster.arbiter.kill()
+    doomed.kill()
+    force_recovery(here, without=[cluster.arbiter, doomed])
+    assert "names are in doubt" in salvage(folder, here)
+
+
 def freeze(node, here, meanwhile=lambda: None):
     with paused(node.pid):
         declare_dead(node.id, here)
@@ -218,7 +229,8 @@ def test_a_member_salvages_from_a_frozen_node_which_stays_frozen(start, connect,
     (writer := connect(frozen)).publish("sst", writer.put(noise(MB, 1)))
     freeze(frozen, here)
     await_stats(connect(here), frozen=[frozen.listen])
-    assert "counts as salvaged" not in salvage(folder, here)
+    assert "counts as salvaged" not in (said := salvage(folder, here))
+    assert f"{frozen.listen} is frozen" in said and "in doubt" not in said
     assert np.array_equal(load(folder).lookup("sst").fetch(), noise(MB, 1))
     assert_does_not_stop(frozen)
 

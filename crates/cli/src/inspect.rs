@@ -22,7 +22,7 @@ use crate::words::{
     loader_of, log_warnings, name_or_id, printable, repairs, size, slow_hosts, voters,
 };
 
-const ANSWER_WITHIN: Duration = Duration::from_secs(15);
+pub const ANSWER_WITHIN: Duration = Duration::from_secs(15);
 const LOSS_UNCOUNTED: &str = "more may be lost: only the hosts that died knew what open tickets held there; \
     `moorings recover --accept` ends this warning";
 const NAMES_UNREAD: &str = "the log has no leader or is in doubt, so published names may hold more that is unavailable or lost";

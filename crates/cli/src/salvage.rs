@@ -2,15 +2,16 @@
 
 use std::{
     io::{self, Write},
-    path::PathBuf,
-    process,
+    path::{Path, PathBuf},
+    process, thread,
 };
 
 use anyhow::Result;
-use moorings_client::{LastCopies, Salvaged, salvage};
+use moorings_client::{LastCopies, Operation, Salvaged, Wait, operate, salvage};
+use moorings_daemon::report::{Log, Status};
 
 use crate::{
-    inspect::NodeToAsk,
+    inspect::{ANSWER_WITHIN, NodeToAsk},
     saves::{contents, count},
     words::size,
 };
@@ -29,15 +30,38 @@ pub struct Salvage {
 
 impl Salvage {
     pub fn run(self) -> Result<()> {
+        let socket = self.node.socket();
+        // Side by side, since both wait for any host that is silent.
+        let asking = thread::spawn(move || state_of_log(&socket));
         let salvaged = salvage(Some(&self.node.socket()), &self.directory)?;
+        let mut lines = report(&salvaged);
+        lines.extend(asking.join().ok().flatten().iter().flat_map(warnings));
         // It has been done, even if nobody reads this.
-        _ = writeln!(io::stdout(), "{}", report(&salvaged).join("\n"));
+        _ = writeln!(io::stdout(), "{}", lines.join("\n"));
         if !salvaged.incomplete.is_empty() || salvaged.last_copies.is_some_and(|it| !it.is_salvaged)
         {
             process::exit(INCOMPLETE);
         }
         Ok(())
     }
+}
+
+/// A frozen node gives none.
+fn state_of_log(socket: &Path) -> Option<Log> {
+    let answer = operate(Some(socket), Operation::Status, Wait::at_most(ANSWER_WITHIN)).ok()?;
+    serde_json::from_str::<Status>(&answer).ok().map(|it| it.log)
+}
+
+/// The save says nothing of these, so whoever loads it would take its names for the latest.
+fn warnings(log: &Log) -> impl Iterator<Item = String> {
+    let in_doubt =
+        "the names are in doubt after a recovery, so their latest changes may be missing";
+    let frozen = log.frozen.iter().map(|address| {
+        format!(
+            "the node at {address} is frozen, and may have other values or names; salvage on its host too"
+        )
+    });
+    log.in_doubt.then(|| in_doubt.into()).into_iter().chain(frozen)
 }
 
 fn report(Salvaged { saved, incomplete, last_copies, silent }: &Salvaged) -> Vec<String> {

@@ -42,8 +42,9 @@ pub(super) fn load(employer: &Worker, directory: &Path, readers: Readers) -> Res
     if parts.iter().flat_map(|(_, taken)| taken).filter(|it| **it).count() > MOST_NAMES
         && readers != Readers::NoneYet
     {
+        let by_path = if parts.len() > 1 { "load each save by its own path, or " } else { "" };
         return Err(refused(format!(
-            "the saves in {} have over {MOST_NAMES} names in all; load each by its own path, or use `moorings run --checkpoint`",
+            "{} has over {MOST_NAMES} names in all; {by_path}use `moorings run --checkpoint`",
             directory.display()
         )));
     }

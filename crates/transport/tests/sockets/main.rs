@@ -8,5 +8,6 @@ mod harness;
 mod packets;
 mod proxy;
 mod pulls;
+mod salvage;
 mod slabs;
 mod writers;

@@ -28,6 +28,7 @@ def test_it_freezes_with_a_last_copy_and_does_not_stop_until_that_is_salvaged(
         declare_dead(keeper.id, here)
     await_stats(reader, frozen=[keeper.listen])
     assert f"{keeper.listen} is frozen" in command("status", node=here).stdout
+    assert command("status", node=keeper, check=False).stderr.count("is frozen") == 1
     with pytest.raises(moorings.Expelled):
         writer.put(DATA)
     with pytest.raises(moorings.ValueLost):

@@ -119,7 +119,7 @@ impl Standing {
 }
 
 pub fn with_trouble(failure: Failure, trouble: Option<&str>) -> Failure {
-    match trouble.filter(|_| failure.kind == FailureKind::Unavailable) {
+    match trouble.filter(|it| failure.kind == FailureKind::Unavailable && failure.message != *it) {
         Some(trouble) => {
             Failure::new(failure.kind, format!("{}. Also, {trouble}", failure.message))
         }

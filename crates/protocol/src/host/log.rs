@@ -118,6 +118,7 @@ impl Host {
             (FromLog::Snapshot(new), Some(table)) if new.index < table.index => {}
             (FromLog::Snapshot(new), table) => {
                 table.iter().for_each(|old| self.membership.look_for_own_death(old, &new));
+                self.membership.names_changed_at = new.index;
                 (*table, self.upcoming_view) = (Some(*new), 0);
                 self.review_table(true);
                 self.events.push_back(HostEvent::Snapshot);
@@ -127,7 +128,11 @@ impl Host {
                 let view = table.view.number;
                 let effects = table.apply(index, &entry);
                 let is_new_view = table.view.number != view;
-                let is_news = !effects.is_empty() || matches!(*entry, Entry::Batches(_));
+                let has_batches = matches!(*entry, Entry::Batches(_));
+                if has_batches {
+                    self.membership.names_changed_at = index;
+                }
+                let is_news = !effects.is_empty() || has_batches;
                 // What is said of names must come after the view.
                 let has_skipped = is_news && std::mem::take(&mut self.upcoming_view) > view;
                 if is_new_view || has_skipped || matches!(*entry, Entry::Beat(_)) {

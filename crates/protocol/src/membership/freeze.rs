@@ -5,7 +5,8 @@
 //! last, and then the host is *frozen*: it stays outside with its store, for an operator to salvage.
 //!
 //! Invariant: it gives up its copies only once each of their groups has, for a while, had another keeper that is
-//! a member, renews its lease, and can have missed nothing that this host confirmed.
+//! a member, renews its lease, and can have missed nothing that this host confirmed. No keeper will do for a
+//! name that lost entries published, since the cluster frees its values.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -17,6 +18,8 @@ pub(crate) struct Freeze {
     lost_table: Option<Box<Table>>,
     /// The table that it had when it learned that it had been declared dead.
     table_at_death: Option<Box<Table>>,
+    /// The groups with values of names that lost entries may have published.
+    of_lost_names: BTreeSet<GroupId>,
     /// The groups of which it may have the last copies.
     last: BTreeSet<GroupId>,
     salvaged: BTreeSet<GroupId>,
@@ -28,6 +31,13 @@ impl Freeze {
     pub fn note_lost_table(&mut self, table: Table) {
         self.lost_table.get_or_insert(Box::new(table));
         self.covered_since = None;
+    }
+
+    /// Some of the lost entries were about names.
+    pub fn note_lost_names(&mut self, old: &Table, new: &Table) {
+        let lost = old.published.editions("");
+        let lost = lost.filter(|(name, edition)| new.published.edition(name) != Some(edition));
+        self.of_lost_names.extend(lost.flat_map(|(_, edition)| &edition.ticket.groups));
     }
 
     pub fn note_death(&mut self, table: &Table) {
@@ -57,7 +67,9 @@ impl Freeze {
 
     /// Says whether the host may go on. `kept` are the groups that it has values of, and `me` its id in the table.
     pub fn review(&mut self, table: &Table, me: Option<NodeId>, kept: &[GroupId]) -> bool {
-        self.last = kept.iter().copied().filter(|id| self.is_last(table, me, *id)).collect();
+        let is_last =
+            |id: &GroupId| self.of_lost_names.contains(id) || self.is_last(table, me, *id);
+        self.last = kept.iter().copied().filter(is_last).collect();
         if !self.last.is_empty() {
             self.covered_since = None;
             return false;

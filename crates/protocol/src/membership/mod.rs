@@ -67,6 +67,8 @@ pub(crate) struct Membership {
     former: Option<NodeId>,
     /// From a false verdict until its copies are known not to be the last.
     pub freeze: Option<Freeze>,
+    /// No later entry that it has applied can have changed a name.
+    pub names_changed_at: u64,
     /// It has given up its copies since it was last a member.
     is_emptied: bool,
     lease: Lease,
@@ -85,6 +87,7 @@ impl Membership {
             is_drained: false,
             former: None,
             freeze: None,
+            names_changed_at: 0,
             is_emptied: false,
             lease: Lease::default(),
             next_request: Time::ZERO,
@@ -198,12 +201,18 @@ impl Membership {
     /// This host takes a recovered table, which lacks some entries of the old one.
     pub fn depart(&mut self, old: Table, new: &Table) {
         self.former = None;
-        self.freeze.get_or_insert_default().note_lost_table(old);
+        let freeze = self.freeze.get_or_insert_default();
+        if new.lacks_entry_of(&old, self.names_changed_at) {
+            freeze.note_lost_names(&old, new);
+        }
+        freeze.note_lost_table(old);
         self.end(new);
     }
 
     /// `own` is the last table that it had before, or else the same.
     pub fn look_for_own_death(&mut self, own: &Table, table: &Table) {
+        // A snapshot can hide that it has joined again, under a new id.
+        self.former = self.former.and(self.former.max(self.id_in(&table.view)));
         let is_dead = self.former.take_if(|id| !table.may_run(*id)).is_some();
         if is_dead && self.intent != Intent::Leave {
             self.freeze.get_or_insert_default().note_death(own);

@@ -112,6 +112,7 @@ impl Liveness {
         }
         (self.beat, self.time) = (beat.number, self.time.max(beat.time));
         self.opinions = beat.opinions.clone();
+        self.forget_restarted_freezes(view);
         let lapse = Timing::of(view.expel_after).lapse();
         for (node, standing) in &mut self.standings {
             let heard = beat.heard.get(node).copied();
@@ -145,6 +146,14 @@ impl Liveness {
     pub(crate) fn install(&mut self, view: &View) {
         self.standings.retain(|node, _| view.profile_of(*node).is_some());
         view.members.keys().for_each(|node| _ = self.standings.entry(*node).or_default());
+        self.forget_restarted_freezes(view);
+    }
+
+    /// A frozen node is no member, so what is still said of a member's address is out of date.
+    fn forget_restarted_freezes(&mut self, view: &View) {
+        let is_taken =
+            |address: &str| view.members.values().any(|it| it.profile.address == address);
+        self.opinions.frozen.retain(|address| !is_taken(address));
     }
 
     /// With the address of each.

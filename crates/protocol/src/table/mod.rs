@@ -179,9 +179,14 @@ impl Table {
 
     /// Whether this is of another cluster than that earlier table, or a recovery has lost some of its entries.
     pub fn departs_from(&self, old: &Table) -> bool {
+        self.lacks_entry_of(old, old.index)
+    }
+
+    /// The same, for one of the entries that made that table.
+    pub fn lacks_entry_of(&self, old: &Table, index: u64) -> bool {
         let fork = |parent| roster::fork_from(&self.roster.generations, parent);
         self.view.cluster != old.view.cluster
-            || old.roster.generations.last().and_then(fork).is_some_and(|fork| fork < old.index)
+            || old.roster.generations.last().and_then(fork).is_some_and(|fork| fork < index)
     }
 
     pub fn changes_settled(&self, node: NodeId) -> u64 {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use moorings_protocol::{
     ClusterId,
-    table::{Difference, Entry, FromLog, Sequencer, Table, ToLog},
+    table::{Difference, Entry, FromLog, Loss, Sequencer, Table, ToLog, roster},
 };
 
 use super::*;
@@ -36,6 +36,28 @@ impl Log {
     pub fn change(&mut self, changes: impl IntoIterator<Item = Change>) {
         let difference = Difference::between(&self.table.view, &self.table.view.after(changes));
         self.append(Entry::View { difference, settled: Vec::new() });
+    }
+
+    /// As a forced recovery and its acceptance do. The entries after that table are lost.
+    pub fn recover_from(&mut self, now: Time, table: Table) {
+        self.entries.truncate(table.index as usize);
+        self.table = table;
+        let fork = self.table.index;
+        self.append(Entry::Recovered { loss: Loss::MayBeHeard, skips: 1 });
+        self.begin_generation(fork);
+        self.append(Entry::Accepted);
+        self.begin_term(now);
+    }
+
+    pub fn begin_generation(&mut self, fork: u64) {
+        let generation = roster::Generation { id: self.table.index, fork };
+        let (voter, left_out) = (profile(99), Vec::new());
+        self.append(Entry::Roster(roster::Change::Begin {
+            generation,
+            wanted: 1,
+            voter,
+            left_out,
+        }));
     }
 
     pub fn begin_term(&mut self, now: Time) {

@@ -4,6 +4,7 @@
 mod deaths;
 mod deputies;
 mod early_repair;
+mod freezes;
 mod inventories;
 mod joins;
 mod links;

@@ -9,7 +9,7 @@ use super::*;
 
 impl Hosts {
     /// With no body, it unpublishes.
-    fn change(&mut self, index: usize, name: &str, body: Option<Handle>) -> Option<ChangeId> {
+    pub fn change(&mut self, index: usize, name: &str, body: Option<Handle>) -> Option<ChangeId> {
         let Station { host, publications, .. } = &mut self.all[index];
         let proposal = Proposal { handles: body.into_iter().collect(), required: 1, by: None };
         publications.change(host, name.into(), proposal)
@@ -23,7 +23,7 @@ impl Hosts {
         self.all[index].host.kept_tickets().into_iter().map(|(value, _)| value).collect()
     }
 
-    fn backup_of(&self, handle: Handle) -> usize {
+    pub fn backup_of(&self, handle: Handle) -> usize {
         index(self.group(handle).followers().next().unwrap())
     }
 

@@ -33,6 +33,8 @@ A doubt is handed on. Otherwise it would end with the save that listed it, when 
 
 The first error advised removing the doubtful save. Eight of 120 random histories then failed: a save can be in doubt under one prefix, and still be what a load takes under another. The error now offers removal only where no name is needed.
 
+The first rule doubted too much. [A later trial](trying-saves-and-salvage.md#can-the-refusal-be-narrower) narrowed it, and says why it can go no further.
+
 ## The port in the lock's file
 
 [Bug 3406](bugs/3406-with-no-locks-a-job-starts-before-a-stalled-save.md) was given up because a suspended save leaves the same directory as a killed one. It does, but its process differs: the kernel accepts

@@ -30,7 +30,7 @@ That inference needs a save that is replaced as a whole, so a job of the last re
 | tried | outcome |
 | --- | --- |
 | Four random graphs of 150 values, with carried, nested, masked, spilled, empty and global ones, two under `--encrypt-values`, and with the arbiter and a host killed | Every byte, and which handles are equal, as before the kill |
-| Names with `..`, a newline, an escape and emoji, and a directory with quotes and a newline | All loaded. |
+| Names with `..`, quotes, `*` and emoji, and a directory with a quote and a newline | All loaded. `publish` itself refuses control characters. |
 | A value that was saved again after a loss, also inside a container | Whole |
 | A disk that is full, read-only or out of inodes; a file or a dangling link as the directory | Exit code 1, with the cause. The disks had no partial save left. |
 | SIGINT, SIGTERM or SIGKILL part of the way | A partial save stays, and the next salvage there removes it. |

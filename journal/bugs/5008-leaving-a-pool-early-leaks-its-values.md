@@ -21,3 +21,9 @@ The same goes for results that are in the pipe of an executor as it breaks.
 A child that has had no node for 10 s may pass its task's own ticket on to a queue. If the pool is terminated before that task returns, that ticket ends too, and its reader may get `HandleExpired`.
 
 **Test.** `tests/integrations/test_pools_that_end_early.py`. Its first draft stalled each load of a task, to hold the child there. That stalled the parent too, since `terminate` unpickles tasks to empty the pipe.
+
+## Since
+
+The fix freed values early in two ways, which [bug 5311](5311-a-pools-end-frees-what-was-sent-elsewhere.md) ended. An executor that breaks now also reads its pipe of results.
+A pool is only watched once a handle has passed through it, since Moorings has no other hook. If it ends before that, its unread results stay. That is counted with bug 97, and
+`test_an_executor_that_breaks_before_its_first_handle_keeps_nothing` is expected to fail.

@@ -63,7 +63,7 @@ def after_ticket(made: tuple[bytes, str]) -> None:
         from . import _unread
 
         tickets_in_message(frame).append(made)
-        _unread.note(frame.f_locals["obj"], made)
+        _unread.note(frame, made)
 
 
 def tickets_in_message(frame: FrameType | None) -> list[tuple[bytes, str]]:

@@ -92,9 +92,12 @@ def _mpi_tasks(thread: threading.Thread) -> list[Any] | None:
     return [item[1] for item in items if item]
 
 
+def is_executors_manager(thread: threading.Thread) -> bool:
+    return type(thread).__name__ == "_ExecutorManagerThread"
+
+
 def _tasks_of(thread: Any) -> dict[int, Any]:
-    is_manager = type(thread).__name__ == "_ExecutorManagerThread"
-    return thread.pending_work_items if is_manager else {}
+    return thread.pending_work_items if is_executors_manager(thread) else {}
 
 
 def handles() -> list[Any]:

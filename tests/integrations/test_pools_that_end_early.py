@@ -12,10 +12,12 @@ import pytest
 
 import moorings
 from moorings import _unread
-from support import SETTLE_SECONDS, await_empty, eventually
-from support.open_bugs import run_apart
+from support import SETTLE_SECONDS, WrongAnswer, await_empty, eventually
+from support.open_bugs import demand_empty, run_apart
 
 SECONDS = 60
+# The handle of a ticket that was ended lingers for 3 s, and holds its value so long.
+SECONDS_TO_FREE = 3 + SETTLE_SECONDS
 VALUE = b"tide" * 10_000
 
 
@@ -77,7 +79,7 @@ def test_a_ticket_that_the_program_has_made_for_an_unread_task_holds(a, context)
         pool.apply_async(print, (Slow(), a.put(VALUE), ticket, aside))
         assert aside.last.is_pickled.wait(SECONDS)
     await_values(a, 2)
-    time.sleep(SETTLE_SECONDS)
+    time.sleep(SECONDS_TO_FREE)
     assert a.loads(ticket).fetch() == pickle.loads(aside.kept).fetch() == VALUE
 
 
@@ -141,3 +143,119 @@ def test_the_program_may_end_with_its_pool(a, ending):
     """
     assert run_apart(source, a.address)[0] == 0
     await_values(a, 0)
+
+
+@pytest.mark.parametrize("wrap", [lambda it: it, lambda it: ("day", 1, it)], ids=["bare", "triple"])
+def test_what_a_pools_generator_sends_elsewhere_holds(a, context, wrap):
+    """The generator runs on the thread that pickles the pool's tasks."""
+    reader, writer = context.Pipe(duplex=False)
+
+    def days():
+        writer.send(wrap(a.put(VALUE)))
+        yield a.put(VALUE)
+
+    with context.Pool(1) as pool:
+        assert list(pool.imap(bool, days())) == [True]
+    time.sleep(SECONDS_TO_FREE)
+    got = reader.recv()
+    assert (got[2] if type(got) is tuple else got).fetch() == VALUE
+
+
+class Gate:
+    """Keeps whoever unpickles it waiting for a file."""
+
+    def __init__(self, path):
+        self.path = path
+
+    def __reduce__(self):
+        return await_file, (self.path,)
+
+
+def await_file(path):
+    eventually(path.exists, SECONDS)
+
+
+def keep_queue(queue):
+    global kept_queue
+    kept_queue = queue
+
+
+def pass_on(_gate, handle, _last, folder):
+    kept_queue.put(handle)
+    kept_queue.close()
+    kept_queue.join_thread()
+    touch(folder / "passed")
+    die_when(folder / "end")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_executor", [False, True], ids=["pool", "executor"])
+def test_a_ticket_that_a_child_with_no_node_has_passed_on_holds(
+    start, connect, context, tmp_path, is_executor
+):
+    node, other, _ = start(3, expel_after=3).nodes
+    maker, queue, last = connect(node), context.Queue(), LastTask()
+    task = Gate(tmp_path / "away"), maker.put(VALUE), last, tmp_path
+    if is_executor:
+        (pool := ProcessPoolExecutor(1, context, keep_queue, (queue,))).submit(pass_on, *task)
+    else:
+        (pool := context.Pool(1, keep_queue, (queue,))).apply_async(pass_on, task)
+    with pool:
+        assert last.is_pickled.wait(SECONDS)
+        node.kill()
+        reader = connect(other)
+        touch(tmp_path / "away")
+        await_file(tmp_path / "passed")
+        if is_executor:
+            touch(tmp_path / "end")
+    time.sleep(SECONDS_TO_FREE)
+    with queue.get(timeout=SECONDS) as handle:
+        assert handle.fetch() == VALUE
+    await_empty(reader)
+
+
+class Breaks:
+    """A result that breaks its executor, once the file is there."""
+
+    def __init__(self, path):
+        self.gate = Gate(path)
+
+    def __reduce__(self):
+        return int, (self.gate,)
+
+
+def breaks(folder):
+    touch(folder / "taken")
+    await_file(folder / "submitted")
+    return Breaks(folder / "done")
+
+
+def break_with_a_result_in_the_pipe(executor, worker, folder):
+    """The executor's queue has room for the two tasks behind the one that its child has taken."""
+    last = LastTask()
+    broken = executor.submit(breaks, folder)
+    await_file(folder / "taken")
+    executor.submit(produce, worker.address)
+    executor.submit(touch_after, folder / "done", last)
+    assert last.is_pickled.wait(SECONDS)
+    touch(folder / "submitted")
+    assert isinstance(broken.exception(SECONDS), BrokenProcessPool)
+
+
+def touch_after(path, _last):
+    touch(path)
+
+
+def test_an_executor_that_breaks_lets_go_of_its_unread_results(a, context, tmp_path):
+    with ProcessPoolExecutor(1, context) as executor:
+        executor.submit(produce, a.address).result().drop()
+        break_with_a_result_in_the_pipe(executor, a, tmp_path)
+    await_values(a, 0)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 97")
+def test_an_executor_that_breaks_before_its_first_handle_keeps_nothing(a, tmp_path):
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+        break_with_a_result_in_the_pipe(executor, a, tmp_path)
+    demand_empty(a)

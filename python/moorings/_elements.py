@@ -17,7 +17,7 @@ from . import _comparisons
 from ._native import Handle
 from ._pickling import pickling_module
 from ._values import is_scalar, is_text, layout
-from .errors import Refused
+from .errors import HandleDropped, Refused
 
 if TYPE_CHECKING:
     from ._global_array import GlobalArray
@@ -87,15 +87,16 @@ def compare_with_itself(
     stored: Any, meta: bytes, name: str = "a handle", read: str = "handle.fetch()"
 ) -> Any:
     """`x == x` may ask whether it is the same value, or which of its elements are no NaN."""
-    advice = f"{name} is compared with itself, which says nothing of its elements; compare {read}"
+    advice = f"{name} is compared with itself, which says nothing of its elements"
+    advice += f"; compare {read}, or write `is`"
     shape, dtype, *_ = layout(meta)
     if shape is not None and math.prod(shape) != 1:
         return Sameness(True, advice)
-    if is_scalar(meta):
-        element = stored.fetch()
-    elif shape is not None and dtype.kind in KINDS_WITH_NAN:
-        element = stored[...]
-    else:
+    if not is_scalar(meta) and (shape is None or dtype.kind not in KINDS_WITH_NAN):
+        return True
+    try:
+        element = stored.fetch() if shape is None else stored[...]
+    except HandleDropped:  # It has no element, and may yet have to be taken out of a list.
         return True
     if element != element:
         raise TypeError(f"the element is not a number, and {advice}")
@@ -114,8 +115,9 @@ class Sameness:
     def __eq__(self, other: object) -> Any:
         return other == self._truth if isinstance(other, int | Sameness) else NotImplemented
 
-    def __hash__(self) -> int:
-        return hash(self._truth)
+    def __hash__(self) -> NoReturn:
+        """pandas would take a column of these for the labels 0 and 1, and not for a mask."""
+        raise TypeError(self._advice)
 
     def __radd__(self, count: object) -> Any:
         """For `sum(each == handle for each in handles)`."""

@@ -303,6 +303,24 @@ def test_an_array_that_is_compared_with_itself_gives_a_truth_but_no_mask(a):
                     use(mask)
 
 
+def test_a_column_of_comparisons_with_a_handle_selects_no_wrong_rows(a):
+    handles = pd.Series([a.put(np.zeros(2)) for _ in range(3)], dtype=object)
+    days, mask = pd.Series([10, 11, 12]), handles.map(lambda each: each == handles[2])
+    for select in days.__getitem__, days.loc.__getitem__, days.get:
+        with pytest.raises(TypeError, match="compared with itself"):
+            select(mask)
+    assert list(days[mask.astype(bool)]) == list(days[handles == handles[2]]) == [12]
+
+
+def test_a_dropped_handle_can_be_filtered_out_of_a_list(a, b):
+    handles = [a.put(5), a.put(np.array(1.5)), a.put(np.nan), b.put(2.5)]
+    b.close()
+    for done in handles[:3]:
+        done.drop()
+    for done in handles:
+        assert len([each for each in handles if each != done]) == 3
+
+
 def test_masking_land_by_comparing_a_handle_is_refused(a):
     handle = a.put(np.array([10.0, -999.0, 20.0]))
     with pytest.raises(TypeError, match=r"compare handle\.fetch\(\)"):

@@ -37,3 +37,5 @@ The argument assumed that `print(handle)` must describe the handle. It already d
 whoever asks. A text is known by a new mark in its description. It could not share the scalars' mark, which also makes `bool` raise. A text in a save from before has no mark, and prints as a handle.
 
 The cost is that `print(handle)` of those values can wait, and raises once the handle is dropped. The tests that recorded the printed form now demand the element, in `tests/integrations/test_numpy.py`.
+
+The mark was `t` at first, which [older readers could not open](5313-a-saved-text-fails-in-older-readers.md).

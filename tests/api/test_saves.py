@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import pickle
 import shutil
 import zlib
 
@@ -90,6 +91,20 @@ def test_the_committed_salvage_of_a_frozen_node_opens(a, b):
     assert (grid.tolist(), text) == ([0, 1, 2, 3], b"tide")
     assert a.load(sample_save.SALVAGED / "aside-000001") == ["state"]
     assert b.lookup("state").fetch().tolist() == [0, 1, 2, 3, 4]
+
+
+def test_the_committed_save_of_texts_opens(a, b):
+    a.load(sample_save.TEXTS_SAVE)
+    handles = b.lookup("texts")
+    assert b.fetch_many(handles) == list(map(str, handles)) == sample_save.TEXTS
+
+
+def test_a_texts_mark_is_an_empty_layout_to_the_first_readers_of_version_3(a, folder):
+    a.publish("text", a.put("sea"))
+    a.save(folder)
+    for save in folder / "save-000001", sample_save.TEXTS_SAVE:
+        values = json.loads((save / "manifest.json").read_bytes())["values"]
+        assert {pickle.loads(bytes.fromhex(value["python"])) for value in values} == {()}
 
 
 def test_numpy_alone_reads_the_arrays_and_each_host_has_written_a_share(a, b, c, folder):

@@ -25,6 +25,8 @@ VERSION_3 = VERSION_1.with_name("version-3")
 IN_DOUBT = VERSION_1.with_name("version-3-in-doubt")
 RUN = VERSION_1.with_name("version-3-run")
 SALVAGED = VERSION_1.with_name("version-3-salvaged")
+# One name, for a list of handles to `TEXTS`.
+TEXTS_SAVE, TEXTS = VERSION_1.with_name("version-3-texts"), ["sjø", "", "tide" * 20]
 PLAIN = {"none": None, "truth": (True, False), 7: [-(2**63), 0.25, "sjø", b"\0\xff"]}
 BEYOND_PLAIN = [np.float32(1.5), datetime.date(1999, 12, 31), {1, 2}, range(3), slice(1, None)]
 

@@ -21,11 +21,13 @@ REFUSED = {
     ("netCDF4", "Variable"): "variable[...]",
     ("netCDF4", "Dataset"): "dataset[name][...]",
     ("pyarrow.dataset", "FileSystemDataset"): "dataset.to_table()",
+    ("pyarrow.dataset", "FileFragment"): "fragment.to_table()",
     ("dask.dataframe", "DataFrame"): "frame.compute()",
     ("dask.dataframe", "Series"): "series.compute()",
     ("dask.dataframe", "Scalar"): "scalar.compute()",
     ("polars", "LazyFrame"): "frame.collect()",
     ("dask.bag", "Bag"): "bag.compute()",
+    ("dask.bag", "Item"): "item.compute()",
 }
 # Dask names a layer of its graph for what made it.
 STORED_LAYER, SELECTING_LAYERS = "moorings-", ("getitem-", "transpose-")
@@ -47,10 +49,25 @@ def _remedy(cls: type) -> str | None:
 
 
 def is_refused(value: Any) -> bool:
-    """A store of Zarr's that is in memory is pickled with its chunks."""
-    if not _remedy(cls := type(value)):
-        return False
-    return package_of(cls) != "zarr" or type(value.store).__name__ != "MemoryStore"
+    return bool(_remedy(type(value))) and not _has_its_data(value)
+
+
+def _has_its_data(value: Any) -> bool:
+    """What is in memory is pickled with it."""
+    if package_of(type(value)) == "zarr":
+        return type(value.store).__name__ == "MemoryStore"
+    if isinstance(value, loaded("pyarrow.dataset", "FileFragment")):
+        return value.buffer is not None
+    if type(value).__module__.startswith("dask.dataframe."):
+        return all(map(_reads_no_file, value.expr.walk()))
+    return False
+
+
+def _reads_no_file(step: Any) -> bool:
+    """Of a data frame's expression. A function of the program's may read one."""
+    if not step.dependencies():
+        return type(step).__name__ == "FromPandas"
+    return not any(map(callable, step.operands))
 
 
 def refusal(value: Any) -> str:
@@ -101,7 +118,11 @@ def reduce_dask_array(array: Any) -> Any:
 
     chunks = -1 if numpy.isnan(array.size) else array.chunks
     # With a new name. Dask would take two readings of one file for the same array.
-    read = dask.array.from_array(array.compute(), chunks, name=False, asarray=False)
+    if array.ndim:
+        read = dask.array.from_array(array.compute(), chunks, name=False, asarray=False)
+    else:  # `from_array` would make an array of a scalar, and guess its dtype.
+        element = dask.delayed(array.compute(), traverse=False, pure=False)
+        read = dask.array.from_delayed(element, (), meta=array._meta)
     return read.__reduce_ex__(5)
 
 

@@ -1,6 +1,7 @@
 """What is stored or sent has the numbers that the object read as, whatever becomes of its file."""
 
 import dataclasses
+import os
 import shutil
 
 import dask
@@ -159,8 +160,18 @@ def test_what_could_not_come_back_as_its_own_type_is_refused(a, tmp_path):
     pd.DataFrame({"sst": SST[0]}).to_csv(table := tmp_path / "step.csv")
     group, frame = zarr.open_group(tmp_path / "step.zarr"), dask.dataframe.read_csv(table)
     files = pyarrow.dataset.dataset(table, format="csv")
-    dasks = frame, frame.sst, frame.sst.mean(), dask.bag.read_text(table)
-    for value in group, group["sst"], *dasks, files:
+    paths, lines = dask.dataframe.from_pandas(pd.Series([str(table)])), dask.bag.read_text(table)
+    sizes = paths.map(os.path.getsize, meta=(None, int))
+    dasks = (
+        frame,
+        frame.sst,
+        frame.sst.mean(),
+        sizes,
+        paths.size + frame.sst.size,
+        lines,
+        lines.count(),
+    )
+    for value in group, group["sst"], *dasks, files, *files.get_fragments():
         for way in WAYS:
             with pytest.raises(moorings.Refused, match="only says where its data are"):
                 way(a, value)
@@ -171,3 +182,16 @@ def test_an_array_of_zarrs_in_memory_is_stored_whole(a):
     handle = a.put(array := zarr.create_array({}, data=SST))
     array[:] = 0
     assert np.array_equal(handle.fetch()[...], SST)
+
+
+def test_a_frame_of_dasks_that_has_its_data_is_stored_whole(a):
+    frame = dask.dataframe.from_pandas(pd.DataFrame({"sst": SST[0]}), 2)
+    whole, total = a.put([frame, (frame[frame.sst < 3].sst * 2).sum()]).fetch()
+    assert np.array_equal(whole.compute().sst, SST[0]) and total.compute() == 6
+
+
+def test_a_single_element_of_dasks_keeps_its_type(a):
+    days, names = da.arange(4, chunks=2), da.from_array(np.array(["a", "sea"]))
+    for lazy in days.sum(), da.ma.masked_less(days, 9).sum(), names[0]:
+        got = a.put(lazy).fetch()
+        assert (got.dtype, repr(got.compute())) == (lazy.dtype, repr(lazy.compute()))

@@ -14,7 +14,7 @@ A model that had not written them tried the fixes of bugs 421, 856, 3903, 5001, 
 - **The check of constructors refused nothing that could be loaded.** Among about 220 objects of the standard library, NumPy, SciPy, pandas, xarray, Dask, Zarr and Arrow, it refused a `CodecInfo` and an `np.finfo`. Both had failed at the reader.
 - About 25 forms of an opened dataset, such as its groups, windows and coordinates, were all read.
 - Dicts, `in`, Dask's tokens and delayed calls, and pandas' `nunique`, `isna`, `equals`, `isin` and `==` of a column answered as before, for live and for dropped handles.
-- C and Fortran look only at the start of a description, which says that a text is a Python object. That was read in the code, and not run.
+- C is told that a text's value is a Python object, as before. Fortran uses the same call, and was not run.
 
 ## What stays, on purpose
 

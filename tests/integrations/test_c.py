@@ -107,7 +107,8 @@ def test_what_only_python_can_read_is_an_error_and_leaks_nothing(echo, a):
     with a.put(b"x") as handle:
         for body in {"sst": handle}, (3, handle), (b"two", b"strings", handle), {handle}:
             assert echo(body)[0].startswith(b"12: a body that only Python can read")
-    assert re.match(b"11: .* is a Python object", echo(a.put({}))[0])
+    for value in {}, "sjø":
+        assert re.match(b"11: .* is a Python object", echo(a.put(value))[0])
     for array in np.zeros(2, ">f8"), np.zeros(2, "f2"), np.zeros(2, "i4,i4"), np.zeros((1,) * 16):
         assert re.match(b"11: .* only Python can read", echo(a.put(array))[0])
     await_empty(a)

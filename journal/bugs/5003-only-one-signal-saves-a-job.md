@@ -15,7 +15,7 @@ The launcher no longer guesses whether it is in a batch job. Ctrl-C is known by 
 | --- | --- | --- |
 | the launcher or its host's supervisor got a warning | yes | |
 | one comes within a second of a failing exit | yes | A system that signals each process in turn may reach the model first. A crash now takes a second longer to end. |
-| the command itself died of a warning, other than the keys' | yes | Only something outside sends those. |
+| the command itself died of a warning, other than the keys' | yes | Only something outside sends those. That was wrong for timers: see [5233](5233-a-stray-signal-ends-or-saves-a-job.md). |
 | its exit code is 128 plus USR1, USR2 or XCPU | yes | A shell or `srun` reports such a death so. |
 | its exit code is 143 | no | `srun` ends the ranks beside a crashed one with SIGTERM, and reports the highest code. The next job would go on from what a crash left. |
 | its exit code is 128 plus a real-time signal | no | Intel Fortran reports a segmentation fault as 174. |

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import pty
+import select
 import signal
 import subprocess
 import sys
@@ -94,6 +95,9 @@ def test_so_do_they_on_hosts_that_mpirun_has_reached(tmp_path, hosts):
         (signal.SIGXCPU, True, True),
         (signal.SIGSEGV, False, False),
         (signal.SIGKILL, False, False),
+        # As from its own watchdog.
+        (signal.SIGALRM, False, False),
+        (signal.SIGRTMIN, False, False),
         # As srun ends the ranks beside one that has crashed.
         (signal.SIGTERM, True, False),
     ],
@@ -106,6 +110,21 @@ def test_a_signal_to_the_model_alone_is_saved_unless_it_may_be_a_crash(
         model.send_signal(number)
         assert launcher.wait(60) == 128 + number
     assert any(tmp_path.glob("saves/save-*")) == is_saved
+
+
+def test_a_stray_sigurg_neither_ends_a_job_nor_has_its_crash_saved(tmp_path):
+    words = "--memory=64MiB", "--hosts=2", f"--checkpoint={tmp_path}"
+    with launched(
+        *words, *python(MODEL.replace("lambda *_: sys.exit(99)", "signal.SIG_DFL"))
+    ) as it:
+        while not select.select([it.stdout], [], [], 0.005)[0]:
+            it.send_signal(signal.SIGURG)
+        assert (pid := it.stdout.readline()), it.stderr.read()
+        signal_all(lambda: family(it), ["URG"])
+        time.sleep(3)
+        os.kill(int(pid), signal.SIGKILL)
+        assert it.wait(60) == 128 + signal.SIGKILL
+    assert not any(tmp_path.glob("save-*"))
 
 
 def test_ctrl_c_at_a_terminal_saves_nothing(tmp_path):

@@ -4,19 +4,24 @@ Batch systems differ in which they send, and to which of a job's processes. So a
 """
 
 import contextlib
+import math
 import os
 import signal
 import sys
+import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 from .channel import say
 
 # Each is some batch system's warning, or its last word before SIGKILL, or can be chosen as one.
-NAMED = "HUP", "INT", "QUIT", "TERM", "USR1", "USR2", "ALRM", "XCPU", "URG"
+NAMED = "HUP", "INT", "QUIT", "TERM", "USR1", "USR2", "ALRM", "XCPU"
 WARNINGS: set[int] = {signal.Signals[f"SIG{name}"] for name in NAMED}
 WARNINGS |= set(range(signal.SIGRTMIN, signal.SIGRTMAX + 1))
+# LSF can warn with SIGURG too. But that ends nothing, so it counts only if the command heeds it.
 KEYS = {signal.SIGINT, signal.SIGQUIT}
+# A command that dies of one of these was ended from outside. Its own timers can send the others.
+FROM_OUTSIDE = {signal.Signals[f"SIG{name}"] for name in ("HUP", "TERM", "USR1", "USR2", "XCPU")}
 # A shell's or srun's code for a death by one of these. They also end the other ranks of one that
 # has crashed, but never by these.
 CODES_OF_WARNINGS = {128 + it for it in (signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU)}
@@ -53,9 +58,15 @@ def is_warning(arrived: signal.struct_siginfo) -> bool:
     return number in WARNINGS and not (is_typed(arrived) or is_under_nohup)
 
 
+def catches(process: int, number: int) -> bool:
+    with open(f"/proc/{process}/status", "rb") as status:
+        caught = next(line.split()[1] for line in status if line.startswith(b"SigCgt:"))
+    return bool(int(caught, 16) >> (number - 1) & 1)
+
+
 def is_warning_on_its_way() -> bool:
-    arrived = signal.sigtimedwait(WARNINGS, SPREAD_SECONDS)
-    return arrived is not None and is_warning(arrived)
+    arrived = signal.sigtimedwait({*WARNINGS, signal.SIGURG}, SPREAD_SECONDS)
+    return arrived is not None and (is_warning(arrived) or arrived.si_signo == signal.SIGURG)
 
 
 def pause(seconds: float) -> None:
@@ -86,7 +97,7 @@ def run_command(
     command: list[str], variables: dict[str, str], set_suspended: Callable[[bool], None]
 ) -> Ending:
     """Passes signals on until the command ends. They stay blocked afterwards."""
-    awaited = {*WARNINGS, signal.SIGCHLD, signal.SIGCONT}
+    awaited = {*WARNINGS, signal.SIGURG, signal.SIGCHLD, signal.SIGCONT}
     if signal.getsignal(signal.SIGTSTP) != signal.SIG_IGN:
         awaited.add(signal.SIGTSTP)
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, awaited)
@@ -98,14 +109,18 @@ def run_command(
     except OSError as error:
         say(f"{command[0]}: {error.strerror}")
         return Ending(NOT_FOUND if isinstance(error, FileNotFoundError) else CANNOT_RUN, False)
-    was_warned = False
+    was_warned, urged_at = False, -math.inf
     while not (ended := os.waitpid(child, os.WNOHANG))[0]:
         arrived = signal.sigwaitinfo(awaited)
         was_warned |= is_warning(arrived)
+        if arrived.si_signo == signal.SIGURG:
+            was_warned, urged_at = was_warned or catches(child, signal.SIGURG), time.monotonic()
         if arrived.si_signo not in (signal.SIGCHLD, signal.SIGCONT):
             pass_on(arrived, child)
         if arrived.si_signo == signal.SIGTSTP:
             suspend(child, set_suspended)
     code = os.waitstatus_to_exitcode(ended[1])
-    was_warned |= -code in WARNINGS - KEYS or code in CODES_OF_WARNINGS
+    was_warned |= -code in FROM_OUTSIDE or code in CODES_OF_WARNINGS
+    # One that is exiting catches nothing any more.
+    was_warned |= time.monotonic() < urged_at + SPREAD_SECONDS
     return Ending(code if code >= 0 else 128 - code, was_warned)

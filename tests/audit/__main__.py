@@ -35,6 +35,7 @@ def perform(run, folder, options):
         stage = Machine(folder, run, options.rank, options.machines, secret)
     else:
         stage = Stage(folder, run)
+    os.environ["XDG_STATE_HOME"] = str(stage.folder / "state")  # The nodes' notes end with the run.
     try:
         stage.start()
         for episode in run.episodes:

@@ -28,6 +28,8 @@ A recovery took 3.5 s from the kill, of which 3 s is the survey that `recover` a
 Before, such a job failed at once. With only the rule above it would hang until its time limit, since the dead host never answers. The launcher has seen that process end, but may not force.
 So it proves the death in the same way, by a successor at the host's address that leaves once it has joined. The recovery is then in doubt, which only an operator ends while the job runs.
 
+*The next two paragraphs are superseded by [A job that can only be salvaged](jobs-that-are-only-salvaged.md).*
+
 The last save is the exception. The names in doubt are an earlier state of the same log, and so no worse than the previous save, which is an earlier one still. To refuse would lose all of them. So the launcher accepts, saves, and exits with 125.
 
 A host that vanishes with its supervisor, at the same time as the arbiter's process, can't be proved dead. That job waits for an operator, and so does one with a host that stays silent. If it ends meanwhile, its last save fails, and the launcher names `moorings salvage`.

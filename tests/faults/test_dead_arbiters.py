@@ -79,26 +79,6 @@ def test_a_job_is_saved_though_its_arbiter_dies_as_it_ends(where, tmp_path):
     assert job.returncode == 0 and load(tmp_path) == {"ocean": (7, {7})}, errors
 
 
-def test_a_job_that_loses_a_host_with_its_arbiter_is_saved_and_says_that_it_is_in_doubt(
-    where, tmp_path
-):
-    (options, sockets), memory = where, f"--memory={64 * MB + os.getpid()}"
-    with launched(*options, memory, f"--checkpoint={tmp_path}", *python(ONE_DAY)) as job:
-        assert job.stdout.readline(), job.stderr.read()
-        everyone = psutil.process_iter(["cmdline", "environ"])
-        nodes = [it for it in everyone if {"node", memory} <= set(it.info["cmdline"] or ())]
-        if sockets:
-            (node,) = (it for it in nodes if it.info["environ"].get("TMPDIR", "").endswith("ahoy"))
-        else:
-            (node,) = (it for it in nodes if "node-2.sock" in " ".join(it.info["cmdline"]))
-        (arbiter := arbiter_of(job)).suspend()
-        node.kill()
-        arbiter.kill()
-        errors = job.communicate("\n", timeout=120)[1]
-    assert job.returncode == 125 and "latest changes may be missing" in errors, errors
-    assert load(tmp_path) == {"ocean": (7, {7})}
-
-
 def test_the_recovery_waits_for_a_silent_host_and_keeps_what_only_that_knows(start, connect, capfd):
     cluster = start(3, copies=1, expel_after=60)
     here, _, silent = cluster.nodes

@@ -6,8 +6,10 @@ use std::{
     process, thread,
 };
 
-use anyhow::Result;
-use moorings_client::{LastCopies, Operation, Salvaged, Wait, operate, salvage};
+use anyhow::{Result, ensure};
+use moorings_client::{
+    LastCopies, Operation, Salvaged, Wait, operate, salvage, salvage_checkpoint,
+};
 use moorings_daemon::report::{Log, Status};
 
 use crate::{
@@ -24,6 +26,9 @@ pub struct Salvage {
     /// It must be new or empty. Only this host writes there.
     #[arg(value_name = "DIR")]
     directory: PathBuf,
+    /// For `moorings run`: DIR has the job's saves, and it is a failure to write none.
+    #[arg(long, hide = true)]
+    as_checkpoint: bool,
     #[command(flatten)]
     node: NodeToAsk,
 }
@@ -33,11 +38,13 @@ impl Salvage {
         let socket = self.node.socket();
         // Side by side, since both wait for any host that is silent.
         let asking = thread::spawn(move || state_of_log(&socket));
+        let salvage = if self.as_checkpoint { salvage_checkpoint } else { salvage };
         let salvaged = salvage(Some(&self.node.socket()), &self.directory)?;
         let mut lines = report(&salvaged);
         lines.extend(asking.join().ok().flatten().iter().flat_map(warnings));
         // It has been done, even if nobody reads this.
         _ = writeln!(io::stdout(), "{}", lines.join("\n"));
+        ensure!(!self.as_checkpoint || salvaged.saved.is_some(), "this host could salvage nothing");
         if !salvaged.incomplete.is_empty() || salvaged.last_copies.is_some_and(|it| !it.is_salvaged)
         {
             process::exit(INCOMPLETE);

@@ -66,7 +66,9 @@ pub use moorings_shm::{
 pub use moorings_types::{Axis, ClusterId, Slab, WorkerId};
 pub use put::{Draft, Value};
 pub use recv::{Body, Message};
-pub use saves::{Checkpoint, LastCopies, Salvaged, Saved, salvage, work_as_scribe};
+pub use saves::{
+    Checkpoint, LastCopies, Salvaged, Saved, salvage, salvage_checkpoint, work_as_scribe,
+};
 pub use select::Select;
 pub use session::unflushed::Caller;
 pub use started_put::StartedPut;

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from .. import Error, LocalCluster
 from .._cluster import announcing_deaths
+from .._local_node import KeptArbiter
 from .._node_command import add_options, own_release
 from . import checkpoints, launchers
 from .channel import say
@@ -78,7 +79,7 @@ class Nodes(NamedTuple):
     variables: dict[str, str]
     """For the command's environment."""
     page: str | None
-    arbiter: str
+    arbiter: KeptArbiter
     savers: Callable[[], Iterable[checkpoints.Saver]]
     are_a_step: bool
     """Of Slurm's, so that they hear its warning."""
@@ -106,11 +107,11 @@ def cluster(options: argparse.Namespace) -> Iterator[Nodes]:
             sockets = [node.address for node in local.nodes]
             variables = launchers.variables_naming(sockets[0])
             variables["MOORINGS_NODES"] = os.pathsep.join(sockets)
-            assert local.arbiter
+            assert isinstance(local.arbiter, KeptArbiter)
             yield Nodes(
                 variables,
                 local.nodes[0].page,
-                local.arbiter.address,
+                local.arbiter,
                 lambda: (checkpoints.saver_here(it.address) for it in local.nodes if it.running),
                 are_a_step=False,
             )

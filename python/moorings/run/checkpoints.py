@@ -12,8 +12,10 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
+from typing import Literal
 
 from .. import _native
+from .._local_node import KeptArbiter
 from .._node_command import announce_death, in_background, own_release
 from ..errors import Error, NotSaved, Refused
 from .channel import say
@@ -22,14 +24,21 @@ from .signals import pause
 WARNED = "warned"
 # The command's exit code for a save that is whole, but beside a rival's.
 SET_ASIDE = 3
+# Its exit codes for a salvage that has written every name, or some.
+SALVAGED = 0, 3
+# A recovery that nothing holds up takes 4 s.
+RECOVERY_SECONDS = 6
+ANSWER_SECONDS = 10
 PATIENCE_VARIABLE = "MOORINGS_SAVE_PATIENCE"
 PATIENCE_SECONDS = 300
 LONGEST_PAUSE_SECONDS = 30
 LOOK_FOR_ABSENT_SECONDS = 2
 POLL_SECONDS = 0.02
 
-# A live node's socket, and what tries a save to a folder through it and gives the exit code.
-Saver = tuple[str, Callable[[str], int]]
+# Tries "save" or "salvage" to a folder, and gives the exit code.
+Runner = Callable[[str, str], int]
+# A live node's socket, and what goes through it.
+Saver = tuple[str, Runner]
 
 
 def note_warning(beside_node: Path) -> None:
@@ -66,28 +75,38 @@ class Checkpoint:
                 f"could not use the checkpoint {self._folder}, so the command was not run"
             )
 
-    def save(self, savers: Callable[[], Iterable[Saver]], arbiter: str) -> None:
-        """Only Ctrl-C stops it. A batch system's signals leave time in which it may finish."""
-        with making_do(arbiter) as had_doubt:
-            codes = (save(self._folder) for save in self._tries(savers))
-            code = next((code for code in codes if code in (0, SET_ASIDE)), None)
+    def save(self, savers: Callable[[], Iterable[Saver]], arbiter: KeptArbiter) -> None:
+        """Only Ctrl-C stops it. A batch system's signals leave time in which it may finish.
+
+        If the log is lost or in doubt, the names are salvaged first, as the SIGKILL may be near.
+        """
+        code = salvaged = None
+        with making_do(arbiter.address):
+            for tried, run in enumerate(self._tries(savers)):
+                log = state_of_log(arbiter, is_first_try=tried == 0)
+                if log != "sound" and salvaged not in SALVAGED:
+                    salvaged = run("salvage", self._folder)
+                if log == "in doubt" and salvaged == 0:
+                    break  # A silent host may yet come back, but a doubt stays.
+                if (code := run("save", self._folder)) in (0, SET_ASIDE):
+                    break
         if code == SET_ASIDE:
             raise Refused("the command's names were set aside, and the next job will not have them")
-        if code is None:
-            raise NotSaved(f"the command has ended, but its names were not saved to {self._folder}")
-        if had_doubt.is_set():
-            raise Refused(
-                "the names were saved as a recovery had left them, so their latest changes may be "
-                "missing; check them before the next job"
+        if code != 0 and salvaged in SALVAGED:
+            raise NotSaved(
+                "the command's names were only salvaged, so their latest changes may be missing. "
+                f"No job goes on from {self._folder} until you keep or remove that salvage"
             )
+        if code != 0:
+            raise NotSaved(f"the command has ended, but its names were not saved to {self._folder}")
 
-    def _tries(self, savers: Callable[[], Iterable[Saver]]) -> Iterator[Callable[[str], int]]:
+    def _tries(self, savers: Callable[[], Iterable[Saver]]) -> Iterator[Runner]:
         """Each live node in turn, and then so again until the patience has run out."""
         deadline, pause_seconds = None, 1
         while True:
             node = None
-            for node, save in savers():  # noqa: B007
-                yield save
+            for node, run in savers():  # noqa: B007
+                yield run
             if node is None or (deadline and time.monotonic() >= deadline):
                 return
             if deadline is None:
@@ -96,50 +115,63 @@ class Checkpoint:
                     f"NOT SAVED yet. The nodes stay up for {self._patience_seconds:g} s, "
                     "while this tries again. Mend the cause, or run "
                     f"`moorings save --node={node} OTHER_DIR` "
-                    "on one of the job's hosts, or `salvage` for `save` if the log has no leader. "
+                    "on one of the job's hosts, or `salvage` for `save` if a value is lost. "
                     "Ctrl-C gives up"
                 )
             pause(max(0, min(pause_seconds, deadline - time.monotonic())))
             pause_seconds = min(2 * pause_seconds, LONGEST_PAUSE_SECONDS)
 
 
+def state_of_log(arbiter: KeptArbiter, is_first_try: bool) -> Literal["sound", "lost", "in doubt"]:
+    """A first try gives a recovery its time. It asks nothing, as that waits for any silent host."""
+    deadline = time.monotonic() + (RECOVERY_SECONDS if is_first_try else 0)
+    while arbiter._is_recovering:
+        if time.monotonic() > deadline:
+            return "lost"
+        pause(POLL_SECONDS)
+    if is_first_try:
+        return "sound"
+    try:
+        status = json.loads(_native.status(arbiter.address, ANSWER_SECONDS))
+    except (Error, OSError):
+        return "lost"
+    return "in doubt" if status["in_doubt"] else "sound"
+
+
 @contextlib.contextmanager
-def making_do(arbiter: str) -> Iterator[threading.Event]:
+def making_do(arbiter: str) -> Iterator[None]:
     """Ends what would hold up the last save, after which there is no cluster left to be wary for.
 
     Reading a name waits for an expelled keeper that no host can replace, unless that is dead. So it
-    is declared so, if every name can do without it. And names that are in doubt are still later
-    than the last save's, so they are accepted, and the event says so.
+    is declared so, if every name can do without it.
     """
-    is_over, had_doubt = threading.Event(), threading.Event()
+    is_over = threading.Event()
 
     def watch() -> None:
         while not is_over.wait(LOOK_FOR_ABSENT_SECONDS):
             with contextlib.suppress(Error, OSError):
                 status = json.loads(_native.status(arbiter, 30))
-                doubts = "unavailable_names", "names_unread", "undescribed"
-                if status["in_doubt"]:
-                    had_doubt.set()
-                    words = ["moorings", "recover", "--accept", f"--node={arbiter}"]
-                    subprocess.run(words, capture_output=True, **own_release())
-                elif status["absent"] and not any(status[it] for it in doubts):
+                doubts = "in_doubt", "unavailable_names", "names_unread", "undescribed"
+                if status["absent"] and not any(status[it] for it in doubts):
                     announce_death(next(iter(status["absent"].values()))["address"], arbiter)
 
     in_background(watch)
     try:
-        yield had_doubt
+        yield
     finally:
         is_over.set()
 
 
 def saver_here(node: str) -> Saver:
-    return node, lambda folder: run_native("save", node, folder, pause)
+    return node, lambda verb, folder: run_native(verb, node, folder, pause)
 
 
 def run_native(
     verb: str, node: str, folder: str, wait: Callable[[float], None] = time.sleep
 ) -> int:
     try:
+        if verb == "salvage":
+            _native.status(node, ANSWER_SECONDS)  # It would wait for a paused node for good.
         words = ["moorings", verb, "--as-checkpoint", f"--node={node}", "--", folder]
         process = subprocess.Popen(
             words, stdin=subprocess.DEVNULL, stdout=sys.stderr, **own_release()

@@ -111,9 +111,9 @@ class Job:
             self._listener.shutdown(socket.SHUT_RDWR)
 
     @property
-    def arbiter(self) -> str:
+    def arbiter(self) -> KeptArbiter:
         assert self._arbiter
-        return self._arbiter.address
+        return self._arbiter
 
     @property
     def _is_log_lost(self) -> bool:
@@ -132,16 +132,16 @@ class Job:
     def _is_heard(self, channel: Channel) -> bool:
         return time.monotonic() < self._pinged_at.get(channel, -SILENT_SECONDS) + SILENT_SECONDS
 
-    def _save_through(self, channel: Channel, folder: str) -> int:
+    def _save_through(self, channel: Channel, verb: str, folder: str) -> int:
         with contextlib.suppress(OSError):
-            channel.send({"save": folder, "from": socket.gethostname()})
+            channel.send({"save": folder, "verb": verb, "from": socket.gethostname()})
         while self._is_heard(channel):
             pause(0)
             with contextlib.suppress(queue.Empty):
                 sender, news = self._news.get(timeout=WATCH_SECONDS)
                 if sender is channel and "saved" in news:
                     if news["saved"] == 0:
-                        say(f"another host has made the save to {folder}")
+                        say(f"another host has made the {verb} to {folder}")
                     return int(news["saved"])
         return 1
 

@@ -83,7 +83,7 @@ class Launcher:
 
     def _save(self, order: dict[str, str]) -> None:
         """The launcher has tried its own host already."""
-        code = 1 if order["from"] == HOST else run_native("save", self._node, order["save"])
+        code = 1 if order["from"] == HOST else run_native(order["verb"], self._node, order["save"])
         with contextlib.suppress(OSError):
             self.channel.send({"saved": code})
 

@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use moorings_types::ClusterId;
 use rustix::{
     fs::{FlockOperation, flock},
     io::Errno,
@@ -31,6 +32,7 @@ pub(super) const LOCK: &str = "moorings.lock";
 const WHOLE: &str = "save-";
 const ASIDE: &str = "aside-";
 const PARTIAL: &str = "partial-";
+const SALVAGED: &str = "salvaged-";
 
 /// A save that was given up a moment ago may still be clearing up.
 const LOCK_WITHIN: Duration = Duration::from_secs(1);
@@ -48,6 +50,8 @@ pub(super) struct Listing {
     pub saves: Vec<(u64, PathBuf)>,
     /// Whole too, but loaded only by their own paths.
     pub aside: Vec<(u64, PathBuf)>,
+    /// Whole too, but perhaps not as their jobs left the names. While there is one, the directory does not load.
+    pub salvaged: Vec<PathBuf>,
     pub partial: Vec<PathBuf>,
     foreign: Vec<String>,
 }
@@ -82,6 +86,8 @@ impl Listing {
                 self.saves.push((number, path));
             } else if let Some(number) = number_after(ASIDE) {
                 self.aside.push((number, path));
+            } else if has_id_after(SALVAGED, &name) {
+                self.salvaged.push(path);
             } else if is_partial(&name) {
                 self.partial.push(path);
             } else if name != LOCK && !name.starts_with('.') {
@@ -92,6 +98,20 @@ impl Listing {
         self.saves.sort();
         self.aside.sort();
         Ok(())
+    }
+
+    /// Only a person can say whether a salvaged save is better than those before it.
+    pub fn check_has_no_salvage(&self, directory: &Path) -> Result<()> {
+        self.salvaged.first().map_or(Ok(()), |path| {
+            Err(refused(format!(
+                "nothing is loaded from {}, since a job that could not be saved has left {}. \
+                 That may lack the job's latest changes, or some names; load it by its own path to \
+                 check. To go on from it, rename it to {}. To go on without it, remove it",
+                directory.display(),
+                path.display(),
+                directory.join(next_name(WHOLE, &self.saves)).display()
+            )))
+        })
     }
 
     /// Why there is nothing to load. What is not empty must not pass for that, or a job would start afresh.
@@ -126,8 +146,23 @@ fn next_name(kind: &str, earlier: &[(u64, PathBuf)]) -> String {
 }
 
 pub(super) fn is_partial(name: &str) -> bool {
-    name.strip_prefix(PARTIAL)
-        .is_some_and(|it| it.len() == 16 && u64::from_str_radix(it, 16).is_ok())
+    has_id_after(PARTIAL, name)
+}
+
+fn has_id_after(kind: &str, name: &str) -> bool {
+    name.strip_prefix(kind).is_some_and(|it| it.len() == 16 && u64::from_str_radix(it, 16).is_ok())
+}
+
+fn salvaged_name(cluster: ClusterId) -> String {
+    format!("{SALVAGED}{cluster}")
+}
+
+/// For when that cluster has been saved after all.
+pub(super) fn retire_salvage(directory: &Path, cluster: ClusterId) {
+    let path = directory.join(salvaged_name(cluster));
+    if path.exists() {
+        retire_despite_readers(&[path]);
+    }
 }
 
 fn partial_name() -> String {
@@ -203,16 +238,22 @@ impl Unfinished {
 
     /// Every file and inner folder must have been synced.
     pub fn commit(&self) -> Result<PathBuf> {
-        self.rename(WHOLE, &self.earlier.saves)
+        self.rename(&next_name(WHOLE, &self.earlier.saves))
     }
 
     /// The same, but a load of the directory passes over it.
     pub fn set_aside(&self) -> Result<PathBuf> {
-        self.rename(ASIDE, &self.earlier.aside)
+        self.rename(&next_name(ASIDE, &self.earlier.aside))
     }
 
-    fn rename(&self, kind: &str, earlier: &[(u64, PathBuf)]) -> Result<PathBuf> {
-        let whole = self.path.with_file_name(next_name(kind, earlier));
+    /// The same, but a load of the directory is refused.
+    pub fn leave_as_salvage(&self, cluster: ClusterId) -> Result<PathBuf> {
+        retire_salvage(&self.path.with_file_name(""), cluster);
+        self.rename(&salvaged_name(cluster))
+    }
+
+    fn rename(&self, name: &str) -> Result<PathBuf> {
+        let whole = self.path.with_file_name(name);
         sync_folder(&self.path)?;
         fs::rename(&self.path, &whole).map_err(|why| cannot_write(&whole, &why))?;
         sync_folder(&whole.with_file_name("")).map(|()| whole)

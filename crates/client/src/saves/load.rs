@@ -96,6 +96,7 @@ struct Source {
 fn open(employer: &Worker, directory: &Path) -> Result<Source> {
     loop {
         let listing = Listing::of(directory)?;
+        listing.check_has_no_salvage(directory)?;
         if let Some(error) = listing.emptiness(directory) {
             marks::remember(employer, &memory::visit(&Family::default(), directory))?;
             return Err(error);

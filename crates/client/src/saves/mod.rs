@@ -34,7 +34,7 @@ use std::{
     time::Duration,
 };
 
-pub use salvage::{LastCopies, Salvaged, salvage};
+pub use salvage::{LastCopies, Salvaged, salvage, salvage_checkpoint};
 pub use scribe::work_as_scribe;
 
 use self::{load::Readers, progress::Standstill};
@@ -90,7 +90,11 @@ impl Worker {
     /// A job's last save, of every name. The one that it follows stays.
     pub fn save_checkpoint(&self, directory: &Path, wait: Wait) -> Result<Checkpoint> {
         let directory = for_every_host(directory)?;
-        self.employ("a save", GIVE_UP_AFTER, wait, move |it| save::save(it, &directory, "", true))
+        self.employ("a save", GIVE_UP_AFTER, wait, move |it| {
+            let outcome = save::save(it, &directory, "", true)?;
+            directory::retire_salvage(&directory, it.cluster());
+            Ok(outcome)
+        })
     }
 
     /// Checks every byte of the newest save of each name in the directory, and publishes them all or none.

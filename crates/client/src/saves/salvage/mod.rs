@@ -63,12 +63,23 @@ pub fn salvage(address: Option<&Path>, directory: &Path) -> Result<Salvaged> {
     check_is_empty(&directory)?;
     let (source, Remains { cluster, names, frozen }) = Source::open(socket_at(address)?)?;
     let mut salvage = Salvage { directory, cluster, source, saved_ids: FxHashSet::default() };
-    let (saved, incomplete) = salvage.save(names, Unfinished::commit)?;
+    let (saved, incomplete) = salvage.save(names, IfBusy::Refuse, Unfinished::commit)?;
     let last_copies = frozen.map(|it| salvage.write_last_copies(it)).transpose()?;
     let has_last_copies = last_copies.as_ref().is_some_and(|it| it.unreadable.is_empty());
     let Ending { silent, is_salvaged } = salvage.source.end(has_last_copies)?;
     let last_copies = last_copies.map(|it| LastCopies { is_salvaged, ..it });
     Ok(Salvaged { saved, incomplete, last_copies, silent })
+}
+
+/// In place of a job's last save. It goes beside the job's saves, and none loads until somebody has chosen.
+pub fn salvage_checkpoint(address: Option<&Path>, directory: &Path) -> Result<Salvaged> {
+    let directory = for_every_host(directory)?;
+    let (source, Remains { cluster, names, .. }) = Source::open(socket_at(address)?)?;
+    let mut salvage = Salvage { directory, cluster, source, saved_ids: FxHashSet::default() };
+    let (saved, incomplete) =
+        salvage.save(names, IfBusy::Wait, |it| it.leave_as_salvage(cluster))?;
+    let Ending { silent, .. } = salvage.source.end(false)?;
+    Ok(Salvaged { saved, incomplete, last_copies: None, silent })
 }
 
 struct Salvage {
@@ -83,9 +94,10 @@ impl Salvage {
     fn save(
         &mut self,
         names: Vec<(String, protocol::Handle)>,
-        commit: fn(&Unfinished) -> Result<PathBuf>,
+        if_busy: IfBusy,
+        commit: impl FnOnce(&Unfinished) -> Result<PathBuf>,
     ) -> Result<(Option<Saved>, Incomplete)> {
-        let unfinished = Unfinished::begin(&self.directory, IfBusy::Refuse)?;
+        let unfinished = Unfinished::begin(&self.directory, if_busy)?;
         let (mut writer, mut incomplete) = (Writer::new(&unfinished.path)?, Vec::new());
         for (name, body) in names {
             let added = unless_lost(writer.add_name(&name, body, &mut self.source))?;
@@ -110,7 +122,7 @@ impl Salvage {
         let mut done =
             LastCopies { folder: self.directory.join(LAST_COPIES), ..Default::default() };
         if rest.iter().any(|it| !self.saved_ids.contains(&it.value)) {
-            (done.earlier, _) = self.save(earlier_names, Unfinished::set_aside)?;
+            (done.earlier, _) = self.save(earlier_names, IfBusy::Refuse, Unfinished::set_aside)?;
         }
         rest.retain(|it| !self.saved_ids.contains(&it.value));
         if rest.is_empty() {

@@ -19,7 +19,9 @@ SIZE_CLASSES = (10 * KB, 100 * KB, MB)
 
 def figures(options: Namespace, stage: Stage, record: Record) -> dict:
     def survives(wait: Wait) -> bool:
-        return all(w % stage.hosts != stage.victim for w in (wait.exchange.producer, *wait.path))
+        return all(
+            w % stage.hosts not in stage.victims for w in (wait.exchange.producer, *wait.path)
+        )
 
     players = [pair for machine in record.machines for pair in machine["players"]]
     exchanges = [wait for wait in record.exchanges if survives(wait)]
@@ -73,7 +75,7 @@ def _causes_of_waiting(stage: Stage, players: list, samples: list[dict]) -> dict
         (seconds, index)
         for index, player in players
         for seconds in player.get("late_starts", ())
-        if index % stage.hosts != stage.victim
+        if index % stage.hosts not in stage.victims
     ]
     seconds, worker = max(late, default=(0.0, None))
     return {

@@ -44,7 +44,7 @@ class Floor:
 
     def _host(self, lane: int, role: int) -> int:
         """Lanes are spread over the hosts that no fault is aimed at."""
-        hosts = [h for h in range(self.stage.hosts) if h != self.stage.victim]
+        hosts = [h for h in range(self.stage.hosts) if h not in self.stage.victims]
         return hosts[(lane * len(hosts) // LANES + role) % len(hosts)]
 
     def plan(self, rng: np.random.Generator, rate: float, begin: float, end: float) -> list:

@@ -31,9 +31,9 @@ class HandoffLog:
 
 
 def waits(
-    players: Iterable[tuple[int, dict]], drift_of_host: list[dict], victim: int | None
+    players: Iterable[tuple[int, dict]], drift_of_host: list[dict], victims: set[int]
 ) -> list[float]:
-    """Seconds for each timed handoff between hosts other than `victim`. A lost one is infinite."""
+    """Seconds for each timed handoff between hosts other than `victims`. A lost one is infinite."""
     findings, hosts = dict(players), len(drift_of_host)
     arrived = {
         (sender, receiver, sent_s): common_time(drift_of_host, receiver, received_s)
@@ -44,5 +44,5 @@ def waits(
         arrived.get((sender, to, sent_s), math.inf) - common_time(drift_of_host, sender, sent_s)
         for sender, found in findings.items()
         for to, sent_s in found.get("timed_sends", ())
-        if victim not in (sender % hosts, to % hosts)
+        if not victims & {sender % hosts, to % hosts}
     ]

@@ -112,6 +112,7 @@ def _parser() -> argparse.ArgumentParser:
     add = parser.add_argument_group("a fault on the last host").add_argument
     add("--fault", choices=["kill", "pause", "lose"],
         help="lose: you will cut off the last rank's machine yourself")  # fmt: skip
+    add("--fault-hosts", type=int, default=1, metavar="N", help="strike so many of the last hosts")
     add("--fault-at", type=float, help="seconds into the timed part (a third of it)")
     add("--racks", type=int, metavar="N",
         help="burst: host i is in rack i mod N, and the last host's whole rack goes")  # fmt: skip
@@ -144,6 +145,10 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
         parser.error("puts has no native workers and no faults; use counts for those")
     if options.workload == "burst" and (options.native or options.fault in ("pause", "lose")):
         parser.error("burst has no native workers, and no fault but kill; use counts for those")
+    if options.fault_hosts != 1 and (
+        options.fault_hosts < 1 or options.workload == "burst" or options.fault == "lose"
+    ):
+        parser.error("--fault-hosts is at least 1, and is not for burst or --fault lose")
     if options.racks is not None and not (
         options.workload == "burst" and options.node and options.racks >= 3
     ):

@@ -109,7 +109,7 @@ class Run:
         options, stage = self.options, self.stage
         workers, exchanges, player, load, name_of = self.workload
         say(stage, f"setting up {workers} workers on {stage.hosts} hosts")
-        lost = {stage.victim} if options.fault in ("kill", "lose") else set()
+        lost = stage.victims if options.fault in ("kill", "lose") else set()
         script = Script(
             hosts=stage.hosts,
             workers=workers,
@@ -189,7 +189,7 @@ class Run:
             self.record.handoff_waits_s = handoffs.waits(
                 (pair for machine in self.record.machines for pair in machine["players"]),
                 [(machines[rank] or mine)["drift"] for rank in self.stage.rank_of_host],
-                self.stage.victim,
+                self.stage.victims,
             )
 
     def observe(self, origin: float) -> list[dict]:
@@ -210,7 +210,9 @@ class Run:
     def sample(self, origin: float) -> dict:
         nodes = self.stage.healthy_nodes().values()
         pids = [
-            p for i, p in list(self.crew.pids.items()) if i % self.stage.hosts != self.stage.victim
+            p
+            for i, p in list(self.crew.pids.items())
+            if i % self.stage.hosts not in self.stage.victims
         ]
         sample = {
             "at_s": time.monotonic() - origin,
@@ -230,18 +232,20 @@ class Run:
         return sample
 
     def strike(self) -> None:
-        """Kills or pauses the last host, which is its node and all its workers."""
+        """Kills or pauses the last hosts, each of which is its node and all its workers."""
         stage, fault = self.stage, self.options.fault
         if fault == "lose":
             self.team.forget(stage.rank_of_host[-1])
-        if fault == "lose" or stage.victim not in stage.local_hosts:
+        nodes = [node.pid for host, node in stage.local_hosts.items() if host in stage.victims]
+        if fault == "lose" or not nodes:
             return
-        workers = [index for index in self.crew.pids if index % stage.hosts == stage.victim]
-        pids = [stage.local_hosts[stage.victim].pid, *(self.crew.pids[i] for i in workers)]
+        workers = [index for index in self.crew.pids if index % stage.hosts in stage.victims]
+        pids = [*nodes, *(self.crew.pids[i] for i in workers)]
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
         if fault == "kill":
-            os.kill(pids[0], signal.SIGKILL)
+            for pid in nodes:
+                os.kill(pid, signal.SIGKILL)
             self.crew.kill(workers)
             return
         time.sleep(self.options.pause_for)

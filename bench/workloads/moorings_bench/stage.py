@@ -89,10 +89,10 @@ class Stage:
         self.hosts = len(self.rank_of_host)
         self.local_hosts = dict(enumerate(nodes, start=sum(counts[: team.rank])))
         self.machines = team.gather(machine)
-        self.victim = self.hosts - 1 if options.fault else None
-        self.victims = {self.hosts - 1} if options.fault else set()
-        if self.hosts < 3 + bool(options.fault):
-            raise Failed("the benchmark needs three hosts, and one more for a fault")
+        struck = options.fault_hosts if options.fault else 0
+        self.victims = set(range(self.hosts - struck, self.hosts))
+        if self.hosts < 3 + struck:
+            raise Failed("the benchmark needs three hosts, and one more for a fault on each")
 
     def address_of(self, worker: int) -> str:
         return self.local_hosts[worker % self.hosts].address

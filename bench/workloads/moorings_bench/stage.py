@@ -112,5 +112,10 @@ def open_stage(options: Namespace) -> Iterator[Stage]:
     if options.node:
         yield Stage(options, team, [Node(at, _pid_behind(at)) for at in options.node], machine)
         return
-    with moorings.LocalCluster(options.nodes, memory=options.memory, **options.set) as cluster:
+    # Hosts that fail together share a rack. Otherwise they have both copies of some values.
+    racked = options.fault_hosts if options.fault and options.fault_hosts > 1 else 0
+    settings = {"memory": options.memory, **options.set}
+    with moorings.LocalCluster(max(options.nodes - racked, 1), **settings) as cluster:
+        for _ in range(racked):
+            cluster.add_node(rack="struck")
         yield Stage(options, team, [Node(n.address, n.pid) for n in cluster.nodes], machine)

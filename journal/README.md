@@ -143,6 +143,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [A team's identity](team-identity.md): matching teams by counting, and the spare teams that can't be told from correct programs.
 - [Teams: a local rule, one series of calls, and a name](naming-teams.md): why a rank with an unused team stops by itself. It supersedes matching by count alone.
 - [Saves in doubt](saves-in-doubt.md): why a load is refused when two histories leave the same directory, and the port in the lock's file.
+- [Trying saves in doubt and salvage](trying-saves-and-salvage.md): what held, what could not be narrowed, and a verdict on each changed test.
 - [A stored object does not depend on a file](lazy-objects.md): lazy objects, buffers, and pickles that no reader can load.
 - [Nine bugs that seemed beyond a fix](what-stays-unfixed.md): each attempt to break their arguments.
 - [A child waits for no thread](a-child-waits-for-no-thread.md): what a fork finishes first, and what its child leaves alone.

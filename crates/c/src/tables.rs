@@ -164,6 +164,7 @@ impl moorings_plan_t {
 }
 
 unsafe extern "C" {
+    /// cbindgen:ignore
     fn atexit(hook: extern "C" fn()) -> c_int;
 }
 

@@ -39,6 +39,8 @@ A name makes the twin exact, so the refusal always has a way on.
 
 ## A long isend
 
+**Superseded by [a thread that keeps it moving](moving-isends.md).**
+
 MPI moves a long message only while its sender is in MPI, so an `isend` followed by a plan's run could wait for good (bug 4081).
 
 | option | outcome |

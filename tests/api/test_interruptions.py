@@ -617,7 +617,7 @@ def test_a_damaged_pickle_under_such_a_profiler_spoils_no_later_call(a):
     ctypes.pythonapi.PyEval_SetTrace(ignore, ctypes.py_object("a profiler's own data"))
     try:
         with pytest.raises(moorings.BadHandle):
-            pickle.loads(data.replace(b"moor\x05", b"moor\x00"))
+            pickle.loads(data.replace(b"moor\x04", b"moor\x00"))
     finally:
         sys.settrace(tracer)
         pickle.loads(data)

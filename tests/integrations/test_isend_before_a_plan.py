@@ -1,4 +1,4 @@
-"""Bugs 4024 and 4081: an MPI team's `plan.run` comes between an `isend` and its wait."""
+"""An MPI team's `plan.run` comes between an `isend` and its wait."""
 
 import os
 import subprocess
@@ -33,19 +33,25 @@ with moorings.mpi.connect() as team:
 """
 
 
-def scene(cluster, control=False, seconds=30, own_bytes=0):
-    """The ranks speak TCP, as on two hosts. The control has another of the team's collectives."""
+def run_ranks(cluster, count, source, *arguments, threads="multiple"):
+    """The ranks speak TCP, as on two hosts."""
     settings = MPI_SETTINGS | {"OMPI_MCA_btl": "self,tcp", "OMPI_MCA_btl_tcp_if_include": "lo"}
-    settings["MOORINGS_NODE"] = cluster.nodes[0].address
-    words = ["mpirun", "--timeout", "90", "-n", "2", sys.executable, "-m", "mpi4py", "-c", SOURCE]
-    words += [str(control), str(seconds), str(own_bytes)]
-    got = subprocess.check_output(words, env=os.environ | settings, text=True).strip()
+    settings |= {"MOORINGS_NODE": cluster.nodes[0].address, "MPI4PY_RC_THREAD_LEVEL": threads}
+    words = ["mpirun", "--timeout", 90, "-n", count, sys.executable, "-m", "mpi4py", "-c", source]
+    words = [*map(str, [*words, *arguments])]
+    return subprocess.check_output(words, env=os.environ | settings, text=True).strip()
+
+
+def scene(cluster, control=False, seconds=30, own_bytes=0, threads="multiple"):
+    """The control has another of the team's collectives."""
+    got = run_ranks(cluster, 2, SOURCE, control, seconds, own_bytes, threads=threads)
     return got != "[0, 1]" and got
 
 
-def test_a_run_may_come_between_an_isend_and_its_wait(start):
+@pytest.mark.parametrize("threads", ["multiple", "funneled"])
+def test_a_run_may_come_between_an_isend_and_its_wait(start, threads):
     need("mpirun")
-    wrong = scene(start(2, memory="64MiB"), seconds=8)
+    wrong = scene(start(2, memory="64MiB"), seconds=8, threads=threads)
     demand(not wrong, wrong)
 
 
@@ -55,8 +61,37 @@ def test_so_it_may_if_the_message_itself_is_long(start):
     demand(not wrong, wrong)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 4081")
 def test_and_if_the_store_has_no_room_for_that_message(start):
     need("mpirun")
-    wrong = scene(start(2, memory="16MiB"), seconds=2, own_bytes=17 << 20)
+    wrong = scene(start(2, memory="16MiB"), own_bytes=17 << 20)
     demand(not wrong, wrong)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="bug 4081")
+def test_and_if_mpi_allows_only_one_thread(start):
+    need("mpirun")
+    wrong = scene(start(2, memory="64MiB"), seconds=2, own_bytes=1 << 20, threads="funneled")
+    demand(not wrong, wrong)
+
+
+STRANGERS = """
+import sys, time, numpy as np, moorings.mpi
+from mpi4py import MPI
+
+with moorings.mpi.connect() as team:
+    plan = team.plan(team.rank, 1, np.s_[:])
+    request = team.isend("short", 3 if team.rank == 0 else MPI.PROC_NULL)
+    assert team.rank != 3 or team.recv(0) == "short"
+    plan.run([team.rank], timeout=30)
+if team.rank == 0:  # The others end with their threads still calling MPI.
+    request.wait()
+if sys.argv[1] == "finalize":
+    MPI.Finalize()
+    time.sleep(0.05)
+"""
+
+
+@pytest.mark.parametrize("end", ["finalize", "exit"])
+def test_and_if_it_is_the_first_message_between_two_ranks(start, end):
+    need("mpirun")
+    run_ranks(start(2), 4, STRANGERS, end)

@@ -103,7 +103,12 @@ def refused_by_mpi(team):
 
 
 def long_isends(team):
-    """The last has no room in any store, so it goes by MPI."""
+    """They take no room in any store, which the last would not fit."""
+    requests = [team.isend(bytes(1 << 20), right) for _ in range(8)]
+    assert team.worker.stats()["values"] == 0
+    comm.Barrier()
+    assert all(team.recv(left) == bytes(1 << 20) for _ in requests)
+    MPI.Request.Waitall(requests)
     for body in bytes(5000), bytes(range(256)) * 4000, bytes(17 << 20):
         request = team.isend((body, team.put(field(rank))), right)
         received, handle = team.recv(left)
@@ -270,8 +275,9 @@ def mixed(team):
     check(team.sendrecv(put(field(rank)), right, 5, source=left), left)
     comm.Send(team.worker.dumps(put(field(rank)), to=team.ids[right]), right, 6)
     check(team.recv(left, 6), left)
-    team.isend((b"long" * 5000, [put(field(rank))]), right, 7).wait()
+    request = team.isend((b"long" * 5000, [put(field(rank))]), right, 7)
     text, [handle] = team.recv(left, 7)
+    request.wait()
     assert text == b"long" * 5000
     check(handle, left)
     for name in None, "again":

@@ -211,11 +211,11 @@ pub unsafe extern "C" fn moorings_loads(
         let data = unsafe { items(data.cast::<u8>(), nbytes, "data")? };
         let wait = wait(timeout);
         let loaded = worker.get()?.begin_load(data, true, wait)?;
-        if body::decode(&loaded.payload).is_none() {
+        if body::decode(loaded.payload).is_none() {
             return Err(only_for_python("was not loaded"));
         }
         loaded.receipt.spend(wait)?;
-        unpack(loaded.payload.into_owned(), loaded.handles, "")
+        unpack(loaded.payload.to_vec(), loaded.handles, "")
     })
 }
 

@@ -16,7 +16,7 @@ fn ticket(maker: &Worker, terms: Terms) -> Vec<u8> {
 #[track_caller]
 fn load(worker: &Worker, ticket: &[u8]) -> Handle {
     let (payload, mut handles) = worker.loads(ticket, patient()).unwrap();
-    assert_eq!((&*payload, handles.len()), (&b"payload"[..], 1));
+    assert_eq!((payload, handles.len()), (&b"payload"[..], 1));
     assert_holds(&handles[0], b"tide");
     handles.remove(0)
 }

@@ -8,7 +8,7 @@
 //! Invariant: sending news never waits and never fails for want of time or room, and it arrives behind all that its
 //! sender had sent before.
 
-use std::{collections::BTreeMap, hash::BuildHasher};
+use std::{collections::BTreeSet, hash::BuildHasher};
 
 use moorings_ipc::{Call, Request};
 use moorings_types::{Handles, WorkerId};
@@ -20,7 +20,7 @@ use crate::{Error, Tag, arrays::Heading, envelope::Envelope, packing::Layout};
 
 pub(super) const NEWS: Tag = Tag::Team(0);
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct TeamId {
     /// The hash of its workers and its name.
     family: u64,
@@ -54,89 +54,80 @@ pub(crate) struct Ending {
     pub unused: Option<u64>,
 }
 
+/// A program may make a team at every step, and keep them all or give each a new name. So a call looks only at its own
+/// team's entries, and all that stays of a sound family is its count.
 #[derive(Default)]
 pub(crate) struct Teams {
-    families: FxHashMap<u64, Family>,
+    /// How many each family has had.
+    made: FxHashMap<u64, u64>,
+    /// For each family that has an unused team on some rank, the end that names the earliest.
+    ends: FxHashMap<u64, Ending>,
+    /// The teams that have not ended here, and those of them in which no call has been entered.
+    live: FxHashSet<TeamId>,
+    unused: BTreeSet<TeamId>,
+    leavers: FxHashMap<TeamId, Vec<(WorkerId, Leaving)>>,
     /// For each team that has ended here, the ranks that may not know, and so may yet send it parts.
     pub(super) unaware: FxHashMap<TeamId, FxHashSet<WorkerId>>,
     /// The plans that this worker has let go of, by the tag of a team that it still has.
     dropped_plans: FxHashMap<Tag, FxHashSet<u64>>,
 }
 
-#[derive(Default)]
-struct Family {
-    made: u64,
-    /// The counts of the teams that have not ended here, and whether each has had a call entered.
-    live: BTreeMap<u64, bool>,
-    leavers: Vec<(WorkerId, Leaving)>,
-    /// The one with the earliest unused team.
-    end: Option<Box<Ending>>,
-}
-
-impl Family {
-    fn note_end(&mut self, end: &Ending) {
-        if end.unused.is_some() && self.end.as_ref().is_none_or(|known| end.unused < known.unused) {
-            self.end = Some(Box::new(end.clone()));
-        }
-    }
-}
-
 impl Teams {
     pub fn make(&mut self, workers: &[WorkerId], name: &str) -> TeamId {
         let family = FxBuildHasher.hash_one((workers, name));
-        let Family { made, live, .. } = self.families.entry(family).or_default();
-        live.insert(*made, false);
+        let made = self.made.entry(family).or_default();
+        let team = TeamId { family, count: *made };
         *made += 1;
-        TeamId { family, count: *made - 1 }
-    }
-
-    fn family_of(&mut self, team: TeamId) -> &mut Family {
-        self.families.entry(team.family).or_default()
+        self.live.insert(team);
+        self.unused.insert(team);
+        team
     }
 
     pub fn note_entered(&mut self, team: TeamId) {
-        self.family_of(team).live.entry(team.count).and_modify(|is_used| *is_used = true);
+        self.unused.remove(&team);
+    }
+
+    fn note_end(&mut self, Leaving { team, end, .. }: &Leaving) {
+        let known = self.ends.get(&team.family);
+        if end.unused.is_some() && known.is_none_or(|known| end.unused < known.unused) {
+            self.ends.insert(team.family, end.clone());
+        }
     }
 
     /// The count of the first team before this one that has yet to be used here, and still can be.
     pub fn find_unused_before(&self, team: TeamId) -> Option<u64> {
-        let Family { live, end, .. } = &self.families[&team.family];
-        let ended = end.as_ref().and_then(|end| end.unused).unwrap_or(u64::MAX);
-        live.range(..team.count.min(ended)).find(|(_, is_used)| !**is_used).map(|(count, _)| *count)
+        let ended = self.ends.get(&team.family).and_then(|end| end.unused).unwrap_or(u64::MAX);
+        let with_count = |count| TeamId { count, ..team };
+        self.unused
+            .range(with_count(0)..with_count(team.count.min(ended)))
+            .next()
+            .map(|it| it.count)
     }
 
     /// What ends this team, if it or an earlier one was left unused on any rank.
     pub fn find_family_end(&self, team: TeamId) -> Option<&Ending> {
-        self.families[&team.family].end.as_deref().filter(|end| end.unused <= Some(team.count))
+        self.ends.get(&team.family).filter(|end| end.unused <= Some(team.count))
     }
 
     pub fn leavers(&self, team: TeamId) -> impl Iterator<Item = &(WorkerId, Leaving)> {
-        self.families[&team.family].leavers.iter().filter(move |(_, it)| it.team == team)
+        self.leavers.get(&team).into_iter().flatten()
     }
 
     /// Forgets a team that this worker leaves. Its `partners` may not know of that yet.
-    pub fn leave(
-        &mut self,
-        Leaving { team, end, .. }: &Leaving,
-        mut partners: FxHashSet<WorkerId>,
-    ) {
-        let family = self.family_of(*team);
-        family.live.remove(&team.count);
-        family.note_end(end);
-        for (leaver, _) in family.leavers.extract_if(.., |(_, it)| it.team == *team) {
+    pub fn leave(&mut self, leaving: &Leaving, mut partners: FxHashSet<WorkerId>) {
+        let team = leaving.team;
+        self.live.remove(&team);
+        self.unused.remove(&team);
+        self.note_end(leaving);
+        for (leaver, _) in self.leavers.remove(&team).unwrap_or_default() {
             partners.remove(&leaver);
         }
-        family.leavers.shrink_to_fit();
-        if family.live.is_empty() {
-            // An emptied map keeps a node, and a program may give a new name at every step.
-            family.live = BTreeMap::new();
-        }
-        self.unaware.insert(*team, partners);
+        self.unaware.insert(team, partners);
         self.dropped_plans.remove(&team.tag());
     }
 
     pub fn drop_plan(&mut self, team: TeamId, plan: u64) {
-        if self.family_of(team).live.contains_key(&team.count) {
+        if self.live.contains(&team) {
             self.dropped_plans.entry(team.tag()).or_default().insert(plan);
         }
     }
@@ -152,14 +143,16 @@ impl Teams {
         let leaving: Leaving = postcard::from_bytes(body).ok()?;
         let team = leaving.team;
         self.unaware.entry(team).and_modify(|ranks| _ = ranks.remove(&sender));
-        let family = self.family_of(team);
-        family.note_end(&leaving.end);
-        let is_used = family.live.get(&team.count).copied();
-        if is_used.is_some() || team.count >= family.made {
-            family.leavers.push((sender, leaving));
+        self.note_end(&leaving);
+        let is_live = self.live.contains(&team);
+        if is_live || self.made.get(&team.family).is_none_or(|made| team.count >= *made) {
+            self.leavers
+                .entry(team)
+                .or_insert_with(|| Vec::with_capacity(1))
+                .push((sender, leaving));
         }
         // No rank can have finished a call without this one.
-        (is_used != Some(true)).then(|| team.tag())
+        (!is_live || self.unused.contains(&team)).then(|| team.tag())
     }
 }
 

@@ -203,7 +203,7 @@ def test_puts_do_not_take_all_the_room_that_a_message_waits_for(start, connect, 
                 held.popleft().drop()
 
     with meanwhile(expire, *[produce] * 4):
-        sender.send(receiver, handles)
+        begin(sender.send, receiver, handles)
         check_small(receiver.recv(timeout=10).body, 128)
 
 
@@ -244,6 +244,9 @@ def test_fetches_do_not_take_all_the_room_that_a_message_waits_for(start, connec
     sender.send(receiver, [sender.put(np.zeros(size, np.uint8)) for _ in range(120)])
     wanted, handles = receiver.recv(timeout=5).body, small_values(sender, 60)
     _full = receiver.put(bytes(8 * MB - 65536))
+    # Unread, this takes all that a full store lends to long bodies.
+    borrower = connect(cluster.nodes[1])
+    borrower.send(borrower, bytes(2 * MB - 65536), timeout=5)
 
     def read(reader, over):
         for handle in itertools.cycle(wanted[reader::24]):
@@ -254,7 +257,7 @@ def test_fetches_do_not_take_all_the_room_that_a_message_waits_for(start, connec
 
     with meanwhile(*(functools.partial(read, reader) for reader in range(24))):
         time.sleep(1)
-        sender.send(receiver, handles)
+        begin(sender.send, receiver, handles)
         message = receiver.recv(timeout=10)
     check_small(message.body, 60)
 

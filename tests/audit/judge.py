@@ -93,8 +93,6 @@ class Judge:
             self.demand(
                 "exact bytes", sent == (got.worker, got.got, got.digest, got.tag), got, send
             )
-            if send and send.is_voided:
-                self.demand("saved values survive", not history.is_safe(send), got, send)
             self.demand("chosen", sender in (None, got.sender) and tag in (None, got.tag), got)
             is_next = got.number > max(latest[pair], latest[pair, got.tag]) and pair not in gone
             self.demand("once and in order", is_next, got, gone.get(pair))
@@ -117,6 +115,10 @@ class Judge:
                     is_frail and history.may_be_gone(send.worker) and not history.is_safe(send)
                 )
                 self.demand("messages arrive", key in history.arrivals or is_excused, send)
+            if send.is_voided:
+                is_lost = history.may_be_gone(send.worker) and not history.is_safe(send)
+                is_flushed = send.end < flushed.get(send.worker, 0)
+                self.demand("saved values survive", is_lost and not is_flushed, send)
 
     def errors(self):
         history = self.history

@@ -87,6 +87,14 @@ def test_a_saved_puts_handle_is_void_only_if_its_senders_host_was_lost(violation
     assert violations(events, [Fault("kill-node", 11, 60, [host])]) == expected
 
 
+@pytest.mark.parametrize(("flushed", "expected"), [(False, []), (True, ["void though saved"])])
+def test_a_flushed_put_is_not_void_though_its_senders_host_was_lost(violations, flushed, expected):
+    sent = [[10, "send", "w1", 1, KEY], [10, "sent", {"w1": 1}, flushed]]
+    got = [[50, "got", "w0", 1, 10], [50, "void", "w0", KEY, ["NotSaved"]]]
+    events = {0: put(10)[:2] + sent, 1: got}
+    assert violations(events, [Fault("kill-node", 11, 60, [0])]) == expected
+
+
 @pytest.mark.parametrize(("backup", "is_explained"), [(1, True), (2, False)])
 def test_a_listed_name_may_be_lost_only_with_its_own_backup(violations, backup, is_explained):
     published = [*put(1), [2, "changing", "e", "name", [KEY]], [2, "change_made", "e"]]

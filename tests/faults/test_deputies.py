@@ -1,14 +1,16 @@
 """A third host keeps the mail for a silent one. No other host's silence holds up its receiver."""
 
+import os
+import signal
 import time
 
 import pytest
 
 import moorings
-from support import WrongAnswer, await_empty, takes
+from support import WrongAnswer, await_empty, command, eventually, takes
 from support.faults import declare_dead, paused
 from support.network import cut_off, heal, isolated
-from support.open_bugs import must_not_raise, publish_on
+from support.open_bugs import begin, must_not_raise, publish_on
 
 LENGTHS = [0, 30_000, 40_000, 30_000] * 20
 
@@ -49,6 +51,49 @@ def test_mail_outlives_its_host_when_two_neighbours_are_paused(start, connect, e
     declare_dead(here.id, keepers[0])
     assert arrivals(receiver, sender) == len(LENGTHS)
     await_empty(receiver)
+
+
+def leave(node, way):
+    if way == "stop":
+        os.kill(node.pid, signal.SIGTERM)
+        eventually(lambda: not node.running, 30)
+    else:
+        command("drain", node=node)
+        node.kill()
+
+
+@pytest.mark.parametrize("way", ["stop", "drain"])
+def test_a_deputy_leaves_only_once_it_has_forwarded_a_dead_hosts_mail(start, connect, way):
+    cluster = start(3, memory="64MiB")
+    here, deputy, there = (cluster.add_node() for _ in range(3))
+    sender, receiver = connect(here), connect(there)
+    with paused(there.pid):
+        for number in range(100):
+            sender.send(receiver.id, (number, bytes(30_000)))
+        sender.dumps(None)
+        here.kill()
+    leaving = begin(leave, deputy, way)
+    time.sleep(4)
+    declare_dead(here.id, there)
+    leaving.result(30)
+    for number in range(100):
+        assert receiver.recv(sender=sender.id, timeout=20).body[0] == number
+
+
+@pytest.mark.parametrize("way", ["stop", "drain"])
+def test_a_deputy_leaves_once_a_live_sender_has_another(start, connect, way):
+    cluster = start(3, memory="64MiB")
+    here, deputy, there = (cluster.add_node() for _ in range(3))
+    sender, receiver = connect(here), connect(there)
+    with paused(there.pid):
+        for number in range(100):
+            sender.send(receiver.id, (number, bytes(30_000)))
+        sender.dumps(None)
+        leave(deputy, way)
+        here.kill()
+    declare_dead(here.id, there)
+    for number in range(100):
+        assert receiver.recv(sender=sender.id, timeout=20).body[0] == number
 
 
 def test_a_sender_waits_while_no_third_host_has_room_and_loses_nothing(start, connect):

@@ -64,6 +64,19 @@ def test_two_full_hosts_swap_them(start, connect):
     assert a.recv(timeout=10).body == b.recv(timeout=10).body == BODY
 
 
+def test_one_that_cannot_be_put_is_sent_once_its_paused_host_is_back(start, connect):
+    here, there, _ = start(3, memory=16 * MB).nodes
+    sender, receiver = connect(here), connect(there)
+    full = sender.create(16 * MB, "u1")
+    with paused(there.pid):
+        sending = begin(lambda: sender.send(receiver.id, BODY, timeout=20))
+        assert not wait([sending], timeout=2).done
+    sending.result(30)
+    assert receiver.recv(timeout=10).body == BODY
+    del full
+    await_empty(receiver)
+
+
 def test_unread_ones_take_none_of_their_senders_room(start, connect):
     cluster = start(1, memory="512MiB")
     sender = connect(cluster.add_node(memory="32MiB"))

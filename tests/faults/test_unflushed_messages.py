@@ -1,5 +1,6 @@
 """A message that `send` has accepted holds its handles, whatever becomes of its sender's host."""
 
+import contextlib
 import subprocess
 import sys
 import time
@@ -137,6 +138,50 @@ def test_a_host_may_die_as_soon_as_a_sender_has_exited(start, connect):
         here.kill()
         here.restart(repaired=False)
     assert [receiver.recv(timeout=10).body for _ in range(100)] == [bytes(30_000)] * 100
+
+
+IN_A_CHILD = """
+import multiprocessing, os, sys, moorings
+
+def send(worker):
+    worker = worker or moorings.connect(sys.argv[1])
+    for _ in range(100):
+        worker.send(sys.argv[2], bytes(30_000))
+
+class Early:
+    def __reduce__(self):
+        return moorings.connect, (sys.argv[1],)
+
+if __name__ == "__main__":
+    early = Early() if sys.argv[3] == "forkserver" else None
+    child = multiprocessing.get_context(sys.argv[3]).Process(target=send, args=[early])
+    child.start()
+    child.join()
+    os.kill(int(sys.argv[4]), 9)
+"""
+
+
+@pytest.mark.parametrize("method", ["fork", "forkserver"])
+def test_a_host_may_die_as_soon_as_a_forked_sender_has_ended(start, connect, tmp_path, method):
+    here, there, _ = start(3, memory="64MiB").nodes
+    receiver = connect(there)
+    (program := tmp_path / "program.py").write_text(IN_A_CHILD)
+    with paused(there.pid):
+        words = [here.address, receiver.id, method, str(here.pid)]
+        subprocess.run([sys.executable, program, *words], check=True)
+        here.restart(repaired=False)
+    assert [receiver.recv(timeout=10).body for _ in range(100)] == [bytes(30_000)] * 100
+
+
+def test_a_ticket_with_no_handles_may_be_given_no_time_after_a_send(start, connect):
+    sender, receiver = map(connect, start(2, memory="64MiB").nodes)
+    tickets = []
+    for number in range(20):
+        sender.send(receiver.id, number)
+        # A busy machine may take longer than the grace.
+        with contextlib.suppress(moorings.Timeout):
+            tickets.append(sender.dumps("tide", timeout=0))
+    assert len(tickets) >= 10
 
 
 def test_no_call_waits_for_mail_that_no_host_can_take(start, connect):

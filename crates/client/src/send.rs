@@ -7,9 +7,10 @@
 //! Invariant: a message is sent by one write that fits in the ring, made by its sender. One with too many
 //! handles for that is first staged at the node, and that write only releases it.
 
-use std::{cell::Cell, mem};
+use std::{cell::Cell, mem, time::Duration};
 
 use moorings_ipc::{Call, LONG_BODY_SITE, MAX_INLINE_BODY, Outcome, Request};
+use moorings_shm::awake_time;
 use moorings_types::{self as protocol, CallId, Handles, NodeId, WorkerId};
 
 use crate::{
@@ -20,10 +21,14 @@ use crate::{
     packing::{Layout, carried_bytes, pack_nests, write_carried, write_handles},
     put_again::carry_too_much,
     session::{Outbox, Pending, Session, Step},
+    task,
     wait::GRACE,
 };
 
 const WHAT: &str = "the receiver to catch up";
+
+/// The put of a body for a silent host gets this long, and as long as all before it, until that host is tried again.
+const PUT_PATIENCE: Duration = Duration::from_secs(2);
 
 /// This many handles and the longest inline body are sure to fit in the ring together.
 const MAX_HANDLES_AT_ONCE: usize = 1024;
@@ -157,6 +162,7 @@ impl Worker {
         let mut has_waited = copies.is_some();
         let patience = if parcel.is_long() { wait.with_grace() } else { wait };
         let (mut wrapping, is_wrapping) = (None::<Wrapping>, Cell::new(false));
+        let began = awake_time();
         let mut look = || {
             if mem::replace(&mut has_waited, true) && self.may_be_stale(addressee) {
                 to = self.resolve(addressee, wait)?;
@@ -174,7 +180,7 @@ impl Worker {
                 }
                 wrapping.take_if(|it| it.to != to.node);
                 if let Some(answered) = wrapping.take_if(|it| it.call.is_answered()) {
-                    wrapper = self.end_wrapping(answered, parcel, wait)?;
+                    wrapper = self.end_wrapping(answered, parcel, began, wait)?;
                     continue;
                 }
                 is_wrapping.set(wrapping.is_some());
@@ -296,11 +302,13 @@ impl Worker {
         self.session().request(write).map(|carried| (packed, carried))
     }
 
-    /// Gives none if that host has been expelled, since another's worker may have the name now.
+    /// Gives none if that host has been expelled, since another's worker may have the name now. Or if it is
+    /// silent and the put fails, since it may be back by then, and needs less room than a put does.
     fn end_wrapping(
         &self,
         Wrapping { call, to, carried }: Wrapping,
         parcel: Parcel,
+        began: Duration,
         wait: Wait,
     ) -> Result<Option<Wrapper<'_>>> {
         let session = self.session();
@@ -309,7 +317,14 @@ impl Worker {
             Ok(_) => {
                 let (packed, carried) = self.pack_for_long_body(parcel)?;
                 let parts = [&packed, parcel.body];
-                let saved = self.put(Value { site: LONG_BODY_SITE, ..Value::new(&parts) }, wait)?;
+                let value = Value { site: LONG_BODY_SITE, ..Value::new(&parts) };
+                let patience = PUT_PATIENCE + awake_time().saturating_sub(began);
+                let saved = match self.put(value, wait.cut_to(patience)) {
+                    Err(error) if is_for_want_of_hosts(&error) && !wait.has_run_out() => {
+                        return task::sleep(GRACE).map(|()| None);
+                    }
+                    saved => saved?,
+                };
                 let body = saved.listed()?.expect("only a fetch makes a handle carried");
                 session.request(|outbox| outbox.push(&Request::Duplicate(body), false))?;
                 (body, carried)
@@ -370,6 +385,10 @@ impl Worker {
         );
         Err(Error::new(ErrorKind::PeerGone, message))
     }
+}
+
+fn is_for_want_of_hosts(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::Timeout | ErrorKind::StoreFull | ErrorKind::NotSaved)
 }
 
 /// Says whether the body is short enough. It writes what [`write_handles`] does, but stops early.

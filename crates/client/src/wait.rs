@@ -111,6 +111,12 @@ impl<'a> Wait<'a> {
         Self { deadline: Self::at_most(timeout).deadline, ..self }
     }
 
+    /// With that deadline, if it is the sooner.
+    pub(crate) fn cut_to(self, timeout: Duration) -> Self {
+        let deadlines = [self.deadline, Self::at_most(timeout).deadline];
+        Self { deadline: deadlines.into_iter().flatten().min(), ..self }
+    }
+
     pub(crate) fn start(self) -> Timer<'a> {
         Timer { wait: self, next_check: None }
     }

@@ -80,6 +80,13 @@ class Verdict:
         return "\n".join(lines)
 
 
+def has_flushed(sender: Worker, key: str) -> bool:
+    """Whether a flush came after a message with this value."""
+    sends = [(receiver, number) for _, receiver, number, sent in sender.sends if sent == key]
+    flushes = [counts for _, counts, flushed in sender.promised if flushed]
+    return any(counts.get(to, 0) >= number for to, number in sends for counts in flushes)
+
+
 class Judge:
     def __init__(self, history: History):
         self.history, self.causes, self.verdict = history, Causes(history), Verdict()
@@ -182,12 +189,12 @@ class Judge:
     def judge_void(self, receiver: Worker, at: float, id: str, key: str, errors: set[str]) -> None:
         """A sent put's handle is void only if that put failed, and then raises the same error.
 
-        Or else its sender's host was expelled before it had said how the put ended.
+        Or else its sender's host was expelled before it had said how the put ended, or had flushed.
         """
         if self.causes.may_be_expelled(receiver, at):
             errors.discard("Expelled")
         value, sender = self.history.values.get(key), self.history.workers.get(id)
-        dooms = self.causes.dooms(sender) if sender else []
+        dooms = self.causes.dooms(sender) if sender and not has_flushed(sender, key) else []
         if errors == {"NotSaved"} and any(doom.may_have_expelled(at) for doom in dooms):
             return
         puts = (f for f in self.history.failures if (f.call, f.subject) == ("put", key))

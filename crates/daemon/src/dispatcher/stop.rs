@@ -84,7 +84,7 @@ impl Dispatcher {
         let mail = self.host.undelivered_mail();
         let left = match (copies.values, mail) {
             (0, 0) => return self.resign(patience),
-            (0, _) => "messages that its workers had sent".into(),
+            (0, _) => "messages that have yet to reach their hosts".into(),
             (values, _) => format!("what may be the last copies of up to {values} values"),
         };
         let may_wait = handover.may_wait(self.now, copies, mail);

@@ -239,11 +239,12 @@ impl Host {
             true
         });
         let counted = all.iter().filter(|(deputy, _)| !self.reach.doubts().contains(deputy));
-        let best = counted.map(|(deputy, given)| (given.safe, *deputy)).max();
-        let safe = best.map_or(0, |(safe, _)| safe);
+        // One that is to go waits for its release.
+        let best = counted.map(|(&deputy, it)| (it.safe, node.will_stay(deputy), deputy)).max();
+        let (safe, best) = best.map_or((0, None), |(safe, _, deputy)| (safe, Some(deputy)));
         link.unhandled.set_deposited(safe);
         all.retain(|&deputy, given| {
-            let is_in_use = best == Some((safe, deputy)) || chosen == Some(deputy);
+            let is_in_use = best == Some(deputy) || chosen == Some(deputy);
             let enough = if is_in_use { handled } else { safe.max(handled) };
             let has_more = given.awaited.map_or(given.last, |(_, last)| last) > enough;
             let is_kept = has_more || self.now < given.refuses_until;

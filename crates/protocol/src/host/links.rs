@@ -104,9 +104,10 @@ impl Host {
         SentMail(self.links.iter().map(|(peer, link)| (*peer, link.last_parcel())).collect())
     }
 
-    /// Whether this host could stop without any of that mail being lost. Ask until it could.
+    /// Whether this host could stop without any of that mail being lost, or any that it keeps as a deputy.
+    /// Ask until it could.
     pub fn has_delivered(&mut self, SentMail(sent): &SentMail) -> bool {
-        let mut has_delivered = true;
+        let mut has_delivered = self.node.as_ref().is_none_or(|it| it.deposits_to_hand_over() == 0);
         for &(peer, parcel) in sent {
             if self.links.get(&peer).is_some_and(|link| !link.peer_has_handled(parcel)) {
                 // The acknowledgement will say which view it has.
@@ -127,6 +128,7 @@ impl Host {
         };
         usize::from(is_awaited || !node.sent_puts().is_empty())
             + node.unconfirmed_ends()
+            + node.deposits_to_hand_over()
             + sent.0.iter().map(left).sum::<usize>()
     }
 

@@ -77,6 +77,11 @@ impl Node {
             .then(|| Change::KeepMail(self.id(), kept))
     }
 
+    /// For how many pairs of hosts it still keeps mail, if it is to go. It takes no more by then.
+    pub(crate) fn deposits_to_hand_over(&self) -> usize {
+        if self.cx.stays() { 0 } else { self.deputy.deposits.len() }
+    }
+
     fn on_deposit(&mut self, from: NodeId, deposit: Deposit) {
         let Deposit { to, token, handled, bytes, first, parcels } = deposit;
         let (pair, room) = ((from, to), allowance(self.cx.settings().store_bytes));

@@ -174,8 +174,8 @@ impl Cluster<'_> {
                 return Ok(left == Some(0));
             }
             let message = format!(
-                "{if_not}: messages that this host's workers sent are not arriving, as when a \
-                 receiver's host has no room for them; drain it again once they have been read"
+                "{if_not}: messages that this host keeps are not reaching their receivers' hosts; \
+                 look for silent hosts with `moorings status`, and drain it again"
             );
             Err(Failure::new(FailureKind::Unavailable, message))
         })

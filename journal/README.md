@@ -142,6 +142,8 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Keeping teams in step](teams-in-step.md): when a collective call is over, what ends a team, and what only a program can know.
 - [A team's identity](team-identity.md): matching teams by counting, and the spare teams that can't be told from correct programs.
 - [Teams: a local rule, one series of calls, and a name](naming-teams.md): why a rank with an unused team stops by itself. It supersedes matching by count alone.
+- [A thread keeps an isend moving](moving-isends.md): why a short message was not enough, and why no body is put.
+- [Checking the rule for teams](checking-teams.md): what was tried, and a verdict on each changed test.
 - [Saves in doubt](saves-in-doubt.md): why a load is refused when two histories leave the same directory, and the port in the lock's file.
 - [Trying saves in doubt and salvage](trying-saves-and-salvage.md): what held, what could not be narrowed, and a verdict on each changed test.
 - [A stored object does not depend on a file](lazy-objects.md): lazy objects, buffers, and pickles that no reader can load.

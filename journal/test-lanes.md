@@ -52,3 +52,17 @@ For that, the simulator and the wheel go last. They still fill each other's idle
 **A wrong guess.** We suspected that compiling Python's modules in every process was costly, where writing bytecode is turned off. It is 0.04 s for each.
 
 **The risk.** Twice as many clusters now start and stop at once. A test that is marked `slow` but keeps cores busy takes more than its share: one in our sample used 78 s of CPU.
+
+## The first whole run
+
+It took 28.6 minutes from a fresh clone, and 11.3 GB: 7.6 in `target`, 2.7 in `.tools` and 1.0 in `.venv`. Others were still using the machine in its first four minutes.
+
+| stage | estimate, minutes | taken | what ended it |
+| --- | --- | --- | --- |
+| builds and model checks | 4.5 | 7.3 | the model |
+| tests with time limits | 8 | 8.6 | the second lane, by three minutes |
+| heavy tests | 6.5 | 7.1 | |
+| wheel and simulator | 4 | 5.4 | the wheel, whose build has long stretches on one core |
+
+No test with a time limit failed. The first and the last stage each left cores idle while they waited for one long job, so they are now one stage, and the wheel is built in it.
+That puts off a stray pass by about a minute. The lanes of the second stage were left as they are: to even them would gain a minute, and would run more tests at once.

@@ -19,6 +19,8 @@ ROOT = Path(__file__).resolve().parents[1]
 REPORTS = ROOT / "build" / "test"
 # Whatever a run leaves out, for want of a tool, cores or memory, adds a line to this file.
 LEFT_OUT = REPORTS / "left-out.txt"
+# The tests of the wheel find it here.
+DIST = REPORTS / "dist"
 
 GIB = 1 << 30
 BUILDS_BYTES = 12 * GIB
@@ -34,14 +36,13 @@ def stages() -> Iterator[list[Lane]]:
     """Work that only computes never runs beside tests with time limits, which it would fail."""
     yield [
         ["build", "library"],
-        ["build-tests"],
-        ["lint", "deny", "site"],
-        ["tools"],
+        ["build-tests", "test-seeds"],
+        ["lint", "deny", "site", "test-sim"],
+        ["tools", f"dist DIST={DIST.relative_to(ROOT)}"],
         ["test-model"],
     ]
     yield lanes_with_time_limits()
-    yield [["test-heavy"]]
-    yield [["test-package"], ["test-seeds"], ["test-sim"]]
+    yield [["test-heavy", "test-package"]]
 
 
 def lanes_with_time_limits() -> list[Lane]:
@@ -128,6 +129,7 @@ def main() -> int:
     REPORTS.mkdir(parents=True)
     LEFT_OUT.touch()
     os.environ["LEFT_OUT"] = str(LEFT_OUT)
+    os.environ["MOORINGS_TEST_DIST"] = str(DIST)
     run = Run()
     for lanes in stages():
         with ThreadPoolExecutor(len(lanes)) as pool:

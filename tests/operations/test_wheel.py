@@ -1,11 +1,13 @@
 """What `make dist` builds, installed as a user would install it: with no compiler in reach."""
 
+import os
 import platform
 import re
 import shutil
 import subprocess
 import sys
 import zipfile
+from pathlib import Path
 
 import pytest
 
@@ -19,8 +21,11 @@ pytestmark = [pytest.mark.heavy, pytest.mark.builds, pytest.mark.timeout(1800)]
 @pytest.fixture(scope="module")
 def wheel(tmp_path_factory):
     """It is built from the source archive, so that is tested too."""
-    folder = tmp_path_factory.mktemp("dist")
-    subprocess.run(["make", "-s", "-C", ROOT, "dist", f"DIST={folder}"], check=True)
+    if built := os.environ.get("MOORINGS_TEST_DIST"):  # `make test` has made it already.
+        folder = Path(built)
+    else:
+        folder = tmp_path_factory.mktemp("dist")
+        subprocess.run(["make", "-s", "-C", ROOT, "dist", f"DIST={folder}"], check=True)
     name = f"moorings-{moorings.__version__}"
     wheel = folder / f"{name}-cp311-abi3-manylinux_2_28_{platform.machine()}.whl"
     assert set(folder.iterdir()) == {wheel, folder / f"{name}.tar.gz"}

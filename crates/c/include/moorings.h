@@ -436,8 +436,6 @@ const char *moorings_last_error(void);
 // For layers on top of this one: makes `message` the last error, and returns MOORINGS_REFUSED.
 moorings_status moorings_refuse(const char *message);
 
-extern int atexit(void (*hook)(void));
-
 // Copies a contiguous array into the store, and returns once its backups have it.
 //
 // `site` is what `moorings ls` shows as the value's origin: MOORINGS_HERE, any text, or null.

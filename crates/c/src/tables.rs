@@ -2,7 +2,7 @@
 
 use std::{
     any::Any,
-    ffi::{c_char, c_int},
+    ffi::c_char,
     sync::{
         Arc, Mutex, Once, PoisonError,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -163,11 +163,6 @@ impl moorings_plan_t {
     }
 }
 
-unsafe extern "C" {
-    /// cbindgen:ignore
-    fn atexit(hook: extern "C" fn()) -> c_int;
-}
-
 /// The workers stay open, since the program's own hooks may still use them.
 extern "C" fn secure_all_mail() {
     let wait = Wait::at_most(Worker::CLOSE_PATIENCE);
@@ -180,7 +175,7 @@ impl moorings_worker {
     pub fn new(worker: Worker) -> Self {
         static HOOK: Once = Once::new();
         // SAFETY: the C library only records the pointer, and runs it before this library is unloaded.
-        HOOK.call_once(|| _ = unsafe { atexit(secure_all_mail) });
+        HOOK.call_once(|| _ = unsafe { libc::atexit(secure_all_mail) });
         Self { number: WORKERS.insert(worker) }
     }
 

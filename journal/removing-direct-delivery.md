@@ -9,7 +9,7 @@ The fix of [bug 3104](bugs/3104-an-unflushed-message-is-lost.md) made every copy
 | option | why or why not |
 | --- | --- |
 | Let copies wait again. | It brings the loss back. |
-| Make `--no-direct` the default, and keep the code. | No load is known on which it still pays, and it reached into every rule about mail, just as [those were to be rewritten](safe-mail.md). |
+| Make `--no-direct` the default, and keep the code. | It still paid only on a load that no user has, as the last section shows. And it reached into every rule about mail, just as [those were to be rewritten](safe-mail.md). |
 | Remove it. | Chosen. Its last whole version is in 8aeee3aa. |
 
 Most of the removal was a revert of the commit that brought it. Its tests went too, but for three that were never about datagrams: those are in `tests/api/test_busy_messages.py`.
@@ -73,3 +73,20 @@ Never spinning did seem to save half a core. So a spin was made to end once thre
 | ending it | 200,034, 199,831, 198,622 | 42, 45, 82 | 7, 13, 57 | 2.8, 3.1, 2.5 |
 
 Both follow the time that the host took away, and nothing else shows. The margin that is wanted must come from fewer hops in a put.
+
+## What the removal cost
+
+8aeee3aa and the build with all of these changes ran in turn, three times.
+
+| | 8aeee3aa | now |
+| --- | --- | --- |
+| one node's single handoffs, thousands a second | 543, 540, 507 | 356, 359, 322 |
+| its 1 KB puts, likewise | 70, 62, 63 | 62, 63, 64 |
+| `burst`'s p99, ms | 185, 183, 181 | 171, 185, 183 |
+| one exchange of 4 KB on an idle cluster, ms | 0.66, 0.68, 0.70 | 0.61, 0.68, 0.67 |
+| of 1 MB | 2.0, 2.0, 2.0 | 1.6, 1.9, 2.1 |
+| of 16 MB | 12.3, 11.4, 12.5 | 13.1, 12.8, 12.4 |
+| of 128 MB | 50, 49, 32 | 51, 48, 48 |
+
+So there was a load on which it still paid: one node with 128 workers that do nothing but hand over, where the loop is the limit and a datagram went round it. That lost a third.
+Each of those handoffs now takes 34 µs of CPU in all, where it took 43. The brief's load has 6,700 a second on each host, in and out together.

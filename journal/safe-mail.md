@@ -78,6 +78,21 @@ So ordinary seeds seldom draw the scene, and `--mail` plays it again and again. 
 
 The simulator has no names, so it checks the wait that `publish` makes, and real processes check that `publish` makes it. Its stores have no limit for deposits: `hosts/deputies.rs` has the refusals.
 
+## At full load
+
+The fear was that waiting senders would stall every worker. These are single runs of `moorings bench counts --duration 15 --fault-at 3` on 32 cores, with pauses of 10 s. The figure is the worst wait of an exchange among the other hosts.
+
+| struck | paused, ms | killed, ms |
+| --- | --- | --- |
+| one host of 60 | 442 | 200 |
+| six, in one rack | 1,255 and 330 | 163 |
+| six, with no racks | 10,824 and 10,132 | 32,638 |
+
+The last row looked like that fear come true, and is not. Six hosts of no common rack have both copies of some values. Each worker of this load is one thread, and one that fetches such a value waits for its keepers, with its exchanges behind it.
+With the six in one rack every value has a copy elsewhere, the same mail waits for them, and the long waits are gone. `--fault-hosts` now puts them in one.
+
+The run of 1,255 ms misses the bound of 1 s. Its machine was slow before the fault too, with a p99 of 184 ms, and waited 52 s for its host's processors. Its worst waits came 1.5 to 3 s after the pause, when repairs and deposits both begin. We did not trace which of the two it was.
+
 ## What is left
 
 - The instant of bug 3895, which [the reference](../docs/reference/api.md#when-a-message-is-safe) states.

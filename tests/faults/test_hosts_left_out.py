@@ -203,6 +203,9 @@ def test_with_force_the_last_copies_are_salvaged(start, connect, tmp_path, play)
             node.restart(repaired=False)
         with pytest.raises(moorings.ValueLost):
             scene.held.fetch(timeout=20)
+        if scene.ticket:
+            with pytest.raises(moorings.ValueLost):
+                scene.reader.loads(scene.ticket, timeout=20).fetch()
         await_stats(scene.reader, frozen=[], lost_names=2)
         for name in scene.reader.published():
             scene.reader.unpublish(name)

@@ -606,7 +606,7 @@ impl Trial {
 
     /// Does what an operator would: starts workers, ends drains, and restarts what has left.
     fn tend(&mut self, machine: usize) -> Verdict {
-        self.restart_if_frozen(machine);
+        self.restart_if_frozen(machine)?;
         if self.cluster.has_left(machine) {
             self.cluster.crash(machine);
             let at = self.cluster.now + crate::seconds_between(&mut self.rng, 0.1, 20.0);

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use moorings_control::{Command, Outcome, Refusal};
-use moorings_protocol::{Host, Time};
+use moorings_protocol::{Host, NodeId, Time};
 
 use super::Trial;
 use crate::{
@@ -78,19 +78,26 @@ impl Trial {
         Ok(())
     }
 
-    /// A frozen node is given a while to thaw. Then it is salvaged, and started again.
-    pub(super) fn restart_if_frozen(&mut self, machine: usize) {
+    /// Only a node that was called dead may freeze. It is given a while to thaw, and then is salvaged and
+    /// started again. The trial is not calm meanwhile, but that excuses no expulsion.
+    pub(super) fn restart_if_frozen(&mut self, machine: usize) -> Verdict {
         let now = self.cluster.now;
         if !self.cluster.host(machine).is_some_and(Host::is_frozen) {
             self.operator.frozen_since.remove(&machine);
-            return;
+            return Ok(());
         }
+        let is_here = |node: &NodeId| {
+            self.cluster.log.machine_of(*node) == machine && self.cluster.is_alive(*node)
+        };
+        let is_wronged = self.oracle.called_dead.iter().any(is_here);
+        ensure!(is_wronged, Cause, "machine {machine} is frozen, and nobody has called it dead");
         let since = *self.operator.frozen_since.entry(machine).or_insert(now);
         self.report.freezes += u64::from(since == now);
-        self.note_trouble(Some(machine), now + THAWS_WITHIN, true);
+        self.note_trouble(Some(machine), now + THAWS_WITHIN, false);
         if since + SALVAGED_AFTER <= now && self.cluster.can_spare(machine) {
             self.crash(machine, now + Duration::from_secs(1));
         }
+        Ok(())
     }
 
     pub(super) fn recover_rashly(&mut self) {

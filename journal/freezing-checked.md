@@ -35,6 +35,11 @@ A reader who had not written [the change](freezing.md) tried to break it, and co
 | A node has run only if it had a lease, or was seen to run. | Sound. Its trouble must still have lasted long enough. |
 | A member that died before its join landed is lost. | Sound. It asks whether that very process runs. |
 
+## Seed 6589
+
+With `--ambush` it failed as "freed early", with no freeze in it. An open ticket had three values, and one was lost with its only keeper. A waiting load ended the ticket, which freed another value, and raised `ValueLost` in the same instant.
+The judge looked between those two. It already allowed for that when it checked the keepers' tickets, but not their values. Both checks now share the one rule, and the checks of a load's result don't use it.
+
 ## Not judged
 
 The simulator restarts a node that has been frozen for 20 s, so it would miss one that should have thawed. Only a few scripted scenes demand a thaw.

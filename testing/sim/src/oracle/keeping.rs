@@ -67,18 +67,9 @@ impl Oracle {
                 entries.insert((machine, value, id));
             }
         }
-        let open =
-            self.tickets.iter().enumerate().filter(|it| it.1.ticket.kind == TicketKind::Open);
-        for (index, state) in open.filter(|(_, state)| self.must_hold(state, cluster.now)) {
+        let open = self.tickets.iter().filter(|state| state.ticket.kind == TicketKind::Open);
+        for state in open.filter(|state| self.must_be_kept(state, cluster.now)) {
             let id = state.ticket.id;
-            // A load that finds a value lost ends the ticket, and only then says so.
-            let is_lost = |handle: &Handle| self.lost_groups.contains(&handle.value.group());
-            let mut calls = self.workers.values().flat_map(|worker| worker.calls.values());
-            if state.ticket.handles.iter().any(is_lost)
-                && calls.any(|call| matches!(call.goal, super::Goal::Load(it) if it == index))
-            {
-                continue;
-            }
             for &Handle { value, .. } in &state.ticket.handles {
                 for machine in living_keepers(cluster, value) {
                     let has_it = entries.contains(&(machine, value, id));

@@ -132,6 +132,21 @@ impl Oracle {
             && self.may_hold(state, now)
     }
 
+    /// Whether its keepers must still have it, and its values.
+    pub(super) fn must_be_kept(&self, state: &TicketState, now: Time) -> bool {
+        self.must_hold(state, now) && !self.is_ended_by_a_loss(state)
+    }
+
+    /// A load that finds a value of an open ticket lost ends the ticket, and only then says so.
+    fn is_ended_by_a_loss(&self, TicketState { ticket, .. }: &TicketState) -> bool {
+        let is_lost = |handle: &Handle| self.lost_groups.contains(&handle.value.group());
+        let mut calls = self.workers.values().flat_map(|worker| worker.calls.values());
+        let is_its_load = |goal: &Goal| matches!(goal, Goal::Load(it) if self.tickets[*it].ticket.id == ticket.id);
+        ticket.kind == TicketKind::Open
+            && ticket.handles.iter().any(is_lost)
+            && calls.any(|call| is_its_load(&call.goal))
+    }
+
     /// Whether mail between these two must arrive.
     pub(super) fn is_owed(&self, sender: WorkerId, receiver: WorkerId) -> bool {
         !self.is_lost(sender.node) && self.is_live(receiver)
@@ -179,7 +194,7 @@ impl Oracle {
             roots.extend(letters.iter().flat_map(|(_, bundle)| &bundle.outer));
         }
         for state in &self.tickets {
-            if if may { self.may_hold(state, now) } else { self.must_hold(state, now) } {
+            if if may { self.may_hold(state, now) } else { self.must_be_kept(state, now) } {
                 roots.extend(state.outer());
             }
         }

@@ -22,8 +22,10 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Hearing of a later generation](later-generations.md): what keeps a returning voter from recovering into a second cluster.
 - [Going back to a recovered log](going-back.md): how a node that had applied lost entries returns with its copies.
 - [Recovering only when it is safe, and freezing](freezing.md): why a wronged host is never merged back, and what the first design got wrong. It supersedes going back.
+- [Recovery and freezing, checked by someone else](freezing-checked.md): three bugs, and a verdict on each changed test and judge.
 - [Salvage](salvage.md): writing a save with no leader, no worker and no room.
 - [A launcher replaces its arbiter](launchers-replace-their-arbiter.md), and [where a node remembers its cluster](notes-for-a-successor.md).
+- [A job that can only be salvaged](jobs-that-are-only-salvaged.md): why no program chooses between a doubtful state and the last save; verdicts on the launcher's changed tests.
 - [Repairs in few round trips](repairs-in-few-round-trips.md): a wait that was blamed on elections, and bundles of short values.
 - [Reading the log](reading-the-log.md): eight faults in starting and stopping, and what held.
 - [Simulating the log](simulating-the-log.md): a real log for seeds and a perfect one for searches.
@@ -64,6 +66,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Reading direct delivery](reading-direct-delivery.md): four faults that a second reading found, one of them a leak.
 - [Deputies](deputies.md): a third host keeps the mail that is slow to arrive, and forwards it if its sender's host is lost.
 - [Safe mail](safe-mail.md): how a sender knows that a second host has its mail, who the deputy is, and why long bodies go ahead. It supersedes the first deputies.
+- [Safe mail, checked by an outsider](safe-mail-checked.md): four bugs, what held, what `dumps` and `publish` now cost, and a verdict on each changed test.
 - [Removing direct delivery](removing-direct-delivery.md): what gave the full load its rate back, and the trials that did not.
 - [Room ahead](room-ahead.md): why no room is leased, and reused pages are made huge instead.
 - [Cold hops](cold-hops.md): where one exchange's microseconds go, through each interface.
@@ -147,6 +150,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Saves in doubt](saves-in-doubt.md): why a load is refused when two histories leave the same directory, and the port in the lock's file.
 - [Trying saves in doubt and salvage](trying-saves-and-salvage.md): what held, what could not be narrowed, and a verdict on each changed test.
 - [A stored object does not depend on a file](lazy-objects.md): lazy objects, buffers, and pickles that no reader can load.
+- [Checking the rules on values](checking-the-rules-on-values.md): what a second model broke, and what held.
 - [Nine bugs that seemed beyond a fix](what-stays-unfixed.md): each attempt to break their arguments.
 - [A child waits for no thread](a-child-waits-for-no-thread.md): what a fork finishes first, and what its child leaves alone.
 - [Late parts and small loads](late-parts-and-small-loads.md): why the inbox lets go of a dropped team's parts, and a tenth off loads of small values.

@@ -43,3 +43,8 @@ The judge looked between those two. It already allowed for that when it checked 
 ## Not judged
 
 The simulator restarts a node that has been frozen for 20 s, so it would miss one that should have thawed. Only a few scripted scenes demand a thaw.
+
+## A third reading
+
+A model that wrote neither change read the mend for seed 6589. It needs an open ticket, a value of it in a lost group, and a load of that very ticket under way, and the check of the load's own result is as it was. It stands.
+The same model read the narrowing of the two excuses for void handles, in `moorings check` and the audit. Each only adds conditions.

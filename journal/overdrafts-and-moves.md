@@ -55,6 +55,6 @@ We took it, since such a job has no memory for a full host's fetches either, and
 
 - The messages `Overdraw` and `Offer` in place of `MakeWay`, and about as many lines as the planner had.
 - An overdrawn host takes no puts until groups have left it. If the whole cluster is full, that is until values are freed. Before, the puts went on and the group stayed short.
-- Nodes on one machine each see the same free memory, and may take it at once. The last sixteenth is the only allowance for that.
+- Nodes that are started by hand on one machine each see the same free memory, and may take it at once. Those of a `LocalCluster` [share it](bugs/5272-nodes-count-the-same-free-memory.md).
 - A job that no cgroup measures is taken to need a quarter of its memory for its programs.
 - `irreplaceable` still asks whether the copies fit within `--memory`, so it now warns of some losses that an overdraft would repair.

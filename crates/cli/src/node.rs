@@ -103,7 +103,7 @@ pub struct Options {
     /// share it [default: ~/.local/state/moorings, if --listen has a port]
     #[arg(long, value_name = "DIR", value_parser = path())]
     state_directory: Option<PathBuf>,
-    /// How many nodes on this machine share that default.
+    /// How many nodes on this machine share that default, and the memory that is free.
     #[arg(long, default_value = "1", hide = true)]
     nodes_here: NonZeroU64,
     /// The bytes that a batch system has given the job on this host.
@@ -367,6 +367,7 @@ impl Options {
                 None => Limits::most_resident(memory_bytes),
             },
             job_bytes: self.job_memory.map_or(u64::MAX, |bytes| bytes / self.nodes_here),
+            nodes_here: self.nodes_here,
             reserve_bytes: self.reserve.map_or(0, |size| size.0),
             spill_directory: self.spill_directory,
             carry_limit: self.carry_limit.0,

@@ -25,7 +25,7 @@ mod store;
 mod vigil;
 mod workers;
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::{net::SocketAddr, num::NonZeroU64, path::PathBuf};
 
 pub use arbiter::Arbiter;
 pub use control::survives_panic;
@@ -67,6 +67,8 @@ pub struct Config {
     pub most_resident_bytes: u64,
     /// This node's share of what a batch system has given its job, or `u64::MAX`.
     pub job_bytes: u64,
+    /// How many nodes share this machine's memory.
+    pub nodes_here: NonZeroU64,
     /// Where copies go when that memory is full.
     pub spill_directory: Option<PathBuf>,
     /// After a whole fetch, a value up to this size travels with its handle.

@@ -100,8 +100,9 @@ impl Limits {
     }
 
     /// How much more the node could take, without bringing the host or a control group near its limit.
-    pub fn free_bytes(&self) -> u64 {
-        self.free_but_for(PARTS_WITH_ONE_LEFT)
+    /// One death sets all the nodes of a machine repairing at once, before any has touched its room.
+    pub fn free_bytes(&self, nodes: NonZeroU64) -> u64 {
+        self.free_but_for(PARTS_WITH_ONE_LEFT) / nodes
     }
 
     fn free_but_for(&self, parts: u64) -> u64 {
@@ -219,7 +220,8 @@ mod tests {
         for (used, available, free) in [(10, 50, 5 * GIB), (16, 50, 0), (1, 7, 3 * GIB / 4)] {
             machine.write("sys/fs/cgroup/job/memory.current", used * GIB);
             machine.leave_available(available);
-            assert_eq!(limits.free_bytes(), free);
+            assert_eq!(limits.free_bytes(NonZeroU64::MIN), free);
+            assert_eq!(limits.free_bytes(NonZeroU64::new(4).unwrap()), free / 4);
         }
     }
 }

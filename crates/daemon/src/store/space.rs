@@ -1,6 +1,6 @@
 //! The shared memory from which the protocol's `admission` gives room.
 
-use std::{io, time::Duration};
+use std::{io, num::NonZeroU64, time::Duration};
 
 use moorings_protocol::{Budget, Time, admission};
 use moorings_shm::{
@@ -35,6 +35,7 @@ pub struct Space {
     /// What was given as [`Room::Reserved`], each with its size in whole pages.
     reserved: Vec<(WeakBlob, u64)>,
     limits: Limits,
+    nodes_here: NonZeroU64,
     /// What a store may take of its job's share, if no control group measures that.
     most_of_the_job: u64,
     /// The last answer of [`admission::Space::most_possible`], and until when that stands.
@@ -49,7 +50,8 @@ impl Space {
             false => Limits::most_resident(config.job_bytes / 2),
         };
         let (reserved, most_possible) = Default::default();
-        Self { store, reserved, limits, most_of_the_job, most_possible }
+        let nodes_here = config.nodes_here;
+        Self { store, reserved, limits, nodes_here, most_of_the_job, most_possible }
     }
 
     pub fn usage(&self) -> Usage {
@@ -84,7 +86,8 @@ impl admission::Space for Space {
     /// Room that has been given out takes no memory until it is written, so it is not counted as the store's.
     fn most_possible(&mut self) -> u64 {
         if self.most_possible.1 <= awake_time() {
-            let bytes = self.store.resident_bytes().saturating_add(self.limits.free_bytes());
+            let free = self.limits.free_bytes(self.nodes_here);
+            let bytes = self.store.resident_bytes().saturating_add(free);
             let bytes = bytes.min(self.store.most_resident()).min(self.most_of_the_job);
             self.most_possible = (bytes, awake_time() + MEASURE_EVERY);
         }

@@ -3,9 +3,9 @@
 //! It goes by the bytes that each host has, and not by who refused what: a group may be short, or
 //! its ticket calls wait, only if no member has had room for it throughout the last 15 s.
 
-use moorings_protocol::{Group, GroupId, NodeId, View};
+use moorings_protocol::{Group, GroupId, NodeId};
 
-use super::Trial;
+use super::{AUDIT_EVERY, Trial};
 use crate::oracle::{Goal, RECLAIM_WITHIN, Verdict};
 
 impl Trial {
@@ -26,23 +26,22 @@ impl Trial {
         })
     }
 
-    /// A full host may begin a move at any time. So a tight trial's group that has all its keepers may have a
-    /// newcomer, but not the same one 15 s later.
+    /// A full host may begin a move at any time. So a tight trial's groups that have all their keepers may have
+    /// newcomers, but there must be a moment within 15 s when none has.
     pub(super) fn check_groups_become_whole(&mut self) -> Verdict {
-        let (view, is_tight) = (self.cluster.log.view.clone(), self.shape.is_tight());
-        let is_moving = |view: &View, group: &Group| {
-            is_tight
-                && group.newcomer.is_some()
-                && group.keepers.len() == view.copies
-                && group.keepers.iter().all(|keeper| view.is_staying(*keeper))
-        };
-        let verdict = self.check_groups_are_whole(|_| false);
-        if verdict.is_ok() || self.check_groups_are_whole(|it| is_moving(&view, it)).is_err() {
-            return verdict;
+        let until = self.cluster.now + RECLAIM_WITHIN;
+        loop {
+            let (view, verdict) = (&self.cluster.log.view, self.check_groups_are_whole(|_| false));
+            if verdict.is_ok() || !self.shape.is_tight() || until <= self.cluster.now {
+                return verdict;
+            }
+            self.check_groups_are_whole(|group| {
+                group.newcomer.is_some()
+                    && group.keepers.len() == view.copies
+                    && group.keepers.iter().all(|keeper| view.is_staying(*keeper))
+            })?;
+            self.run_until(self.cluster.now + AUDIT_EVERY)?;
         }
-        self.wait_for_calm(self.cluster.now)?;
-        let later = &self.cluster.log.view;
-        self.check_groups_are_whole(|it| is_moving(later, it) && it.newcomer_since > view.number)
     }
 
     /// A keeper confirms only bytes that it has, and is dropped only for a replacement. So if
@@ -91,14 +90,16 @@ impl Trial {
         self.shape.is_tight() && others.all(has_lacked_room)
     }
 
-    /// Whether the values of the group that this member does not have would overfill it.
+    /// Whether the values of the group that this member does not have would overfill it. A withheld copy must be
+    /// pulled again, which takes no more room, but which a member that is overfull already refuses.
     fn lacks_room(&self, member: NodeId, id: GroupId, group: &Group) -> bool {
         let node = |id| self.cluster.node(self.cluster.log.machine_of(id));
         let Some((member, owner)) = node(member).zip(group.owner.and_then(node)) else {
             return false;
         };
-        let values = owner.described_values(&[]).filter(|(value, _)| value.group() == id);
-        let missing: u64 = values.filter(|(v, _)| !member.has_copy(*v)).map(|(_, size)| size).sum();
-        missing > 0 && member.census(&[]).copy_bytes + missing > self.cluster.settings.capacity
+        let values = || owner.described_values(&[]).filter(|(value, _)| value.group() == id);
+        let missing: u64 = values().filter(|(v, _)| !member.has_copy(*v)).map(|it| it.1).sum();
+        (missing > 0 || values().any(|(value, _)| member.awaits_replacement(value)))
+            && member.census(&[]).copy_bytes + missing > self.cluster.settings.capacity
     }
 }

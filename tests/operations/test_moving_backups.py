@@ -44,3 +44,16 @@ def test_nothing_moves_while_every_host_has_room(start, connect):
     empty = cluster.add_node()
     time.sleep(3)
     assert all(empty.id not in handle.hosts for handle in kept)
+
+
+def test_copies_that_a_host_has_only_fetched_make_way_for_a_full_hosts_backups(start, connect):
+    cluster = start(1, memory=256 * MB)
+    full = cluster.add_node(memory=32 * MB)
+    writer, blocked = map(connect, cluster.nodes)
+    kept = [writer.put(bytes([number]) * 2 * MB, to=blocked.id) for number in range(16)]
+    assert all(full.id in handle.hosts for handle in kept)
+    reader = connect(cluster.add_node(memory=32 * MB))
+    writer.send(reader.id, kept)
+    read = reader.recv(timeout=10).body
+    assert all(it.fetch() == bytes([number]) * 2 * MB for number, it in enumerate(read))
+    blocked.put(bytes(2 * MB), to=writer.id)

@@ -117,8 +117,9 @@ impl Occupancy {
         (kept * u128::from(WHOLE) / u128::from(self.store_bytes.max(1))).try_into().unwrap_or(!0)
     }
 
+    /// It may first have to evict spares, and some may be in use.
     pub(super) fn can_take(&self, bytes: u64, below_share: u64) -> bool {
-        bytes <= self.unused_bytes.min(self.keepable_bytes) && self.share_with(bytes) < below_share
+        bytes <= self.keepable_bytes && self.share_with(bytes) < below_share
     }
 }
 
@@ -133,6 +134,10 @@ impl Keeper {
 
     pub fn note_waiting_put(&mut self, now: Time) {
         self.moves.put_waits_until = now + PUT_COUNTS_FOR;
+    }
+
+    pub(super) fn has_waiting_put(&self, now: Time) -> bool {
+        now < self.moves.put_waits_until
     }
 
     pub fn review_moves(&mut self, cx: &mut Context, health: &Health) {
@@ -192,7 +197,7 @@ impl Keeper {
             None
         } else if self.bytes_to_keep(cx) > cx.settings().capacity {
             Some(Need::Overdrawn)
-        } else if cx.now() < self.moves.put_waits_until {
+        } else if self.has_waiting_put(cx.now()) {
             Some(Need::Full)
         } else {
             self.load.is_laden.then_some(Need::Laden)
@@ -265,9 +270,13 @@ impl Keeper {
         let mut choices = Vec::new();
         for (id, group, bytes) in self.movable(cx, health, need) {
             for (&to, room) in answers.iter().filter_map(|(to, room)| Some((to, (*room)?))) {
-                if room.can_take(bytes, below_share) && may_take_my_place(cx, group, to) {
+                let must_evict = bytes > room.unused_bytes;
+                if room.can_take(bytes, below_share)
+                    && may_take_my_place(cx, group, to)
+                    && (need > Need::Laden || !must_evict)
+                {
                     let offers = (giving.offers_to.get(&to), giving.offers_of.get(&id));
-                    let cost = least_need_to_move(cx, group);
+                    let cost = (must_evict, least_need_to_move(cx, group));
                     choices.push((offers, cost, room.share_with(0), Reverse(bytes), id, to));
                 }
             }
@@ -321,9 +330,13 @@ fn least_need_to_move(cx: &Context, group: &Group) -> Need {
 }
 
 fn may_take_my_place(cx: &Context, group: &Group, successor: NodeId) -> bool {
-    let after = group.keepers.iter().map(|it| if *it == cx.me() { successor } else { *it });
-    !group.names(successor)
-        && (cx.view().spans_racks(&Vec::from_iter(after)) || !cx.view().spans_racks(&group.keepers))
+    !group.names(successor) && keeps_its_racks(cx, group, cx.me(), successor)
+}
+
+/// The owner asks this again, since another keeper may have moved after the offer was made.
+pub(super) fn keeps_its_racks(cx: &Context, group: &Group, from: NodeId, to: NodeId) -> bool {
+    let after = group.keepers.iter().map(|it| if *it == from { to } else { *it });
+    cx.view().spans_racks(&Vec::from_iter(after)) || !cx.view().spans_racks(&group.keepers)
 }
 
 fn hosts_to_ask(cx: &Context, health: &Health) -> Vec<NodeId> {

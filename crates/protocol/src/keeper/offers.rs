@@ -48,10 +48,13 @@ impl Keeper {
         is_due && !(self.is_crowded() || self.is_repairing(cx) || awaits_room())
     }
 
-    /// That of the fullest host.
+    /// That of the fullest host. A put that waits here has had all the spares evicted that can be.
     pub fn take_an_offer(&mut self, cx: &mut Context, own: Occupancy) {
+        let may_evict = !self.has_waiting_put(cx.now());
         let waiting = &mut self.offers.waiting;
-        waiting.retain(|_, (offer, _)| own.can_take(offer.bytes, offer.below_share));
+        waiting.retain(|_, (Offer { bytes, below_share, .. }, _)| {
+            own.can_take(*bytes, *below_share) && (may_evict || *bytes <= own.unused_bytes)
+        });
         let best = waiting.iter().max_by_key(|(_, (offer, _))| offer.below_share);
         let Some((&from, &(Offer { group, .. }, _))) = best else { return };
         waiting.remove(&from);

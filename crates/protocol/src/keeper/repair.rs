@@ -14,7 +14,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use super::moves::Move;
+use super::moves::{Move, keeps_its_racks};
 use crate::{
     Flaw, Group, Health, NodeId, Step, Time,
     context::Context,
@@ -243,6 +243,7 @@ impl<'a> Repair<'a> {
         situation.moving.filter(|Move { from, to, .. }| {
             group.keepers.contains(from)
                 && !group.keepers.contains(to)
+                && keeps_its_racks(self.cx, group, *from, *to)
                 && self.may_be_filled(*to)
                 && situation.is_welcome_at(self.cx, *to)
                 && !self.cx.shut_off().contains(to)
@@ -529,6 +530,21 @@ mod tests {
         }
         cx.replace_view(view.into());
         assert_eq!(step(&cx, &[], &whole), Some(Step::Drop(B)));
+    }
+
+    /// Two keepers of a group can each offer their place at once, to hosts of one rack.
+    #[test]
+    fn no_move_leaves_a_group_in_one_rack() {
+        let mut cx = context(A);
+        let mut view = cx.view().after([]);
+        for (node, rack) in [(A, "near"), (B, "far"), (C, "near"), (D, "far")] {
+            view.members.get_mut(&node).unwrap().profile.rack = Some(rack.into());
+        }
+        cx.replace_view(view.into());
+        for (to, expected) in [(C, None), (D, Some(Step::Recruit(Some(D))))] {
+            let moving = Some(Move { from: B, to, asked_at: cx.now() });
+            assert_eq!(step(&cx, &[], &Situation { moving, ..Situation::default() }), expected);
+        }
     }
 
     #[test]

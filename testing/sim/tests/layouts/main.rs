@@ -1,5 +1,6 @@
 //! Stores that are nearly full, judged by an exact packer. `LAYOUTS=20000` tries more than the usual seeds.
 
+mod faults;
 mod packer;
 mod scene;
 

@@ -1,0 +1,84 @@
+//! Faults that strike a group's hosts while it moves.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use moorings_protocol::{Change, Settings};
+use rayon::prelude::*;
+
+use crate::{
+    given, layouts,
+    scene::{MB, Scene},
+    seconds,
+};
+
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+
+/// The machines of a group that has all its keepers and a newcomer, with the newcomer last.
+fn a_move(scene: &Scene) -> Option<Vec<usize>> {
+    let log = &scene.cluster.log;
+    let group = log.view.groups.values().find(|group| group.newcomer.is_some())?;
+    Some(group.keepers.iter().chain(&group.newcomer).map(|it| log.machine_of(*it)).collect())
+}
+
+/// Each value keeps its copies and its second rack throughout, but for what was on the machine that is `down`.
+fn watch(scene: &mut Scene, seed: u64, down: Option<usize>) {
+    let before = scene.places();
+    scene.wait(LOOK_EVERY);
+    let spans = |machines: &[usize]| {
+        let rack = |machine: &usize| &scene.cluster.machines[*machine].rack;
+        machines.iter().any(|it| rack(it) != rack(&machines[0]))
+    };
+    for (before, after) in before.iter().zip(scene.places()) {
+        let is_spared = |it: &usize| Some(*it) != down;
+        let rest = Vec::from_iter(before.iter().copied().filter(is_spared));
+        let due = rest.len().min(scene.cluster.settings.copies);
+        assert!(after.len() >= due, "seed {seed}: {before:?} became {after:?}");
+        assert!(spans(&after) || !spans(&rest), "seed {seed}: {before:?} became {after:?}");
+    }
+}
+
+/// Hosts are added to full ones. Says whether a move was struck.
+fn strike_a_move(seed: u64) -> bool {
+    let mut rng = Rng::with_seed(seed);
+    let (copies, full, added) = (rng.usize(2..=3), rng.usize(4..=6), rng.usize(2..=3));
+    let memories = [vec![given(16 * MB); full], vec![given(128 * MB); added]].concat();
+    let mut scene = Scene::new(seed, Settings { copies, ..Settings::default() }, &memories, 2);
+    scene.cluster.machines[full..].iter_mut().for_each(|it| it.rack = Some("0".into()));
+    scene.boot(0..full);
+    for machine in (0..6).flat_map(|_| 0..full) {
+        scene.put(machine, MB, None, Duration::from_millis(100));
+    }
+    scene.hand_all_to(0);
+    (full..full + added).for_each(|it| scene.cluster.boot_at(it, scene.cluster.now));
+
+    let (mut down, mut looks_left) = (None, rng.usize(1..30));
+    let end = scene.cluster.now + seconds(6);
+    while scene.cluster.now < end {
+        watch(&mut scene, seed, down);
+        let Some(machines) = a_move(&scene).filter(|_| looks_left > 0) else { continue };
+        looks_left -= 1;
+        // The first machine holds the values.
+        let victim = rng.choice(machines).filter(|it| looks_left == 0 && *it != 0);
+        let Some(victim) = victim else { continue };
+        down = Some(victim);
+        match rng.u8(..4) {
+            0 => scene.cluster.crash(victim),
+            1 => scene.cluster.pause(victim, scene.cluster.now + seconds(rng.u64(1..4))),
+            2 => scene.cluster.order(0, Change::Drain(scene.node(victim))),
+            _ => _ = scene.cluster.stop(victim, true),
+        }
+    }
+    scene.wait(seconds(60));
+    let places = scene.places();
+    scene.wait(seconds(40));
+    assert!(scene.is_whole() && places == scene.places(), "seed {seed}: {places:?}");
+    down.is_some()
+}
+
+#[test]
+fn a_move_costs_no_copy_and_no_rack_whichever_of_its_hosts_fails() {
+    let count = layouts() / 3;
+    let struck = (0..count).into_par_iter().filter(|seed| strike_a_move(*seed)).count();
+    assert!(struck as u64 >= count / 3, "only {struck} moves were struck");
+}

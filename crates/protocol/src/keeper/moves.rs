@@ -22,6 +22,8 @@ use crate::{
 const NEEDED_FOR: Duration = Duration::from_secs(1);
 const PUT_COUNTS_FOR: Duration = Duration::from_secs(2);
 const ANSWERS_WITHIN: Duration = Duration::from_millis(250);
+/// How long a newcomer may put off saying that it is full. Until it does, its owner tries no other host.
+const LONGEST_STAY: Duration = Duration::from_secs(3);
 pub(super) const BEGIN_WITHIN: Duration = Duration::from_secs(1);
 
 /// The rest after a round that has moved nothing doubles, up to the second if the need is urgent.
@@ -59,8 +61,8 @@ pub(super) struct Moves {
     put_waits_until: Time,
     /// A copy that has moved may stay as a spare. By then a repair has had that evicted.
     room_is_back_at: Time,
-    /// Each group that has been unable even to overdraw this host, with the view in which that turn began.
-    made_way_for: BTreeMap<GroupId, u64>,
+    /// Each group that has been unable even to overdraw this host, with the view in which that turn began, and when.
+    made_way_for: BTreeMap<GroupId, (u64, Time)>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -160,13 +162,15 @@ impl Keeper {
         if !moves.made_way_for.contains_key(&id) {
             let is_short = |id| view.groups.get(&id).is_some_and(|it| it.newcomer.is_some());
             moves.made_way_for.retain(|id, _| is_short(*id));
-            moves.made_way_for.insert(id, group.newcomer_since);
+            moves.made_way_for.insert(id, (group.newcomer_since, cx.now()));
             moves.giving.take_if(|it| it.is_resting());
             moves.giving.get_or_insert_with(|| Giving::new(cx, Duration::ZERO));
             cx.want_view();
         }
         let is_giving = moves.giving.as_ref().is_some_and(|it| !it.is_resting());
-        moves.made_way_for[&id] == group.newcomer_since
+        let (turn, since) = moves.made_way_for[&id];
+        turn == group.newcomer_since
+            && cx.now() < since + LONGEST_STAY
             && (is_giving || cx.now() < moves.room_is_back_at)
     }
 
@@ -181,7 +185,7 @@ impl Keeper {
 
     fn is_making_way_for(&self, cx: &Context, id: GroupId) -> bool {
         let turn = cx.view().groups.get(&id).map(|group| &group.newcomer_since);
-        self.moves.made_way_for.get(&id).is_some_and(|first| Some(first) == turn)
+        self.moves.made_way_for.get(&id).is_some_and(|(first, _)| Some(first) == turn)
     }
 
     /// Any other newcomer's bytes are left out, since a full host is tried again and again.

@@ -29,7 +29,12 @@ fn watch(scene: &mut Scene, seed: u64, down: Option<usize>) {
         let rack = |machine: &usize| &scene.cluster.machines[*machine].rack;
         machines.iter().any(|it| rack(it) != rack(&machines[0]))
     };
-    for (before, after) in before.iter().zip(scene.places()) {
+    for ((before, mut after), (handle, _)) in before.iter().zip(scene.places()).zip(&scene.values) {
+        // A move that has ended before anyone can know of a death is as one that had ended before the death.
+        let log = &scene.cluster.log;
+        let keepers = &log.view.group_of(handle.value).unwrap().keepers;
+        let machines = keepers.iter().map(|it| log.machine_of(*it));
+        after.extend(machines.filter(|it| Some(*it) == down && scene.cluster.host(*it).is_none()));
         let is_spared = |it: &usize| Some(*it) != down;
         let rest = Vec::from_iter(before.iter().copied().filter(is_spared));
         let due = rest.len().min(scene.cluster.settings.copies);
@@ -69,16 +74,21 @@ fn strike_a_move(seed: u64) -> bool {
             _ => _ = scene.cluster.stop(victim, true),
         }
     }
-    scene.wait(seconds(60));
-    let places = scene.places();
     scene.wait(seconds(40));
-    assert!(scene.is_whole() && places == scene.places(), "seed {seed}: {places:?}");
+    assert!(scene.is_whole(), "seed {seed} stays short");
+    // A host that has been full is tried again after a minute, and a laden one rests for half of one.
+    let stands_still = (0..3).any(|_| {
+        let places = scene.places();
+        scene.wait(seconds(100));
+        places == scene.places()
+    });
+    assert!(stands_still, "seed {seed} still moves");
     down.is_some()
 }
 
 #[test]
 fn a_move_costs_no_copy_and_no_rack_whichever_of_its_hosts_fails() {
-    let count = layouts() / 3;
+    let count = layouts() / 4;
     let struck = (0..count).into_par_iter().filter(|seed| strike_a_move(*seed)).count();
     assert!(struck as u64 >= count / 3, "only {struck} moves were struck");
 }

@@ -28,7 +28,7 @@ An exact packer says whether the groups could fit on the rest with a tenth to sp
 The planner never overdraws, so it was run once. In four of its seeds groups were still moving 90 s after the death.
 With the chosen rules and default memory, 4,121 of 5,000 seeds had an arrangement. All became whole, and in all 5,000 the moves stopped.
 
-**So a job that has no memory at all beyond its stores is worse off than with the planner:** 2% of such layouts against 0.6%. That is what is left of bug 3981.
+**So a job that has no memory at all beyond its stores is worse off than with the planner:** 2% of such layouts against 0.6%. That is what is left of bug 3981, which [a later check](checking-overdrafts-and-moves.md) brought down to 1.2%.
 We took it, since such a job has no memory for a full host's fetches either, and everywhere else the loss is gone. The planner was removed by "Let a repair that fits nowhere overdraw its newcomer's store".
 
 ## Choices

@@ -45,4 +45,4 @@ Our first script for the survivor never reached the case. A joiner that already 
 
 ## What is left
 
-Seed 100402 of `--aimed --tight --actions 1500` also fails on `8aeee3aa`. [Its cause](deputies.md#a-second-deputy) is in the judge of room.
+Seed 100402 of `--aimed --tight --actions 1500` also fails on `8aeee3aa`. [Its cause](deputies.md#a-second-deputy) was in the judge of room, which [has been mended](checking-overdrafts-and-moves.md).

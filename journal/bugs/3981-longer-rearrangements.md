@@ -11,7 +11,7 @@ That needs one planner that knows every group's size, which was not built.
 
 **Fix.** The planner is gone. A group that fits nowhere [overdraws its newcomer](../overdrafts-and-moves.md), as far as the job has memory free.
 
-**What is left.** In a job with no memory free beyond its stores, groups move out of the way one at a time. That leaves 2% of tight layouts short, where the planner left 0.6%.
+**What is left.** In a job with no memory free beyond its stores, groups move out of the way one at a time. That leaves 10 of 820 tight layouts short, where the planner left 5. It was 16 until [moves could evict spares](5273-spares-keep-moves-out.md). [The rest](../checking-overdrafts-and-moves.md#what-is-left-of-bug-3981) have no simple rule.
 
 **Test.** `test_a_host_makes_way_for_two_groups_of_another`, in `tests/faults/test_room_among_repairs.py`, passes. `so_does_one_whose_job_has_no_memory_to_spare`, in `testing/sim/tests/layouts/main.rs`, is expected to fail.
 

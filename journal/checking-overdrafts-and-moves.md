@@ -6,7 +6,9 @@
 ## What held
 
 - On real nodes, once each, with a copy half made: the giver, the owner and the taker were killed, and the taker was drained, stopped and paused. Every value had two copies 4 s later, and the right bytes. The drained taker kept none.
-- One of three hosts that were four fifths full was paused for 11 s. Both others overdrew, and took puts again within half a second of its return. On `8aeee3aa` one of them still refused puts 20 s later.
+- One of three hosts that were four fifths full was paused for 11 s. Both others overdrew, and took puts again within half a second of its return. On `8aeee3aa` one of them still refused puts 15 s later.
+- Four hosts replaced values and read each other's for 8 s, with uneven shares, once on each build. At 70% full nothing moved. At 90%, 33 of 4,356 values moved and no put failed.
+  The slowest took 60 ms. On `8aeee3aa` there were 4,340 puts, and the slowest took 65 ms.
 - `testing/sim/tests/layouts/faults.rs` strikes a host of a move in 75 seeds, and counts each value's copies and racks every millisecond.
 
 That test's first draft was wrong twice. It failed moves that ended in the moment after an unseen crash, which nothing can tell from a crash just after the move.

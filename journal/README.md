@@ -199,6 +199,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [What the manual admits](admitted-limits.md): which of its limits are bugs.
 - [Making way](making-way.md): groups that move, so that a repair fits.
 - [Overdrafts and moves](overdrafts-and-moves.md): a repair may go beyond `--memory`, and backups leave full hosts. It supersedes making way.
+- [Checking the overdrafts and the moves](checking-overdrafts-and-moves.md): four bugs, and the judge of room.
 - [`make test` in lanes](test-lanes.md): where its 37 minutes went, and what now runs side by side.
 - [Nine seeds that failed](unread-joins.md): one id for two nodes, and three joins that the simulator's judge misread.
 - [Narrowing what the judges excuse](narrower-excuses.md), and what is still wide.

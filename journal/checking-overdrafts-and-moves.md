@@ -42,3 +42,7 @@ The last was left out: two seeds are too few to pay for a second order of hosts.
 | `test_teams_with_full_backups.py`, `test_paused_workers.py` | As strict. Only the set-up changed, and it makes the same state as before. |
 
 The stores of tight trials never overdraw, so random faults meet the moves but not the overdraft. Only `tests/layouts` and real nodes test that.
+
+## A third reading
+
+A model that wrote neither change read both changes to the judge of room. The first only demands more. The second excuses a member only if it is overfull already and has a withheld copy of that very group, which it does refuse to pull again. Both stand.

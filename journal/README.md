@@ -196,6 +196,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [The promises' last exceptions](exceptions.md): what "final" can mean, tickets that nobody got, and what no design can know.
 - [The numbered bugs](bug-list.md): a page for each that reviews of the code have found, and [what the fixes cost](what-the-fixes-cost.md).
 - [Every promise](promise-list.md), with its last verdict under faults.
+- [The promises, after safe mail and moving backups](promises-after-safe-mail.md): six runs under faults with no breach, what they left out, and a verdict on the judge of random histories of saves.
 - [What the manual admits](admitted-limits.md): which of its limits are bugs.
 - [Making way](making-way.md): groups that move, so that a repair fits.
 - [Overdrafts and moves](overdrafts-and-moves.md): a repair may go beyond `--memory`, and backups leave full hosts. It supersedes making way.

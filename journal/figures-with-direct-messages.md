@@ -108,3 +108,57 @@ The transpose on 128 ranks, in one run of five rounds: the plan took 131 (128 to
 | `repair` | 7.5 and 7.7 s, with stalls of 6 and 11. |
 
 `failure`, `overload` and `names` had been [taken just before](overload.md#on-512-hosts), and were not run again.
+
+## As the manual last gave them
+
+These stood on the page of performance until direct delivery was removed.
+
+### At full load
+
+`counts` has 1,000 Python workers, 200,000 handoffs a second and 3 million handles. The waits are those of 600 exchanges of 1 MB in 15 s. One benchmark drove this build and the earlier f7ed91f in turn.
+
+| ms | p50 | p99 | maximum | any handoff's p99 | busy cores |
+| --- | --- | --- | --- | --- | --- |
+| 60 nodes | 13, 8.2, 11 | 55, 30, 50 | 100, 58, 82 | 6.6, 3.8, 5.2 | 28 |
+| with `--no-direct` | 15, 28, 18 | 38, 73, 40 | 56, 2,555, 53 | 18, 28, 17 | 30 |
+| f7ed91f | 17, 13, 20 | 46, 33, 52 | 72, 56, 131 | 21, 14, 24 | 29 |
+| 4 nodes | 14, 22, 14 | 44, 61, 84 | 74, 1,953, 571 | 6.5, 13, 9.3 | 29 |
+| f7ed91f | 9.4, 4.5, 10 | 34, 9.5, 47 | 81, 16, 80 | 14, 2.6, 18 | 23 |
+
+- On 60 nodes the p99 is 1.08 times f7ed91f's. The targets, a third and 21 cores, are **missed**.
+- On 4 nodes it is 1.8 times. The target, a half, is **missed**.
+- In another series on 60 nodes, the first working version did better: 45, 46 and 31 ms, against 144, 66 and 102.
+- The rate counts as held from 198,000. That is met, but for one run on 4 nodes and two of that other series, at about 197,000.
+- A handoff took at most 0.082 bookkeeping messages and 15 bytes, and a handle 110 bytes. From last drop to free, the p99 was under 0.9 s. The limits, 0.1, 40, 128 and 2 s, are met, as is the memory gate.
+- With a host killed, or paused for 10 s, the others' worst wait was 218 and 165 ms on 60 nodes, and 103 and 51 on 4, in one run each. The target, 1 s, is met. That host's load stops with it.
+
+### Many workers on a host
+
+In `burst`, 128 ranks on each of 4 hosts put 1 MB and four small fields at one instant, six times. Each rate is of 3 s.
+
+| figure | result | target |
+| --- | --- | --- |
+| `burst`: p50; p99; maximum, ms | 150, 147, 128; 284, 243, 161; 298, 251, 165 | |
+| p99 while the stores grow | 492, 290, 254 | |
+| p99 over two transfers' on plain sockets | 3.7, 3.1, 2.1 | 1.5: **missed** |
+| `burst --fused`: p50; p99; maximum | 101, 83, 88; 122, 114, 122; 128, 117, 127 | |
+| p99 while the stores grow | 230, 280, 234 | |
+| p99 over one transfer's | 2.7, 2.7, 2.9 | 1.5: **missed** |
+| one node's 1 KB puts, thousands a second | 47, 68, 65 | 60: met |
+| its single handoffs, likewise | 576, 529, 578 | 500: met |
+
+### One exchange at a time
+
+*Plain* is `put`, `send` and `fetch`. *Aimed* adds `to=`, and *fused* sends the put's future. These are medians of three runs, with targets in brackets.
+
+| | 4 KB | 1 MB | 16 MB | 128 MB |
+| --- | --- | --- | --- | --- |
+| one socket, ms | 0.076 | 0.53 | 4.2 | 32 |
+| plain, over that | 8.6 (17): met | 3.2 (3.5): met | 2.5 (1.1): **missed** | 0.94 (0.9): **missed** |
+| aimed | 6.2 | 2.1 | 1.7 | 0.88 |
+| fused | 5.4 (9): met | 2.0 (2.2): met | 1.7 (0.6): **missed** | 0.90 (0.55): **missed** |
+| fused with `--poll` | 1.8 (3): met | 1.4 (1.7): met | 1.6 (0.6): **missed** | 0.94 (0.55): **missed** |
+| plain over Ray, one run | | 0.25 (0.5): met | 0.54 (0.5): **missed** | 0.41 (0.5): met |
+| fused over MPI on TCP, one run | | 4.6 | 1.7 (1): **missed** | 0.86 (1): met |
+
+Neither Ray nor MPI keeps a backup. In one run, 128 ranks transposed 472 MB and back in 131 ms by a plan, and 108 by `Alltoallv`.

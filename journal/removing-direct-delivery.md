@@ -74,6 +74,18 @@ Never spinning did seem to save half a core. So a spin was made to end once thre
 
 Both follow the time that the host took away, and nothing else shows. The margin that is wanted must come from fewer hops in a put.
 
+## The result
+
+With all the new rules in, the two builds ran in turn for 15 s. The rate was held three times of three, twice narrowly.
+
+| | handoffs a second | p99, ms | seconds waited for the host's processors |
+| --- | --- | --- | --- |
+| 8aeee3aa | 181,944, 185,442, 189,787 | 2,484, 307, 207 | 38, 4, 2 |
+| 88f1d938 | 198,672, 200,001, 198,565 | 92, 51, 88 | 21, 4, 18 |
+
+The workers still take about 16 cores where f7ed91f's took 14, though not on one machine in turn. What is left of that is untraced.
+One run of `ensemble` received 200,144 a second by its workers' count, while its nodes counted 189,191. We did not look into the gap.
+
 ## What the removal cost
 
 8aeee3aa and the build with all of these changes ran in turn, three times.

@@ -93,6 +93,8 @@ With the six in one rack every value has a copy elsewhere, the same mail waits f
 
 The run of 1,255 ms misses the bound of 1 s. Its machine was slow before the fault too, with a p99 of 184 ms, and waited 52 s for its host's processors. Its worst waits came 1.5 to 3 s after the pause, when repairs and deposits both begin. We did not trace which of the two it was.
 
+On 88f1d938, after the checks of the new rules, six paused in one rack gave 834, 175 and 257 ms, and six killed 180. One paused gave 152, and one killed 129. No change had been aimed at this, so the worse run above can come again.
+
 ## What is left
 
 - The instant of bug 3895, which [the reference](../docs/reference/api.md#when-a-message-is-safe) states.

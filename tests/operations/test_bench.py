@@ -208,8 +208,8 @@ def test_a_timed_handoff_that_never_arrives_counts_as_infinite_unless_its_host_w
     logs[0].stamp(2, now_s=3)
     players = list(enumerate(log.findings() for log in logs))
     drifts = [{"shift": shift, "slope": 0} for shift in (0, -0.25, 0)]
-    assert handoffs.waits(players, drifts, victim=None) == [0.25, float("inf")]
-    assert handoffs.waits(players, drifts, victim=2) == [0.25]
+    assert handoffs.waits(players, drifts, victims=set()) == [0.25, float("inf")]
+    assert handoffs.waits(players, drifts, victims={2}) == [0.25]
 
 
 def test_the_gate_times_a_value_from_its_real_last_drop_when_a_worker_is_late():

@@ -66,3 +66,6 @@ It took 28.6 minutes from a fresh clone, and 11.3 GB: 7.6 in `target`, 2.7 in `.
 
 No test with a time limit failed. The first and the last stage each left cores idle while they waited for one long job, so they are now one stage, and the wheel is built in it.
 That puts off a stray pass by about a minute. The lanes of the second stage were left as they are: to even them would gain a minute, and would run more tests at once.
+
+The second run, on a quiet machine and from a fresh clone, took 24.3 minutes and the same disk: 7.7 for the first stage, 8.7 for the second and 7.8 for the last. The expected failures had ended after 9 minutes.
+Its one failure was a test that still used an argument's old name. The model checks still end the first stage, and two tests of `moorings check` that run in turn take 200 s of the last.

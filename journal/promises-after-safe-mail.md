@@ -60,3 +60,34 @@ The old file fails 2 of its 6 seeds on today's code, both by that refusal, and t
 and the refusal must have grounds, publish nothing, and list paths that load.
 
 One excuse is wide: any save of version 1 is a ground for doubt. So the cases that begin with version 1 would not notice a needless refusal. The old file had no such cases.
+
+## Again, after the last fixes
+
+A model that wrote none of the code repeated the record on commit 88f1d938, with the same load and checker, two rounds of 60 s, and four cores for each run.
+It saw no wrong answer and no loss that a promise forbids. **Three calls waited too long,** and three messages were lost in a way that the manual allows. Every run is here, and none was repeated.
+
+| seed | hosts and stores | faults | at once | calls | objections |
+| --- | --- | --- | --- | --- | --- |
+| 64101 | 5 of 400 MiB | 58 of any kind | 3 | 238,224 | 0 |
+| 64102 | 5 of 32 MiB | 34 of any kind | 2 | 46,392 | 3, about one `put` and one `load` |
+| 64103 | 5 of 32 MiB, spilling | 28 of any kind | 2 | 253,767 | 1, about S3 |
+| 64104 | 5 of 400 MiB | 34: deaths, often while another host was cut off | 1 | 338,673 | 0 |
+| 64105 | 6 of 400 MiB, 3 racks, 3 copies | 44 of any kind | 3 | 302,553 | 2, about S3 |
+| 64106 | 6 of 32 MiB, 3 racks | 14: deaths, drains, pauses and cuts | 1 | 137,212 | 0 |
+| 64107 | 6 of 32 MiB | 51 of any kind | 3 | 73,125 | 0 |
+| 64108 | 5 of 400 MiB | 43: deaths, drains, pauses and cuts | 2 | 257,011 | 1, about a `save` |
+
+There was no `ValueLost` among 113,456 puts, and all 148,255 compared reads were exact. None of 600,807 messages was repeated or came after a gap, and all 318,027 flushed ones arrived.
+S1 held for 183,633 messages and S2 for 45,906. All was freed within 15 s in each of 15 audits. The checker caught all of 13 errors that were planted in the record of 64107.
+
+| objection | whose | what was found |
+| --- | --- | --- |
+| A `put` of 5.8 MB raised `StoreFull` after 38 s, with no fault under way. | the system's, and new | The manual says 20 s, and perhaps 2 s more. The host's other puts ended 18 s in, and this one exactly 20 s after them, so its wait seems to have begun again. The cause was not found. `call_again` in the daemon does give a put a new 20 s. |
+| A `load` into full stores had not ended after 83 s. | the system's: [bug 4001](bugs/4001-a-load-waits-for-room-on-each-host.md) | The nodes' logs show the hosts waiting in turn, 20 s apart, for room for the same 7.7 MiB. The run gave up there, so its second round has no audit. |
+| A `save` succeeded after 17 s, of which 8 s came after the last fault. | the system's, but within the manual's limit for another host | It began while one node was stopping and another was paused. Probably `Crew::hire` waited its whole 15 s for the greeting of a host that had gone. That was read in the code, and not reproduced. |
+| Three of 332,360 messages never arrived, though a later `dumps` had returned. | the checker's | Each sender's host was cut off from all others (in 64103, for TCP only) until it was expelled. S3 lacks the manual's "unless no host can take them". The checker was left as it is. |
+
+Six runs of the audit held, once each: `voters-lost`, `arbiters`, `both-die`, `voters-racks`, `fused` and `short`. The first two run `recover`.
+`arbiters` and `both-die` were short of cores for 101 s and 34 s, by their own reports.
+
+Not checked: the audit's other runs, frozen nodes and salvage, that `close` and an exit wait for safety, the bound of 4 MiB, the limit on repairs beyond `--memory`, damaged spills, streams, C, Fortran and the full size.

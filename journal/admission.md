@@ -5,7 +5,7 @@ ran none of it. It had twenty lines of its own, which took room when the bytes a
 
 ## What was chosen
 
-`protocol/admission` has every rule, over a `Space` that only allocates. The arithmetic of the limits is a `Budget` in `types`, since the real store
+`protocol/calls/admission` has every rule, over a `Space` that only allocates. The arithmetic of the limits is a `Budget` in `types`, since the real store
 must apply it under its own lock: room comes back on any thread. A pull has one `State` in place of `without_room`, `lacks_room` and `has_fetch_waiting`.
 
 It is not a part of `Node`. A node is cloned and hashed by the model checks, and room there would multiply their states, for rules that bear on time and

@@ -4,7 +4,7 @@
 
 **How it shows.** Members put each state for the analysis, send it, and keep their last three. The analysis drops each at once. The put of its one result raises `StoreFull`, with the cluster 33% full.
 
-**Cause.** An aimed put prefers a group that the consumer keeps, whatever that host's load (`crates/protocol/src/puts/mod.rs`). A backup never moves, and no room is kept for a host's own workers.
+**Cause.** An aimed put prefers a group that the consumer keeps, whatever that host's load (`crates/protocol/src/calls/puts/mod.rs`). A backup never moves, and no room is kept for a host's own workers.
 
 **Fix.** A host whose backups have half of its store says that it is [laden](../placing-by-room.md). Puts then go elsewhere, in a new group if need be. The first choice of backups is as uneven as before.
 

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `the_surplus_keeper_is_not_the_only_one_in_another_rack` in `crates/protocol/src/keeper/repair.rs`.
+**Test.** `the_surplus_keeper_is_not_the_only_one_in_another_rack` in `crates/protocol/src/keeping/repair.rs`.
 
 **Attacked.** A tester reran the case on real nodes, read the change, and found nothing. An unfit keeper still goes first, whatever its rack. No other layout was tried.

@@ -8,7 +8,7 @@ Before the fix the fetch raised `ValueLost` at once, but the group's other value
 
 **Promise broken.** A value whose keepers have all died raises `ValueLost`, so that a program knows to compute it again.
 
-**Cause.** An owner answers `IsLost`, in `crates/protocol/src/keeper/mod.rs`, only for a value that it has marked as lost. A reserve that became the owner has no record of this one. [Bug 4101](4101-a-reserve-has-missed-a-ticket.md) is its like for tickets.
+**Cause.** An owner answers `IsLost`, in `crates/protocol/src/keeping/mod.rs`, only for a value that it has marked as lost. A reserve that became the owner has no record of this one. [Bug 4101](4101-a-reserve-has-missed-a-ticket.md) is its like for tickets.
 
 **Fix.** The view marks a group that a reserve has taken over, and its owner calls lost any value that it has no record of. Such a group takes no puts, so none can be on its way.
 `status` still does not count the value: [bug 4102](4102-status-misses-what-a-reserve-lacks.md).

@@ -8,7 +8,7 @@ It takes another value in the group, or that would be retired.
 
 **Promise broken.** A value that is gone for good raises `ValueLost`, so that a program knows to compute it again.
 
-**Cause.** An owner answers `IsLost`, in `crates/protocol/src/keeper/mod.rs`, for a value that it has no record of only if a reserve has taken the group over. A keeper that went back has the same gaps.
+**Cause.** An owner answers `IsLost`, in `crates/protocol/src/keeping/mod.rs`, for a value that it has no record of only if a reserve has taken the group over. A keeper that went back has the same gaps.
 
 **Open.** No fix has been tried. A group might be marked too when a keeper of it joins after going back.
 

@@ -11,6 +11,6 @@ which would have left all as it was. It was shown in the owner's rules alone.
 
 **Cost.** None.
 
-**Test.** `two_racks_are_enough_though_the_first_keeper_has_none`, in `crates/protocol/src/keeper/repair.rs`, fails without the fix.
+**Test.** `two_racks_are_enough_though_the_first_keeper_has_none`, in `crates/protocol/src/keeping/repair.rs`, fails without the fix.
 
 **Attacked.** A tester saw the test fail without the fix, and read the other rules about racks, none of which compares with the first keeper. On real nodes with three copies, a host with no rack, and a pause that began repairs, the view came to rest in both of two layouts, and all 270 values were read. But the code before the fix came to rest too in the one layout that was tried, so the bug has still not been seen on real nodes.

@@ -8,4 +8,4 @@
 
 **Fix.** The owner, which makes one move at a time, applies the same test to the keepers that the group has then.
 
-**Test.** `no_move_leaves_a_group_in_one_rack`, in `crates/protocol/src/keeper/repair.rs`.
+**Test.** `no_move_leaves_a_group_in_one_rack`, in `crates/protocol/src/keeping/repair.rs`.

@@ -9,8 +9,8 @@ use std::{
 
 use crate::{
     CallId, Event, Flaw, Handle, Handles, Holder, Load, Message, NodeId, Opening, Outcome, Purpose,
-    Reason, Settings, TicketId, Time, ValueId, View, WorkerId, holder::HoldKind,
-    replication::openings::Unrecorded,
+    Reason, Settings, TicketId, Time, ValueId, View, WorkerId, listing::holder::HoldKind,
+    placement::openings::Unrecorded,
 };
 
 /// The room that a queue keeps once a burst has passed.

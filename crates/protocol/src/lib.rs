@@ -30,46 +30,45 @@
 
 #![forbid(unsafe_code)]
 
-pub mod admission;
+mod calls;
 mod collections;
 mod context;
 mod deadline;
 mod event;
 #[cfg(test)]
 mod fixture;
-mod holder;
 mod host;
-mod keeper;
+mod keeping;
+mod listing;
 mod mail;
 mod membership;
 pub mod naming;
 mod node;
+mod placement;
 pub mod published;
-mod puts;
-mod replication;
 mod settings;
 pub mod table;
-mod tickets;
 pub mod wire;
 
+pub use calls::admission;
+pub use calls::puts::LONG_PUT_BYTES;
 pub use collections::ahead::RUN;
 pub use collections::id_map::IdMap;
 pub use event::{Event, Misuse, Outcome, Purpose, Reason};
-pub use holder::{Holder, LocalHold};
 pub use host::{Host, HostEvent, SentMail, Traffic};
-pub use keeper::Store;
+pub use keeping::Store;
+pub use listing::holder::{Holder, LocalHold};
 pub use mail::deputy::{Deposit, KeptMail, Relay};
 pub use membership::Mismatch;
 pub use membership::reach::Health;
 pub use membership::silence::Silence;
 pub use moorings_types::*;
 pub use node::{Census, Description, Listing, Missing, NODE_ITSELF, Node};
-pub use puts::LONG_PUT_BYTES;
-pub use replication::group_set::GroupSet;
-pub use replication::handover::LastCopies;
-pub use replication::openings::Opening;
-pub use replication::readiness::{Shortage, Unrepaired};
-pub use replication::view::{Change, Group, Member, Profile, Step, View};
+pub use placement::group_set::GroupSet;
+pub use placement::handover::LastCopies;
+pub use placement::openings::Opening;
+pub use placement::readiness::{Shortage, Unrepaired};
+pub use placement::view::{Change, Group, Member, Profile, Step, View};
 pub use settings::{Flaw, Settings};
 pub use table::Objection;
 pub use wire::link::LinkError;

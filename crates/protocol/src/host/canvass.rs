@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::Host;
-use crate::{NodeId, replication::placement::scramble, wire::link::Link};
+use crate::{NodeId, placement::choosing::scramble, wire::link::Link};
 
 /// How many more members each round probes.
 const PROBED_IN_A_ROUND: usize = 4;

@@ -10,7 +10,7 @@ use crate::{
         reach::{LOOK_EVERY, Reach},
         suspects::suspects,
     },
-    replication::wishes::Wishes,
+    placement::wishes::Wishes,
     table::{Entry, FromLog, Objection, Op, OpId, ReadId, Table, ToLog},
 };
 

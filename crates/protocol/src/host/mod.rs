@@ -23,7 +23,7 @@ use crate::{
     Event, Flaw, Mismatch, Node, NodeId, Profile, Settings, Store, TicketId, Time, Unrepaired,
     ValueId, View,
     membership::{Membership, probes::Probes, reach::Reach},
-    replication::{
+    placement::{
         companions::Companions, readiness::RollCall, reopening::Reopening, wishes::Wishes,
     },
     table::{Effect, OpId, OpResult, Proposer, ReadId, Table, ToLog},

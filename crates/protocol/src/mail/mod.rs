@@ -24,8 +24,8 @@ use crate::{
     Content, Event, Flaw, Handle, Holder, Message, NodeId, Outcome, Parcel, Reason, Table, ValueId,
     WorkerId,
     context::{CallKey, Context, Signal, calls_of},
-    holder::HoldKind,
-    tickets::withdrawals::Share,
+    listing::holder::HoldKind,
+    listing::tickets::withdrawals::Share,
 };
 
 /// A sender is deferred while this many of its parcels for one receiver are held back.

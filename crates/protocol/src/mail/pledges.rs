@@ -12,7 +12,7 @@ use smallvec::smallvec;
 use crate::{
     Handle, Holder, WorkerId,
     context::{CallKey, Context, Signal, calls_of},
-    holder::HoldKind,
+    listing::holder::HoldKind,
 };
 
 #[derive(Clone, Debug, Default, Hash)]

@@ -11,7 +11,7 @@ use std::{cmp::Reverse, collections::BTreeSet};
 use super::reach::patience;
 use crate::{
     NodeId, Settings, Time, View,
-    replication::placement::scramble,
+    placement::choosing::scramble,
     table::{Liveness, Opinions},
 };
 

@@ -6,7 +6,7 @@
 use super::Node;
 use crate::{
     CallId, Flaw, Handle, Holder, Message, Misuse, NodeId, Outcome, Reason, ValueId, WorkerId,
-    context::CallKey, holder::HoldKind,
+    context::CallKey, listing::holder::HoldKind,
 };
 
 impl Node {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::Node;
 use crate::{
     Body, CallId, Content, Flaw, Handle, Handles, Holder, Message, Misuse, NodeId, Parcel, Reason,
-    WorkerId, context::CallKey, holder::HoldKind,
+    WorkerId, context::CallKey, listing::holder::HoldKind,
 };
 
 impl Node {

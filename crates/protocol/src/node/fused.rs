@@ -5,7 +5,7 @@ use smallvec::smallvec;
 use super::Node;
 use crate::{
     CallId, Content, Event, Flaw, Handle, Holder, Misuse, NodeId, Outcome, Reason, Unsaved,
-    ValueId, WorkerId, context::CallKey, holder::HoldKind,
+    ValueId, WorkerId, context::CallKey, listing::holder::HoldKind,
 };
 
 impl Node {

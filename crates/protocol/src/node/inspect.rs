@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Description, Node};
 use crate::{
-    Handle, Holder, LocalHold, NodeId, TicketId, ValueId, replication::copies::keepers_to_ask,
+    Handle, Holder, LocalHold, NodeId, TicketId, ValueId, placement::copies::keepers_to_ask,
 };
 
 /// A member that has not answered the caller, so that another keeper must describe its groups.

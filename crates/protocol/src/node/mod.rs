@@ -27,17 +27,17 @@ pub use published::NODE_ITSELF;
 use crate::{
     Change, Event, Flaw, Handle, Health, Holder, LastCopies, Load, Message, NodeId, Parcel, Reason,
     Settings, Shortage, Store, Time, Unrepaired, ValueId, View, WorkerId,
+    calls::puts::Puts,
     context::{CallKey, Context, Signal},
-    holder::{HoldKind, Holdings},
-    keeper::Keeper,
+    keeping::Keeper,
+    listing::holder::{HoldKind, Holdings},
+    listing::tickets::{calls::TicketCalls, held::HeldTickets, withdrawals::Withdrawals},
     mail::{Mail, deputy::Deputy, pledges::Pledges},
-    puts::Puts,
-    replication::barrier::Gathering,
-    replication::companions::Companions,
-    replication::copies::Copies,
-    replication::handover::Handover,
-    replication::readiness::Readiness,
-    tickets::{calls::TicketCalls, held::HeldTickets, withdrawals::Withdrawals},
+    placement::barrier::Gathering,
+    placement::companions::Companions,
+    placement::copies::Copies,
+    placement::handover::Handover,
+    placement::readiness::Readiness,
 };
 
 #[derive(Clone, Debug, Hash)]

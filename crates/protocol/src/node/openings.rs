@@ -1,9 +1,9 @@
-//! Opening a group without the log, and hearing of one. [`crate::replication::openings`] has the rules.
+//! Opening a group without the log, and hearing of one. [`crate::placement::openings`] has the rules.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use super::Node;
-use crate::{Event, GroupId, Health, Message, NodeId, Opening, replication::placement::Placement};
+use crate::{Event, GroupId, Health, Message, NodeId, Opening, placement::choosing::Placement};
 
 impl Node {
     /// Whether a put has tried every group, and should have another.

@@ -6,7 +6,7 @@
 use super::Node;
 use crate::{
     CallId, Handle, Message, Misuse, NodeId, Reason, Term, Ticket, TicketId, TicketKind, ValueId,
-    WorkerId, published::KeepersTask, tickets::calls::Goal,
+    WorkerId, listing::tickets::calls::Goal, published::KeepersTask,
 };
 
 /// The index in the [`crate::Event::Done`] of a call that no worker made. No worker has it.

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use super::{NODE_ITSELF, Node};
 use crate::{
     Change, Flaw, Holder, Message, NodeId, Relay, Unsaved, View,
-    holder::HoldKind,
+    listing::holder::HoldKind,
     mail::deputy::{Deposit, allowance},
 };
 

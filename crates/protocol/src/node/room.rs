@@ -31,7 +31,7 @@ impl Node {
 
     /// For a drain that began in that view, and has been undone.
     pub fn take_places_back(&mut self, before: &View) {
-        crate::keeper::take_places_back(&mut self.cx, before);
+        crate::keeping::take_places_back(&mut self.cx, before);
         self.route_signals();
     }
 

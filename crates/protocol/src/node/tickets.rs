@@ -17,7 +17,7 @@ use std::{collections::BTreeSet, time::Duration};
 use super::{NODE_ITSELF, Node};
 use crate::{
     CallId, Content, Handle, Holder, Misuse, Outcome, Reason, Term, Ticket, TicketId, TicketKind,
-    ValueId, WorkerId, context::CallKey, holder::HoldKind, tickets::calls::Goal,
+    ValueId, WorkerId, context::CallKey, listing::holder::HoldKind, listing::tickets::calls::Goal,
 };
 
 impl Node {

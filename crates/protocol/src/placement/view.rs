@@ -15,9 +15,9 @@ use smallvec::SmallVec;
 
 use crate::{
     ClusterId, GroupId, GroupSet, IdMap, KeptMail, NodeId, Opening, Settings, ValueId,
-    replication::{
+    placement::{
+        choosing,
         openings::{OWN_IDS, OWN_IDS_EACH},
-        placement,
     },
 };
 
@@ -334,7 +334,7 @@ impl View {
         let keepers = next.groups.values().flat_map(Group::named);
         next.absent = keepers.filter_map(|it| Some((it, next.absent.get(&it)?.clone()))).collect();
         for joined in (self.next_node..next.next_node).map(NodeId) {
-            let groups = placement::groups_for_a_join(&next, joined);
+            let groups = choosing::groups_for_a_join(&next, joined);
             groups.into_iter().for_each(|keepers| next.open(keepers, None));
         }
         next.shorten_lost(self);

@@ -14,8 +14,8 @@ use crate::{
     Handle, Handles, Holder, TicketId, Time,
     context::{Context, Signal},
     deadline::Deadline,
-    holder::HoldKind,
-    keeper::FIRST_TICKET,
+    keeping::FIRST_TICKET,
+    listing::holder::HoldKind,
 };
 
 #[derive(Clone, Debug, Default, Hash)]

@@ -1,12 +1,12 @@
 //! Where values live: the view and its groups, choosing keepers, and having the bytes here.
 
 pub(crate) mod barrier;
+pub mod choosing;
 pub(crate) mod companions;
 pub mod copies;
 pub mod group_set;
 pub mod handover;
 pub mod openings;
-pub mod placement;
 pub mod readiness;
 pub mod reopening;
 pub mod view;

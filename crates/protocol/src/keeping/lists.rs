@@ -15,7 +15,7 @@ use crate::{
         dense::DenseTable,
     },
     context::Context,
-    replication::barrier::gatherer,
+    placement::barrier::gatherer,
 };
 
 /// Whom the gatherer's word is from. No member has this id.

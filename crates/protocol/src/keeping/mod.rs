@@ -79,7 +79,7 @@ use crate::{
     Event, Flaw, GroupId, Handle, Message, NodeId, Occupancy, Opening, TicketId, TicketOp, Time,
     ValueId,
     context::{Context, Signal},
-    tickets::{calls::Withdrawal, withdrawals::Share},
+    listing::tickets::{calls::Withdrawal, withdrawals::Share},
 };
 
 /// How long an owner remembers that a member had no room for a group.

@@ -29,7 +29,7 @@ use crate::{
     Event, Flaw, Handle, Holder, LocalHold, Message, NodeId, Outcome, Purpose, Reason, Table,
     ValueId,
     context::{CallKey, Context, Signal, calls_of},
-    holder::{Entries, HoldKind},
+    listing::holder::{Entries, HoldKind},
 };
 
 #[derive(Clone, Debug, Default, Hash)]

@@ -18,7 +18,7 @@ use super::moves::{Move, keeps_its_racks};
 use crate::{
     Flaw, Group, Health, NodeId, Step, Time,
     context::Context,
-    replication::placement::{MOST_GROUPS_PER_NODE, Placement},
+    placement::choosing::{MOST_GROUPS_PER_NODE, Placement},
 };
 
 /// While every member is full, each is tried again this often. A try costs a view and some copying.

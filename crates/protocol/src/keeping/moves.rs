@@ -15,7 +15,7 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 use super::{Keeper, Role, offers::OFFER_LASTS};
 use crate::{
     Group, GroupId, Health, Message, NodeId, Occupancy, Offer, Time, context::Context,
-    replication::placement::scramble,
+    placement::choosing::scramble,
 };
 
 /// Room that is about to be freed is back by then.

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 use crate::{
     EntryKey, Flaw, GroupId, Message, NodeId, Time, ValueId,
     context::{Context, Signal},
-    replication::openings::OWN_IDS,
+    placement::openings::OWN_IDS,
 };
 
 /// Each report of a crawl costs a trial, and the source may be at fault for hours. So this doubles.

@@ -6,9 +6,7 @@ use super::{
     Account, Extent, HoldKind, Holdings, StandIn, Standing, most_holders_in_a_batch,
     most_in_a_batch,
 };
-use crate::{
-    Flaw, GroupId, NodeId, ValueId, View, context::Context, replication::barrier::gatherer,
-};
+use crate::{Flaw, GroupId, NodeId, ValueId, View, context::Context, placement::barrier::gatherer};
 
 impl Holdings {
     /// Stands in for the expelled (rule 5), lists everything afresh with each new owner, and reports

@@ -29,8 +29,8 @@ use crate::{
     Change, Event, Group, GroupId, Handle, Health, Holder, NodeId, Outcome, Reason, Time, Unsaved,
     ValueId,
     context::{CallKey, Context, Signal, calls_of},
-    holder::HoldKind,
-    replication::placement::{GROUPS_PER_NODE, MOST_GROUPS_PER_NODE, Placement},
+    listing::holder::HoldKind,
+    placement::choosing::{GROUPS_PER_NODE, MOST_GROUPS_PER_NODE, Placement},
 };
 
 #[derive(Clone, Debug, Default, Hash)]

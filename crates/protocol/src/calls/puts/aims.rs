@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use super::LONG_PUT_BYTES;
 use crate::{
     Change, Flaw, Handle, Health, Message, NodeId, Table, ValueId, context::Context,
-    replication::placement::Placement,
+    placement::choosing::Placement,
 };
 
 /// Every node reads the whole view, so it has at most this many aimed groups...

@@ -16,7 +16,7 @@ use crate::{
     Flaw, Group, GroupId, Handle, Handles, Holder, Message, NODE_ITSELF, Outcome, Reason, Term,
     Ticket, TicketId, TicketOp, ValueId, View,
     context::{CallKey, Context, Signal, calls_of},
-    holder::HoldKind,
+    listing::holder::HoldKind,
 };
 
 #[derive(Clone, Debug, Default, Hash)]

@@ -11,10 +11,10 @@ from support import ROOT
 # A digest that has been released never changes: raise the version, and replace the pair.
 FORMATS = {
     "between hosts": ("transport/src/handshake.rs", "*", (40, "ce51f74dc34263a7")),
-    "on a host": ("ipc/src/lib.rs", "client ipc types", (27, "8159e4bca4413da2")),
+    "on a host": ("ipc/src/lib.rs", "arrays client ipc saves types", (27, "8159e4bca4413da2")),
 }
 # Saves have a version and samples of their own.
-STORED = "client/src/saves/manifest.rs"
+STORED = "saves/src/manifest.rs"
 
 
 def declarations(source):

@@ -2,9 +2,9 @@
 
 use std::{iter::repeat_n, ops::Range};
 
+use moorings_arrays::Tiling;
 use moorings_client::{
     Handle, Result,
-    arrays::Tiling,
     plain::{MARK, Token},
 };
 

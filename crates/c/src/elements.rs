@@ -2,7 +2,7 @@
 
 use std::ffi::c_void;
 
-use moorings_client::arrays::{Dims, Elements};
+use moorings_arrays::{Dims, Elements};
 
 use crate::{
     arguments::items,

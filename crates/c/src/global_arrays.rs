@@ -7,10 +7,8 @@ use std::{
     slice,
 };
 
-use moorings_client::{
-    self as client, ErrorKind, Handle,
-    arrays::{Contribution, Cut, Dims, Field, Region, Span, Team, Tile, Tiling, Wish},
-};
+use moorings_arrays::{Contribution, Cut, Dims, Field, Region, Span, Team, Tile, Tiling, Wish};
+use moorings_client::{self as client, ErrorKind, Handle};
 
 use crate::{
     arguments::{c_string, items, required, text, wait, workers},
@@ -218,7 +216,7 @@ pub unsafe extern "C" fn moorings_read(
         let handles = Vec::<&Handle>::from_iter(held.iter().map(|handle| &**handle));
         let parts = tiling.parts(&spans, &handles, &into.elements()?)?;
         let Some(first) = handles.first() else { return Ok(()) };
-        Ok(first.worker().fetch_parts(&handles, &parts, wait(timeout))?)
+        Ok(moorings_arrays::fetch_parts(first.worker(), &handles, &parts, wait(timeout))?)
     })
 }
 

@@ -24,10 +24,13 @@ pub unsafe extern "C" fn moorings_save(
     guard(|| {
         // SAFETY: the caller's promise.
         let (directory, prefix) = unsafe { (c_string(directory), text(prefix, "prefix")?) };
-        Ok(worker
-            .get()?
-            .save(path(directory)?, prefix.unwrap_or_default(), wait(timeout))
-            .map(drop)?)
+        Ok(moorings_saves::save(
+            &worker.get()?,
+            path(directory)?,
+            prefix.unwrap_or_default(),
+            wait(timeout),
+        )
+        .map(drop)?)
     })
 }
 
@@ -42,7 +45,7 @@ pub unsafe extern "C" fn moorings_load(
     guard(|| {
         // SAFETY: the caller's promise.
         let directory = unsafe { c_string(directory) };
-        Ok(worker.get()?.load(path(directory)?, wait(timeout)).map(drop)?)
+        Ok(moorings_saves::load(&worker.get()?, path(directory)?, wait(timeout)).map(drop)?)
     })
 }
 

@@ -9,11 +9,8 @@ use std::{
     },
 };
 
-use moorings_client::{
-    Handle, Wait, Worker,
-    arrays::{Plan, Team},
-    postpone_forks,
-};
+use moorings_arrays::{Plan, Team};
+use moorings_client::{Handle, Wait, Worker, postpone_forks};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::{

@@ -2,7 +2,8 @@
 
 use std::ffi::{CStr, c_char, c_void};
 
-use moorings_client::{Buffer, Slab, Value, arrays::Source};
+use moorings_arrays::Source;
+use moorings_client::{Buffer, Slab, Value};
 
 use crate::{
     arguments::{c_string, items, required, wait, workers},

@@ -7,10 +7,9 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use moorings_client::{
-    LastCopies, Operation, Salvaged, Wait, operate, salvage, salvage_checkpoint,
-};
+use moorings_client::{Operation, Wait, operate};
 use moorings_daemon::report::{Log, Status};
+use moorings_saves::{LastCopies, Salvaged, salvage, salvage_checkpoint};
 
 use crate::{
     inspect::{ANSWER_WITHIN, NodeToAsk},

@@ -8,7 +8,8 @@ use std::{
 };
 
 use anyhow::Result;
-use moorings_client::{self as client, Checkpoint, Saved, Wait, Worker, WorkerId};
+use moorings_client::{self as client, Wait, Worker, WorkerId};
+use moorings_saves::{self as saves, Checkpoint, Saved};
 use signal_hook::{
     consts::{SIGUSR1, SIGUSR2},
     iterator::Signals,
@@ -62,9 +63,9 @@ impl Save {
         let patience = if as_checkpoint { Wait::at_most(CONNECT_WITHIN) } else { Wait::FOREVER };
         as_worker(&node, patience, |worker| {
             let outcome = if as_checkpoint {
-                worker.save_checkpoint(&directory, Wait::FOREVER)?
+                saves::save_checkpoint(worker, &directory, Wait::FOREVER)?
             } else {
-                Checkpoint::Saved(worker.save(&directory, &prefix, Wait::FOREVER)?)
+                Checkpoint::Saved(saves::save(worker, &directory, &prefix, Wait::FOREVER)?)
             };
             Ok(match outcome {
                 Checkpoint::Saved(it) => {
@@ -94,9 +95,9 @@ impl Load {
         let Self { directory, as_checkpoint, node } = self;
         as_worker(&node, Wait::FOREVER, |worker| {
             let loaded = if as_checkpoint {
-                worker.load_checkpoint(&directory, Wait::FOREVER)?
+                saves::load_checkpoint(worker, &directory, Wait::FOREVER)?
             } else {
-                Some(worker.load(&directory, Wait::FOREVER)?)
+                Some(saves::load(worker, &directory, Wait::FOREVER)?)
             };
             Ok(match loaded {
                 Some(it) => format!("loaded {} from {}", contents(&it), it.path.display()),
@@ -110,7 +111,7 @@ impl Scribe {
     pub fn run(self) -> Result<()> {
         // A batch system sends these to all of a job, to warn it.
         let _unheeded = Signals::new([SIGUSR1, SIGUSR2])?;
-        Ok(client::work_as_scribe(&self.socket, self.employer)?)
+        Ok(saves::work_as_scribe(&self.socket, self.employer)?)
     }
 }
 

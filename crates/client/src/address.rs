@@ -105,7 +105,7 @@ impl Worker {
 
     /// After this, the peer is live until it is known to be gone. A node that is behind may not have
     /// heard of the peer's host, which is no news of a death, so it is asked until it has.
-    pub(crate) fn keep_track_of(&self, peer: WorkerId, wait: Wait) -> Result<()> {
+    pub fn keep_track_of(&self, peer: WorkerId, wait: Wait) -> Result<()> {
         loop {
             match self.resolve_by(To::Id(peer), Call::Holder, wait.with_grace()) {
                 Err(error) if error.kind == ErrorKind::Unavailable => {

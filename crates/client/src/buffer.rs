@@ -51,7 +51,7 @@ impl Buffer {
     }
 
     /// Hides all but the first `len` bytes.
-    pub(crate) fn truncate(self, len: u64) -> Result<Self> {
+    pub fn truncate(self, len: u64) -> Result<Self> {
         let bytes = match self.bytes {
             Bytes::Pinned(pinned) => pinned.truncate(len).map(Bytes::Pinned),
             Bytes::Copied(copy, Range { start, end }) => (len <= (end - start) as u64)

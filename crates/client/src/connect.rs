@@ -39,7 +39,7 @@ pub fn path_as_typed(path: &Path) -> Result<PathBuf> {
     moorings_ipc::path_as_typed(path).map_err(refused)
 }
 
-pub(crate) fn socket_at(address: Option<&Path>) -> Result<PathBuf> {
+pub fn socket_at(address: Option<&Path>) -> Result<PathBuf> {
     path_as_typed(&address.map_or_else(default_address, Into::into))
 }
 
@@ -48,7 +48,7 @@ pub fn operate(address: Option<&Path>, operation: Operation, wait: Wait) -> Resu
     Ok(greet(&socket_at(address)?, Purpose::Operate(operation), wait)?.answer)
 }
 
-pub(crate) struct Greeted<T> {
+pub struct Greeted<T> {
     pub connection: Arc<Connection>,
     pub answer: T,
     pub descriptors: Vec<OwnedFd>,
@@ -76,7 +76,7 @@ pub(crate) fn greet_as_worker(
     })
 }
 
-pub(crate) fn greet<T: DeserializeOwned>(
+pub fn greet<T: DeserializeOwned>(
     address: &Path,
     purpose: Purpose,
     wait: Wait,
@@ -94,7 +94,7 @@ pub(crate) fn greet<T: DeserializeOwned>(
 }
 
 /// Sends one frame, and reads its answer.
-pub(crate) fn exchange<T: DeserializeOwned>(
+pub fn exchange<T: DeserializeOwned>(
     connection: &Connection,
     address: &Path,
     request: &impl Serialize,

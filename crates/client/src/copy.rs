@@ -162,7 +162,7 @@ fn cut_into_pieces<'a>(parts: &[&'a [u8]]) -> Vec<Vec<&'a [u8]>> {
     pieces
 }
 
-pub(crate) fn no_memory(error: io::Error) -> Error {
+pub fn no_memory(error: io::Error) -> Error {
     let message = format!(
         "could not write to the node's shared memory ({error}); \
         check that this host and this job have as much memory as the node was told to use"

@@ -4,12 +4,12 @@ pub use moorings_ipc::{Failure as Error, FailureKind as ErrorKind};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-pub(crate) fn refused(message: impl Into<String>) -> Error {
+pub fn refused(message: impl Into<String>) -> Error {
     Error::new(ErrorKind::Refused, message)
 }
 
 /// The node said something that this library can't follow.
-pub(crate) fn nonsense(what: &str) -> Error {
+pub fn nonsense(what: &str) -> Error {
     refused(format!(
         "could not make sense of {what}; check that all nodes and workers run the same version"
     ))

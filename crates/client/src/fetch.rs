@@ -112,7 +112,7 @@ impl Handle {
     }
 
     /// [`Fetched::inner`], for which only the bytes of carried handles move.
-    pub(crate) fn inner(&self, wait: Wait) -> Result<Vec<Handle>> {
+    pub fn inner(&self, wait: Wait) -> Result<Vec<Handle>> {
         let opener = Opener::of(self)?;
         let tail = || self.bare().and_then(|it| it.fetch_range(self.nbytes()..it.nbytes(), wait));
         opener.inner(opener.has_carried.then(tail).transpose()?.as_deref())

@@ -107,7 +107,7 @@ impl Handle {
     }
 
     /// Makes a new value's handle into a container's. Those of `inner` that are carried are in its tail.
-    pub(crate) fn containing(mut self, inner: Vec<Self>) -> Result<Self> {
+    pub fn containing(mut self, inner: Vec<Self>) -> Result<Self> {
         let (carried, listed): (Vec<_>, Vec<_>) = inner.iter().partition(|it| it.is_carried());
         let within = carried.iter().filter(|handle| handle.is_container);
         let within: Box<[_]> = within.map(|handle| handle.first_saved_as).collect();
@@ -149,7 +149,7 @@ impl Handle {
     }
 
     /// Whether it was sent before its put had ended, by a host that was then lost.
-    pub(crate) fn went_with_its_sender(&self) -> bool {
+    pub fn went_with_its_sender(&self) -> bool {
         self.value.why_void() == Some(protocol::Unsaved::HostLost)
     }
 
@@ -172,11 +172,11 @@ impl Handle {
         self.session().qualify(self.first_saved_as)
     }
 
-    pub(crate) fn first_id(&self) -> ValueId {
+    pub fn first_id(&self) -> ValueId {
         self.first_saved_as
     }
 
-    pub(crate) fn stored_as(&self) -> ValueId {
+    pub fn stored_as(&self) -> ValueId {
         self.value
     }
 
@@ -313,7 +313,7 @@ impl Handle {
     /// The handle as the node knows it, unless it is carried. If another thread can reach this handle,
     /// that is true only while the outbox is locked.
     #[inline]
-    pub(crate) fn listed(&self) -> Result<Option<protocol::Handle>> {
+    pub fn listed(&self) -> Result<Option<protocol::Handle>> {
         if self.is_dropped() {
             return Err(self.dropped_error());
         }
@@ -372,7 +372,7 @@ impl fmt::Debug for Handle {
 
 impl Worker {
     /// Checks `handles` and this worker, and waits until its node can vouch for them.
-    pub(crate) fn admit(&self, handles: &[&Handle], wait: Wait) -> Result<()> {
+    pub fn admit(&self, handles: &[&Handle], wait: Wait) -> Result<()> {
         handles.iter().try_for_each(|handle| handle.check(self))?;
         handles.iter().try_for_each(|handle| handle.check_is_saved())?;
         self.session().await_lease(wait)?;

@@ -18,7 +18,6 @@
 //! no destructor does. A [`Task`] runs one on an event loop instead. The caller's code never runs under one of this library's locks.
 
 mod address;
-pub mod arrays;
 mod bell;
 mod buffer;
 mod carried;
@@ -30,6 +29,7 @@ mod error;
 mod fetch;
 mod handle;
 mod label;
+pub mod layers;
 mod nest;
 mod packing;
 pub mod plain;
@@ -37,7 +37,6 @@ mod published;
 mod put;
 mod put_again;
 mod recv;
-mod saves;
 mod select;
 mod send;
 mod session;
@@ -66,9 +65,6 @@ pub use moorings_shm::{
 pub use moorings_types::{Axis, ClusterId, Slab, WorkerId};
 pub use put::{Draft, Value};
 pub use recv::{Body, Message};
-pub use saves::{
-    Checkpoint, LastCopies, Salvaged, Saved, salvage, salvage_checkpoint, work_as_scribe,
-};
 pub use select::Select;
 pub use session::unflushed::Caller;
 pub use started_put::StartedPut;

@@ -34,7 +34,7 @@ pub enum Token<'a> {
     Fields,
     /// What the class that this pickle names returns. This many arguments follow.
     Call(#[serde(with = "serde_bytes")] &'a [u8], usize),
-    /// A global array with this [tiling](crate::arrays::Tiling), for every language. A `List` of its tiles'
+    /// A global array with this tiling, as `moorings-arrays` writes it, for every language. A `List` of its tiles'
     /// handles follows.
     Global(#[serde(with = "serde_bytes")] &'a [u8]),
     /// A tuple or list that has come before, for every language. They are numbered from 0 as they end.

@@ -34,7 +34,7 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const FIRST_LOOK_BYTES: u64 = 4 << 10;
 
 /// A name's ticket and body.
-pub(crate) type Edition = (TicketId, protocol::Handle);
+pub type Edition = (TicketId, protocol::Handle);
 
 /// What starts a body. The rest of the [packed](crate::packing) handles follows, then the payload.
 #[derive(Serialize, Deserialize)]
@@ -53,7 +53,7 @@ pub(crate) fn start_of_body(packing: Packing) -> (Vec<u8>, Vec<protocol::Handle>
 }
 
 /// An edition that can be read at leisure, since its body and all that it lists are held.
-pub(crate) struct HeldEdition {
+pub struct HeldEdition {
     body: Handle,
     contents: Contents,
     /// As much of the body as it took to learn those.
@@ -127,19 +127,13 @@ impl Worker {
     }
 
     /// `start` is from [`start_of_body`].
-    pub(crate) fn put_body(
-        &self,
-        name: &str,
-        start: &[u8],
-        payload: &[u8],
-        wait: Wait,
-    ) -> Result<Handle> {
+    pub fn put_body(&self, name: &str, start: &[u8], payload: &[u8], wait: Wait) -> Result<Handle> {
         let site = &format!("the object published as {name}");
         self.put(Value { site, ..Value::new(&[start, payload]) }, wait)
     }
 
     /// Publishes all of these names or none, each with its body and then all that it lists.
-    pub(crate) fn publish_together(
+    pub fn publish_together(
         &self,
         names: Vec<(String, Vec<protocol::Handle>)>,
         by: Option<protocol::WorkerId>,
@@ -162,7 +156,7 @@ impl Worker {
     }
 
     /// Those of the names that start with `prefix`, at one index of the log.
-    pub(crate) fn editions(
+    pub fn editions(
         &self,
         prefix: &str,
         outrun_for: Duration,
@@ -293,12 +287,7 @@ impl Worker {
         Ok((Body::pinned(buffer, start), handles))
     }
 
-    pub(crate) fn hold_edition(
-        &self,
-        name: &str,
-        edition: Edition,
-        wait: Wait,
-    ) -> Result<HeldEdition> {
+    pub fn hold_edition(&self, name: &str, edition: Edition, wait: Wait) -> Result<HeldEdition> {
         self.admit(&[], wait)?;
         self.hold(name, edition, &[edition.1], wait)?;
         let (body, mut len) = (Handle::adopt(self, edition.1, &Label::default()), FIRST_LOOK_BYTES);
@@ -349,7 +338,7 @@ impl Worker {
     }
 }
 
-pub(crate) fn is_about_the_edition(error: &Error) -> bool {
+pub fn is_about_the_edition(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::HandleExpired | ErrorKind::Unavailable | ErrorKind::ValueLost)
 }
 
@@ -360,7 +349,7 @@ fn not_found(name: &str) -> Error {
     Error::new(ErrorKind::NotFound, message)
 }
 
-pub(crate) fn unreadable(name: &str, error: Error) -> Error {
+pub fn unreadable(name: &str, error: Error) -> Error {
     if error.kind != ErrorKind::HandleExpired {
         return Error::new(error.kind, format!("could not look up {name:?}: {error}"));
     }

@@ -26,7 +26,7 @@ impl StartedPut {
     }
 
     /// Gives the put's result inside, once. A wait that fails can be repeated.
-    pub(crate) fn await_end(&mut self, wait: Wait) -> Result<Result<Handle>> {
+    pub fn await_end(&mut self, wait: Wait) -> Result<Result<Handle>> {
         let answer = self.worker.session().await_detached(self.call, WHAT, wait)?;
         Ok(answer.and_then(self.take_ending()))
     }

@@ -28,7 +28,7 @@ use crate::{Error, ErrorKind, Result, Worker, session::Session};
 const STACK_BYTES: usize = 256 << 10;
 
 /// How often a task looks at what no [`Bell`](crate::Bell) rings for.
-pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(1);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 thread_local! {
     /// The task whose stack this thread is on, or null.
@@ -176,7 +176,7 @@ impl<T> Drop for Task<T> {
     }
 }
 
-pub(crate) fn is_running() -> bool {
+pub fn is_running() -> bool {
     !RUNNING.get().is_null()
 }
 
@@ -210,7 +210,7 @@ pub(crate) fn pause(longest: Duration, is_due: &mut dyn FnMut() -> bool) -> Resu
 }
 
 /// Runs `step` as a thread would. If this is a task, it holds up the event loop, and so can't be cancelled.
-pub(crate) fn without_pausing<T>(step: impl FnOnce() -> T) -> T {
+pub fn without_pausing<T>(step: impl FnOnce() -> T) -> T {
     let running = RUNNING.replace(ptr::null());
     let result = step();
     RUNNING.set(running);
@@ -218,7 +218,7 @@ pub(crate) fn without_pausing<T>(step: impl FnOnce() -> T) -> T {
 }
 
 /// Sleeps, or pauses if this is a task.
-pub(crate) fn sleep(duration: Duration) -> Result<()> {
+pub fn sleep(duration: Duration) -> Result<()> {
     if is_running() {
         return pause(duration, &mut || false);
     }

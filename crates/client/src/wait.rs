@@ -48,7 +48,7 @@ impl<'a> Wait<'a> {
     }
 
     /// Asks now, before a step that can't be taken back.
-    pub(crate) fn check_interrupted(&self, what: &str) -> Result<()> {
+    pub fn check_interrupted(&self, what: &str) -> Result<()> {
         if self.interrupted.is_some_and(|interrupted| interrupted()) {
             let message = format!("interrupted while waiting for {what}");
             return Err(Error::new(ErrorKind::Interrupted, message));
@@ -90,7 +90,7 @@ impl<'a> Wait<'a> {
         }
     }
 
-    pub(crate) fn with_grace(self) -> Self {
+    pub fn with_grace(self) -> Self {
         self.extended_by(GRACE)
     }
 
@@ -102,12 +102,12 @@ impl<'a> Wait<'a> {
         Self { deadline: None, ..self }
     }
 
-    pub(crate) fn but_for_copies(self) -> Self {
+    pub fn but_for_copies(self) -> Self {
         Self { spares_copies: true, ..self }
     }
 
     /// With a new deadline, and the same interruptions.
-    pub(crate) fn for_at_most(self, timeout: Duration) -> Self {
+    pub fn for_at_most(self, timeout: Duration) -> Self {
         Self { deadline: Self::at_most(timeout).deadline, ..self }
     }
 
@@ -117,13 +117,13 @@ impl<'a> Wait<'a> {
         Self { deadline: deadlines.into_iter().flatten().min(), ..self }
     }
 
-    pub(crate) fn start(self) -> Timer<'a> {
+    pub fn start(self) -> Timer<'a> {
         Timer { wait: self, next_check: None }
     }
 }
 
 /// A [`Wait`] in progress.
-pub(crate) struct Timer<'a> {
+pub struct Timer<'a> {
     wait: Wait<'a>,
     next_check: Option<Duration>,
 }

@@ -118,7 +118,7 @@ impl Worker {
     }
 
     /// It fails as any other call would, if the worker has ended or its node has gone.
-    pub(crate) fn operate(&self, operation: Operation, wait: Wait) -> Result<String> {
+    pub fn operate(&self, operation: Operation, wait: Wait) -> Result<String> {
         self.check()?;
         let answer = connect::operate(Some(self.address()), operation, wait);
         answer.map_err(|error| self.session().check_with_node().err().unwrap_or(error))

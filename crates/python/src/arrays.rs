@@ -2,10 +2,8 @@
 
 use std::mem;
 
-use moorings_client::{
-    self as client, Order, Wait,
-    arrays::{self, Dims, Part, Span},
-};
+use moorings_arrays::{self as arrays, Dims, Part, Span};
+use moorings_client::{self as client, Order, Wait};
 use pyo3::{
     prelude::*,
     types::{PyRange, PyRangeMethods, PyTuple},
@@ -183,7 +181,7 @@ impl Reading {
 impl Reading {
     fn fetch(&self, worker: &client::Worker, wait: Wait) -> client::Result<()> {
         with_own_in_task(worker, &self.handles, wait, |own| {
-            worker.fetch_parts(own, &self.parts, wait)
+            moorings_arrays::fetch_parts(worker, own, &self.parts, wait)
         })
     }
 }

@@ -7,10 +7,8 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use moorings_client::{
-    self as client,
-    arrays::{Dims, Elements},
-};
+use moorings_arrays::{Dims, Elements};
+use moorings_client::{self as client};
 use pyo3::{buffer::PyUntypedBuffer, exceptions::PyBufferError, ffi, prelude::*};
 
 use crate::{errors::blocking, handle::Handle};

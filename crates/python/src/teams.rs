@@ -5,10 +5,8 @@
 
 use std::sync::Mutex;
 
-use moorings_client::{
-    self as client, ErrorKind, Order, To, Wait,
-    arrays::{self, Contribution, Cut, Field, Region, Tile, Turn, Wish},
-};
+use moorings_arrays::{self as arrays, Contribution, Cut, Field, Region, Tile, Turn, Wish};
+use moorings_client::{self as client, ErrorKind, Order, To, Wait};
 use pyo3::{IntoPyObjectExt, exceptions::PyBaseException, prelude::*};
 
 use crate::{

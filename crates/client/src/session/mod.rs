@@ -19,7 +19,7 @@ mod peers;
 mod pins;
 mod spending;
 mod spin;
-mod teams;
+pub(crate) mod teams;
 pub(crate) mod unflushed;
 
 use std::{

@@ -16,7 +16,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::{Letter, Session};
-use crate::{Error, Tag, arrays::Heading, envelope::Envelope, packing::Layout};
+use crate::{Error, Tag, envelope::Envelope, layers::Heading, packing::Layout};
 
 pub(super) const NEWS: Tag = Tag::Team(0);
 
@@ -47,7 +47,7 @@ pub(crate) struct Leaving {
 
 /// Why a team ends.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Ending {
+pub struct Ending {
     /// What its calls raise.
     pub why: Error,
     /// The count of a team that some rank has left unused. All of the family from there on end for the same reason.

@@ -1,0 +1,222 @@
+//! Where the tiles of a global array lie. With a handle for each, that is the whole array.
+//!
+//! Invariant: the tiles are within the shape, and no two share an element. Reading the stored form checks this.
+
+use moorings_client::{Description, Handle, Order, Result, layers::refused};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    elements::Target,
+    parts::{Part, check_shape},
+    regions::{Dims, Region, Regions, Span, are_within},
+};
+
+const VERSION: u32 = 1;
+const START_OF_TEXT: &[u8] = br#"{"moorings.GlobalArray":"#;
+
+/// The stored form, as JSON. Saves have it, so every later release must read it.
+#[derive(Serialize, Deserialize)]
+struct Form<Tiles> {
+    #[serde(rename = "moorings.GlobalArray")]
+    version: u32,
+    dtype: String,
+    itemsize: usize,
+    /// Fortran's, if any tile's is. Fortran sees the axes of an array in C order reversed.
+    order: Order,
+    shape: Dims<u64>,
+    fill: Option<Vec<u8>>,
+    tiles: Tiles,
+}
+
+pub struct Tiling {
+    form: Form<()>,
+    regions: Regions,
+    text: Vec<u8>,
+}
+
+impl Tiling {
+    /// Each tile is an offset, and its handle's `meta`. `dtype` is as in a [`Description`], and `fill` is
+    /// one element.
+    pub fn new<'a>(
+        shape: &[u64],
+        (dtype, itemsize): (&str, usize),
+        tiles: impl IntoIterator<Item = (Dims<u64>, &'a [u8])>,
+        fill: Option<Vec<u8>>,
+    ) -> Result<Self> {
+        let (mut regions, mut order) = (Vec::new(), Order::C);
+        for (index, (offset, meta)) in tiles.into_iter().enumerate() {
+            let (shape, own_order) = layout_of(index, meta, dtype)?;
+            regions.push(Region { offset, shape: shape.into() });
+            order = if own_order == Order::Fortran { own_order } else { order };
+        }
+        let (dtype, shape) = (dtype.into(), shape.into());
+        Self::checked(Form {
+            version: VERSION,
+            dtype,
+            itemsize,
+            order,
+            shape,
+            fill,
+            tiles: regions,
+        })
+    }
+
+    /// Whether these bytes are meant for [`Self::from_text`].
+    pub fn is_text(bytes: &[u8]) -> bool {
+        bytes.starts_with(START_OF_TEXT)
+    }
+
+    pub fn from_text(text: &[u8]) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Version {
+            #[serde(rename = "moorings.GlobalArray")]
+            number: u32,
+        }
+        let malformed = |error| refused(format!("that is not a global array ({error})"));
+        match serde_json::from_slice::<Version>(text).map_err(malformed)?.number {
+            VERSION => Self::checked(serde_json::from_slice(text).map_err(malformed)?),
+            newer => Err(refused(format!(
+                "this global array has format {newer}, and this Moorings reads {VERSION}; upgrade it"
+            ))),
+        }
+    }
+
+    fn checked(form: Form<Vec<Region>>) -> Result<Self> {
+        let text = serde_json::to_vec(&form).expect("the form is plain data");
+        let Form { version, dtype, itemsize, order, shape, fill, tiles } = form;
+        if fill.as_ref().is_some_and(|fill| fill.len() != itemsize) {
+            return Err(refused(format!("the fill value is not one element of dtype {dtype}")));
+        }
+        for (index, tile) in tiles.iter().enumerate() {
+            tile.check_within(&shape).map_err(|why| refused(format!("tile {index} {why}")))?;
+        }
+        let regions = Regions::new(tiles);
+        if let Some([one, other]) = regions.clash() {
+            let [here, there] = [one, other].map(|index| &regions.all()[index]);
+            return Err(refused(format!(
+                "tiles {one} and {other} overlap, at {here} and {there}; leave out their halos"
+            )));
+        }
+        let form = Form { version, dtype, itemsize, order, shape, fill, tiles: () };
+        Ok(Self { form, regions, text })
+    }
+
+    pub fn text(&self) -> &[u8] {
+        &self.text
+    }
+
+    pub fn shape(&self) -> &[u64] {
+        &self.form.shape
+    }
+
+    pub fn dtype(&self) -> &str {
+        &self.form.dtype
+    }
+
+    pub fn order(&self) -> Order {
+        self.form.order
+    }
+
+    pub fn fill(&self) -> Option<&[u8]> {
+        self.form.fill.as_deref()
+    }
+
+    pub fn tiles(&self) -> &[Region] {
+        self.regions.all()
+    }
+
+    /// The tiles that have any of these elements.
+    pub fn tiles_of(&self, spans: &[Span]) -> Result<Vec<usize>> {
+        self.check_within(spans).map(|()| self.regions.meeting(spans))
+    }
+
+    fn check_within(&self, spans: &[Span]) -> Result<()> {
+        let shape = self.shape();
+        match are_within(spans, shape) {
+            true => Ok(()),
+            false => Err(refused(format!("that part is not within an array of shape {shape:?}"))),
+        }
+    }
+
+    /// Fills any gaps, and gives the arguments of the [fetch](crate::fetch_parts) that fills the
+    /// rest. `handles` are those of [`Self::tiles_of`].
+    pub fn parts<'a>(
+        &self,
+        spans: &[Span],
+        handles: &[&Handle],
+        into: &Target<'a>,
+    ) -> Result<Vec<Part<'a>>> {
+        self.check_within(spans)?;
+        check_shape(into, spans)?;
+        if into.item_bytes() != self.form.itemsize {
+            return Err(refused(format!("the array to fill is not of dtype {}", self.dtype())));
+        }
+        let overlaps = self.regions.overlaps(spans);
+        assert_eq!(overlaps.len(), handles.len(), "each tile has its handle");
+        match (self.regions.gap(spans, &overlaps), self.fill()) {
+            (None, _) => {}
+            (Some(_), Some(fill)) => into.fill(fill),
+            (Some(gap), None) => {
+                return Err(refused(format!(
+                    "there is a gap at {gap:?}, which no tile covers; give the array a fill_value"
+                )));
+            }
+        }
+        let part = |((index, overlap), handle): ((usize, super::regions::Overlap), &&Handle)| {
+            let (shape, order) = layout_of(index, handle.meta(), self.dtype())?;
+            if *shape != *self.tiles()[index].shape {
+                return Err(refused(format!("handle {index} is not this array's tile {index}")));
+            }
+            Part::new((0, &shape, order), &overlap.in_region, into.section(&overlap.in_selection))
+        };
+        overlaps.into_iter().zip(handles).map(part).collect()
+    }
+}
+
+fn layout_of(tile: usize, meta: &[u8], expected: &str) -> Result<(Vec<u64>, Order)> {
+    match Description::from_meta(meta)? {
+        Description::Array { dtype, shape, order } if dtype == expected => Ok((shape, order)),
+        Description::Array { dtype, .. } => Err(refused(format!(
+            "tile {tile} has dtype {dtype}, and the array has {expected}; convert them to one"
+        ))),
+        _ => Err(refused(format!(
+            "tile {tile} is not a plain array; put one with no mask, and no Python objects in it"
+        ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use smallvec::smallvec;
+
+    use super::*;
+
+    const SAMPLE: &str = concat!(
+        r#"{"moorings.GlobalArray":1,"dtype":"<i2","itemsize":2,"order":"Fortran","shape":[4,6],"#,
+        r#""fill":[255,255],"tiles":[{"offset":[2,0],"shape":[2,3]}]}"#
+    );
+
+    #[test]
+    fn the_stored_form_stays_as_saves_have_it() {
+        let meta = Description::Array { dtype: "<i2", shape: vec![2, 3], order: Order::Fortran };
+        let (meta, fill) = (meta.to_meta(), Some(vec![255; 2]));
+        let made = Tiling::new(&[4, 6], ("<i2", 2), [(smallvec![2, 0], &*meta)], fill).unwrap();
+        assert_eq!(made.text(), SAMPLE.as_bytes());
+        assert!(Tiling::is_text(made.text()));
+        assert_eq!(Tiling::from_text(made.text()).unwrap().tiles(), made.tiles());
+    }
+
+    #[test]
+    fn a_damaged_or_newer_form_is_refused_with_the_cause() {
+        for (old, new, cause) in [
+            (r#"Array":1"#, r#"Array":2"#, "format 2"),
+            ("[2,0]", "[3,0]", "out of bounds"),
+            ("[2,0]", "[2]", "2 dimensions"),
+            ("[255,255]", "[255]", "fill value"),
+            ("]}]}", "]}]", "not a global array"),
+        ] {
+            let error = Tiling::from_text(SAMPLE.replace(old, new).as_bytes()).err().unwrap();
+            assert!(error.message.contains(cause), "{error}");
+        }
+    }
+}

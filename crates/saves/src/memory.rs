@@ -1,0 +1,266 @@
+//! What a cluster remembers of its saves and loads, as [marks](super::marks) in its log.
+
+use std::{
+    path::Path,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use moorings_client::{Result, Worker};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{
+    UNTIL_CLOSED,
+    family::{Family, Selection},
+    history::History,
+    lineage::{Found, Lineage},
+    marks::{self, Fact, Mark, fingerprint_of},
+};
+
+/// What bears on one save.
+pub(super) struct Memory {
+    /// The new save's, but for the save itself and for what it does to the directory's saves.
+    pub lineage: Lineage,
+    /// The numbers of the unreadable saves that the cluster made or loaded, and that are under the prefix.
+    pub had: Vec<u64>,
+    /// The clusters whose saves in this directory it has loaded or made, if only as copies.
+    sources: Vec<String>,
+    marks: FxHashMap<Mark, u64>,
+}
+
+impl Memory {
+    /// If the cluster has never been to the directory, it has now.
+    pub fn recall(
+        employer: &Worker,
+        family: &Family,
+        directory: &Path,
+        prefix: &str,
+    ) -> Result<Self> {
+        let (cluster, directory) = (employer.cluster().to_string(), fingerprint_of(directory));
+        let visited = Mark::Visited { directory: directory.clone() };
+        let folders = Vec::from_iter(
+            family.unreadable.iter().filter_map(|it| Some((it.0, Mark::had(&it.1, prefix)?))),
+        );
+        let mut asked = vec![visited.clone(), Mark::Began];
+        for place in [&directory, &part_of(&directory, prefix)] {
+            asked.extend(family.saves.iter().map(|it| seen(it, place)));
+            asked.extend(seen_unread(family, place));
+        }
+        asked.extend(folders.iter().map(|it| it.1.clone()));
+        asked.extend(family.unreadable.iter().filter_map(|it| Mark::had(&it.1, "")));
+        let marks = marks::recall(employer, &asked)?;
+
+        let (mut whole, mut sources) = (History::default(), Vec::new());
+        for (mark, &time_us) in &marks {
+            let Mark::History(fact) = mark else { continue };
+            match fact {
+                Fact::Ancestor { cluster, prefix } => {
+                    whole.ancestors.raise(cluster, prefix, time_us);
+                }
+                Fact::PassedOver { cluster, prefix } => {
+                    whole.passed_over.raise(cluster, prefix, time_us);
+                }
+                Fact::Name(name) => _ = whole.names.insert(name.clone()),
+                Fact::Source { cluster, directory: it } => {
+                    sources.extend((*it == directory).then(|| cluster.clone()));
+                }
+            }
+        }
+        // The hosts' clocks may differ, and a recovery may have lost marks.
+        let on_disk = family.saves.iter().flat_map(|it| it.lineage.history.ancestors.iter());
+        let own = whole.ancestors.iter().chain(on_disk).filter(|it| it.0 == cluster);
+        let time_us = own.map(|it| it.2.saturating_add(1)).fold(now_us(), u64::max);
+        let mut history = History::default();
+        history.inherit(&whole, prefix);
+
+        let prefix = prefix.into();
+        let lineage =
+            Lineage { cluster, time_us, prefix, directory, history, ..Lineage::default() };
+        let had = folders.iter().filter(|it| marks.contains_key(&it.1)).map(|it| it.0).collect();
+        let mut memory = Self { lineage, had, sources, marks };
+        if !memory.marks.contains_key(&visited) {
+            let directory = &memory.lineage.directory;
+            let old = family.saves.iter().filter(|it| !memory.may_have_overtaken(it, &whole));
+            let unread = seen_unread(family, directory).filter(|_| memory.sources.is_empty());
+            let old = old.flat_map(|it| sighting(it, directory)).chain(unread);
+            let visit = Vec::from_iter(old.chain([visited]).map(|it| (it, 0)));
+            marks::remember(employer, &visit)?;
+            memory.marks.extend(visit);
+        }
+        Ok(memory)
+    }
+
+    /// A save of the very same editions as the one before keeps its time, as a copy would. So a job
+    /// that loads a save also descends from its twin in an archive.
+    pub fn date(&mut self, employer: &Worker, saved: &Mark) -> Result<()> {
+        let Lineage { cluster, prefix, time_us, repeated_us, history, .. } = &mut self.lineage;
+        if let Some(&then) = marks::recall(employer, std::slice::from_ref(saved))?.get(saved)
+            && history.ancestors.prefixes(cluster, then + 1).next().is_none()
+        {
+            *repeated_us = Some(std::mem::replace(time_us, then));
+        }
+        history.ancestors.raise(cluster, prefix, *time_us);
+        Ok(())
+    }
+
+    /// The cluster may have loaded a copy of this directory, or this may be its run's second one.
+    fn may_have_overtaken(&self, save: &Found, whole: &History) -> bool {
+        let made_us = save.lineage.repeated_us.unwrap_or(save.lineage.time_us);
+        self.is_of_its_run_here(save)
+            || whole.is_related_to(&save.lineage.history)
+                && self.marks.get(&Mark::Began).is_some_and(|it| *it < made_us)
+    }
+
+    /// Whether the cluster descends from it only through a later save that its maker put elsewhere.
+    /// That may have been of quite other things, and nobody may ever have loaded this one.
+    pub fn has_only_heard_of(&self, save: &Found) -> bool {
+        let Lineage { cluster, time_us, .. } = &save.lineage;
+        *cluster != self.lineage.cluster
+            && !self.sources.contains(cluster)
+            && self.lineage.history.comes_from_after(cluster, *time_us)
+    }
+
+    /// Whether it and the cluster both come from a save of this directory.
+    pub fn is_of_its_run_here(&self, save: &Found) -> bool {
+        self.sources.iter().any(|cluster| save.lineage.history.comes_from(cluster))
+    }
+
+    /// One that can't be read, and that another cluster has made since this one looked. It may have any name.
+    pub fn unreadable_rival<'a>(&self, family: &'a Family) -> Option<&'a Path> {
+        let is_seen =
+            |number| self.has_sighting(|directory| Mark::SeenUnread { directory, number });
+        let unseen = family.unreadable.iter().filter(|it| !is_seen(it.0));
+        let mut unseen = unseen.filter(|it| !family.does_without(it.0)).map(|it| &*it.1);
+        unseen.find(|path| Mark::had(path, "").is_some_and(|it| !self.marks.contains_key(&it)))
+    }
+
+    pub fn has_seen(&self, save: &Found) -> bool {
+        self.has_sighting(|directory| seen(save, &directory))
+    }
+
+    fn has_sighting(&self, mark: impl Fn(String) -> Mark) -> bool {
+        let Lineage { directory, prefix, .. } = &self.lineage;
+        ["", prefix].iter().any(|it| self.marks.contains_key(&mark(part_of(directory, it))))
+    }
+}
+
+/// What says that the cluster has found the directory as it is now.
+pub(super) fn visit(family: &Family, directory: &Path) -> Vec<(Mark, u64)> {
+    let directory = fingerprint_of(directory);
+    let visited = Mark::Visited { directory: directory.clone() };
+    family
+        .saves
+        .iter()
+        .flat_map(|it| sighting(it, &directory))
+        .chain(seen_unread(family, &directory))
+        .chain([visited])
+        .map(|it| (it, 0))
+        .collect()
+}
+
+/// What the cluster has seen by loading one save by its path. Comes before [`remember_load`].
+///
+/// Whoever picks a save passes over the other states of its names on purpose. That says nothing of
+/// other prefixes, or of names that the cluster has from elsewhere. But a cluster goes on from its own
+/// `aside-N` whatever it has published since, unless it has also loaded or saved other names.
+pub(super) fn visit_for(
+    employer: &Worker,
+    picked: &Found,
+    is_aside: bool,
+    others: &Family,
+    directory: &Path,
+) -> Result<Vec<(Mark, u64)>> {
+    let Lineage { prefix, history, .. } = &picked.lineage;
+    let Lineage { cluster, directory, history: mut kept, .. } =
+        Memory::recall(employer, others, directory, "")?.lineage;
+    let common = FxHashSet::from_iter(history.names_in_common(&kept));
+    let goes_on = is_aside
+        && picked.lineage.cluster == cluster
+        && kept.names_under(prefix).all(|it| common.contains(&it));
+    kept.names.retain(|it| !history.names.contains(it));
+    let published = employer.editions("", Duration::ZERO, UNTIL_CLOSED)?.into_iter();
+    kept.names.extend(published.map(|it| it.0).filter(|it| !picked.has(it)));
+    kept.names = kept.names_under(prefix).collect();
+
+    let is_another_state = |other: &&Found| {
+        let Lineage { prefix, history: theirs, .. } = &other.lineage;
+        let is_of_its_names = history.names_in_common(theirs).next().is_some()
+            || history.is_related_to(theirs) && history.names_under(prefix).next().is_some();
+        goes_on && is_of_its_names
+            || (is_aside || is_of_its_names) && kept.names_in_common(theirs).next().is_none()
+    };
+    let part = part_of(&directory, prefix);
+    let read = others.saves.iter().filter(is_another_state).flat_map(|it| {
+        let is_within = it.lineage.history.names.iter().all(|name| name.starts_with(prefix));
+        sighting(it, if is_within { &directory } else { &part })
+    });
+    let unread = seen_unread(others, &part).filter(|_| goes_on || kept.names.is_empty());
+    Ok(read.chain(unread).map(|it| (it, 0)).collect())
+}
+
+/// Stands for the directory in a sighting that counts only for saves of this prefix.
+fn part_of(directory: &str, prefix: &str) -> String {
+    format!("{directory}{prefix}")
+}
+
+/// Comes before the save is written in this folder, so that no whole save is unknown to its cluster.
+pub(super) fn remember_save(
+    employer: &Worker,
+    lineage: &Lineage,
+    saved: Mark,
+    folder: &Path,
+) -> Result<()> {
+    let marks = of_save(lineage, folder, &lineage.directory).chain([(saved, lineage.time_us)]);
+    remember(employer, &lineage.history, marks.collect())
+}
+
+/// Comes once the names are published.
+pub(super) fn remember_load(employer: &Worker, loaded: &Selection, directory: &Path) -> Result<()> {
+    let directory = fingerprint_of(directory);
+    let marks = loaded.parts.iter().flat_map(|(it, _)| of_save(&it.lineage, &it.path, &directory));
+    remember(employer, &loaded.history, marks.collect())
+}
+
+fn of_save(lineage: &Lineage, folder: &Path, directory: &str) -> impl Iterator<Item = (Mark, u64)> {
+    let source = |it: &str| Fact::Source { cluster: lineage.cluster.clone(), directory: it.into() };
+    let sources = [directory, &lineage.directory].map(source).map(Mark::History);
+    let had = ["", &lineage.prefix].map(|it| Mark::had(folder, it));
+    had.into_iter().flatten().chain(sources).map(|it| (it, 0))
+}
+
+fn remember(employer: &Worker, history: &History, others: Vec<(Mark, u64)>) -> Result<()> {
+    // Ancestors are last, since only they give a right to remove anything.
+    let mut facts = Vec::from_iter(history.names.iter().map(|it| (Fact::Name(it.clone()), 0)));
+    for (cluster, prefix, time_us) in history.passed_over.iter() {
+        facts.push((Fact::PassedOver { cluster: cluster.into(), prefix: prefix.into() }, time_us));
+    }
+    for (cluster, prefix, time_us) in history.ancestors.iter() {
+        facts.push((Fact::Ancestor { cluster: cluster.into(), prefix: prefix.into() }, time_us));
+    }
+    let known = marks::recall(employer, &[Mark::Began])?;
+    let mut marks = vec![(Mark::Began, known.get(&Mark::Began).copied().unwrap_or_else(now_us))];
+    marks.extend(facts.into_iter().map(|(fact, number)| (Mark::History(fact), number)));
+    marks.extend(others);
+    marks.retain(|(mark, number)| known.get(mark) < Some(number));
+    marks::remember(employer, &marks)
+}
+
+fn seen(save: &Found, directory: &str) -> Mark {
+    let Lineage { cluster, time_us, .. } = &save.lineage;
+    Mark::Seen { directory: directory.into(), cluster: cluster.clone(), time_us: *time_us }
+}
+
+/// By its number too, since it may lose its files later.
+fn sighting(save: &Found, directory: &str) -> [Mark; 2] {
+    [seen(save, directory), Mark::SeenUnread { directory: directory.into(), number: save.number }]
+}
+
+fn seen_unread(family: &Family, directory: &str) -> impl Iterator<Item = Mark> {
+    family
+        .unreadable
+        .iter()
+        .map(move |it| Mark::SeenUnread { directory: directory.into(), number: it.0 })
+}
+
+pub(super) fn now_us() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+}

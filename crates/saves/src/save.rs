@@ -1,0 +1,390 @@
+//! One save, as its employer sees it.
+
+use std::{path::Path, time::Duration};
+
+use moorings_client::{
+    Error, ErrorKind, Handle, Result, Worker, awake_time,
+    layers::{HeldEdition, is_about_the_edition, refused, unreadable},
+};
+use moorings_types::{TicketId, ValueId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{
+    CALLS_AT_ONCE, Checkpoint, UNTIL_CLOSED,
+    crew::{Crew, IfStuck, Item},
+    directory::{
+        IfBusy, Listing, Unfinished, bytes_in, check_is_for_saves, is_removable, retire,
+        retire_despite_readers, set_aside, with_scratch,
+    },
+    family::{Family, Succession},
+    files, in_parallel,
+    lineage::Lineage,
+    load,
+    manifest::{self, AnyLineage, MOST_NAMES, Manifest, Name},
+    marks::{self, Mark},
+    memory::{self, Memory},
+    progress::note_step,
+    remark,
+    scribe::{NOT_SHARED, Task},
+};
+
+/// For how long names that keep being replaced may outrun a save.
+const CATCH_UP_WITHIN: Duration = Duration::from_secs(120);
+
+const PROBE_BYTES: usize = 8 << 10;
+
+/// What a name means: its payload, and its handles.
+type Object = (Vec<u8>, Vec<Handle>);
+
+/// Who must see the directory. It may be on one host's own disk, as under a mount that has gone.
+#[derive(Clone, Copy, PartialEq)]
+enum Sharing {
+    ByEveryHost,
+    ByWriters,
+    /// A job's last save, to a directory that is known to be the shared one.
+    NotNeeded,
+}
+
+impl Sharing {
+    fn of(
+        employer: &Worker,
+        directory: &Path,
+        has_saves: bool,
+        is_checkpoint: bool,
+    ) -> Result<Self> {
+        if !is_checkpoint {
+            return Ok(if has_saves { Self::ByWriters } else { Self::ByEveryHost });
+        }
+        let rehearsed = Mark::had(directory, "");
+        let marks = marks::recall(employer, rehearsed.as_slice())?;
+        let is_known = has_saves || rehearsed.is_some_and(|it| marks.contains_key(&it));
+        Ok(if is_known { Self::NotNeeded } else { Self::ByEveryHost })
+    }
+}
+
+/// A checkpoint can't be repeated later, so it passes over stray files and waits for the lock. It keeps its parents.
+pub(super) fn save(
+    employer: &Worker,
+    directory: &Path,
+    prefix: &str,
+    is_checkpoint: bool,
+) -> Result<Checkpoint> {
+    if !is_checkpoint {
+        check_is_for_saves(directory)?;
+    }
+    // Before the names are read, so that a later save never has earlier names.
+    let if_busy = if is_checkpoint { IfBusy::Wait } else { IfBusy::Refuse };
+    let unfinished = Unfinished::begin(directory, if_busy)?;
+    let family = Family::read(&unfinished.earlier.saves);
+    // Likewise, or the names from before a load could pass for its descendants.
+    let mut memory = Memory::recall(employer, &family, directory, prefix)?;
+    let (saved, objects) = hold_names(employer, prefix, is_checkpoint)?;
+    memory.date(employer, &saved)?;
+    let names = Vec::from_iter(objects.iter().map(|(name, _)| &**name));
+    let Succession {
+        lineage,
+        rival,
+        parents,
+        grandparents,
+        mut doubted,
+        hidden,
+        covers_names,
+        remarks,
+    } = family.succession(&memory, &names);
+    // A copy of what it loaded would be the rival of a job that has done some work.
+    let is_unchanged = || -> Result<bool> {
+        let now = Mark::began_with_these_names(employer)?;
+        Ok(family.own_ancestors_of(&lineage).is_empty()
+            && marks::recall(employer, std::slice::from_ref(&now))?.contains_key(&now)
+            && would_load(employer, &family, if rival.is_some() { &[] } else { &names }))
+    };
+    let has_saves = !unfinished.earlier.saves.is_empty();
+    let sharing = Sharing::of(employer, directory, has_saves, is_checkpoint)?;
+    if sharing == Sharing::NotNeeded
+        && (names.is_empty() && !covers_names && rival.is_none() || is_unchanged()?)
+    {
+        return Ok(Checkpoint::Needless);
+    }
+    if names.is_empty() && !is_checkpoint && family.may_have_names() {
+        let which = if prefix.is_empty() { String::new() } else { format!(" under {prefix:?}") };
+        return Err(refused(format!(
+            "nothing is published{which}, and that would replace the save in {}; remove it yourself if you mean to",
+            directory.display()
+        )));
+    }
+    memory::remember_save(employer, &lineage, saved, &unfinished.path)?;
+    if let Some(rival) = rival {
+        let replaced = Family::read(&unfinished.earlier.aside).own_ancestors_of(&lineage);
+        write(employer, &unfinished.path, objects, lineage, sharing)?;
+        let path = unfinished.set_aside()?;
+        retire(&replaced);
+        return Ok(Checkpoint::SetAside(refused(format!(
+            "another cluster has saved these names meanwhile, as {}, and that is what will be loaded. \
+             This cluster's are kept in {}; to go on from them, load that path and save again",
+            rival.display(),
+            path.display()
+        ))));
+    }
+    retire(&grandparents);
+    let manifest =
+        write(employer, &unfinished.path, objects, lineage, sharing).inspect_err(|error| {
+            // The next try may need their room.
+            if is_checkpoint && error.kind == ErrorKind::NotSaved {
+                retire_despite_readers(&grandparents);
+            }
+        })?;
+    let path = unfinished.commit()?;
+    if is_checkpoint {
+        set_aside(&hidden);
+        doubted.retain(|it| it.exists());
+    } else {
+        retire(&parents);
+    }
+    drop(unfinished);
+    for save in doubted {
+        remark(&format!(
+            "nothing says whether the names that only {} has are outdated, so a load of {} will be refused; \
+             load that save by its path and save again, or remove it if none of its names is needed",
+            save.display(),
+            directory.display()
+        ));
+    }
+    remarks.iter().for_each(|it| remark(it));
+    Ok(Checkpoint::Saved(manifest.summary(&path)))
+}
+
+/// Whether a load would give at least these names. The hosts check every byte of the saves that it needs.
+fn would_load(employer: &Worker, family: &Family, names: &[&str]) -> bool {
+    let Ok(selection) = family.select() else { return false };
+    let check = || {
+        let mut crew = Crew::hire(employer)?;
+        selection.parts.iter().try_for_each(|(save, _)| {
+            load::with_payloads(save)?;
+            let values = &save.manifest.values;
+            let items = values.iter().map(|it| Item { nbytes: it.stored.nbytes, group: None });
+            let task = |places: &[usize]| {
+                let files = places.iter().map(|&at| values[at].stored.clone()).collect();
+                Ok((Task::Check { save: save.path.clone().into(), files }, Vec::new()))
+            };
+            crew.run(IfStuck::MoveShare(&[]), &Vec::from_iter(items), task).map(drop)
+        })
+    };
+    let saved = FxHashSet::from_iter(selection.names().map(|(_, name)| name));
+    names.iter().all(|it| saved.contains(it)) && check().is_ok()
+}
+
+fn write(
+    employer: &Worker,
+    path: &Path,
+    objects: Vec<(String, Object)>,
+    lineage: Lineage,
+    sharing: Sharing,
+) -> Result<Manifest> {
+    let (mut values, mut names, mut payloads) = (Values::default(), Vec::new(), Vec::new());
+    for (name, (payload, handles)) in objects {
+        let handles = values.add(handles).map_err(|error| unreadable(&name, error))?;
+        names.push(Name { name, nbytes: payload.len(), handles });
+        payloads.extend(payload);
+    }
+    let values = values.write(employer, path, sharing).map_err(for_the_caller)?;
+    let manifest = write_manifest(path, Contents { names, payloads, values }, lineage)?;
+    employer.check().map(|()| manifest)
+}
+
+/// What is left to write once the values' files are synced.
+#[derive(Default)]
+pub(super) struct Contents {
+    pub names: Vec<Name>,
+    /// The names' objects, end to end.
+    pub payloads: Vec<u8>,
+    pub values: Vec<manifest::Value>,
+}
+
+pub(super) fn write_manifest(
+    save: &Path,
+    contents: Contents,
+    lineage: Lineage,
+) -> Result<Manifest> {
+    let Contents { names, payloads, values } = contents;
+    let names_crc32 = files::write_synced(&save.join(manifest::OBJECTS_FILE), &payloads)?;
+    let manifest =
+        Manifest { lineage: Some(AnyLineage::Version3(lineage)), names_crc32, names, values };
+    files::write_synced(&save.join(manifest::OUTLINE_FILE), &manifest.outline().to_bytes())?;
+    files::write_synced(&save.join(manifest::FILE), &manifest.to_bytes()).map(|_| manifest)
+}
+
+/// Fails as a checkpoint of so many bytes would.
+pub(super) fn rehearse(employer: &Worker, directory: &Path, nbytes: u64) -> Result<()> {
+    let listing = Listing::of(directory)?;
+    let family = Family::read(&listing.saves);
+    let next = family.succession(&Memory::recall(employer, &family, directory, "")?, &[]);
+    let spare = next.grandparents.iter().filter(|it| is_removable(it)).chain(&listing.partial);
+    let spare_bytes: u64 = spare.map(|it| bytes_in(it)).sum();
+    // Some disks give no size.
+    if let Ok(disk) = rustix::fs::statvfs(directory)
+        && let room = disk.f_bavail.saturating_mul(disk.f_frsize).saturating_add(spare_bytes)
+        && disk.f_blocks > 0
+        && room < nbytes
+    {
+        let message = format!(
+            "{} has room for {room} more bytes, and its last save took {nbytes}; make room for two saves",
+            directory.display()
+        );
+        return Err(Error::new(ErrorKind::NotSaved, message));
+    }
+    with_scratch(directory, |save| {
+        if spare_bytes == 0 {
+            // Only a write shows a quota that is used up.
+            files::write_synced(&save.join(manifest::OBJECTS_FILE), &[1; PROBE_BYTES])?;
+        }
+        Crew::hire(employer)?
+            .run_on_each(IfStuck::Fail, || Task::Write { save: save.into(), values: Vec::new() })
+    })
+    .map_err(for_the_caller)?;
+    marks::remember(employer, Mark::had(directory, "").map(|it| (it, 0)).as_slice())
+}
+
+fn for_the_caller(mut error: Error) -> Error {
+    if error.kind == NOT_SHARED {
+        error.kind = ErrorKind::NotSaved;
+    }
+    error
+}
+
+/// The names as they are at one index of the log. If an edition is freed before it is held, they are
+/// listed again, and only those that have changed are read. Meanwhile old editions are made to linger.
+/// No long object is fetched until all are held.
+fn hold_names(
+    employer: &Worker,
+    prefix: &str,
+    is_checkpoint: bool,
+) -> Result<(Mark, Vec<(String, Object)>)> {
+    let (began, mut outrun_for) = (awake_time(), Duration::ZERO);
+    let mut known = FxHashMap::<TicketId, Result<HeldEdition>>::default();
+    loop {
+        let editions = employer.editions(prefix, outrun_for, UNTIL_CLOSED)?;
+        if editions.len() > MOST_NAMES && !is_checkpoint {
+            return Err(refused(format!(
+                "a save can have {MOST_NAMES} names, and not {}; save a prefix at a time, or publish more under each name",
+                editions.len()
+            )));
+        }
+        let (mut current, mut unread) = (FxHashMap::default(), Vec::new());
+        for edition @ (name, (ticket, _)) in &editions {
+            match known.remove(ticket) {
+                // A failure counts only if the name has not been replaced meanwhile.
+                Some(Err(error)) => return Err(unreadable(name, error)),
+                Some(object) => _ = current.insert(*ticket, object),
+                None => unread.push(edition),
+            }
+        }
+        known = current;
+        known.extend(in_parallel(CALLS_AT_ONCE, &unread, |(name, edition)| {
+            note_step();
+            let held = if_about_the_edition(employer.hold_edition(name, *edition, UNTIL_CLOSED))?;
+            Ok((edition.0, held))
+        })?);
+        if known.values().all(Result::is_ok) {
+            let rests = in_parallel(CALLS_AT_ONCE, &editions, |(_, (ticket, _))| {
+                note_step();
+                let held = known[ticket].as_ref().map_err(Error::clone)?;
+                if_about_the_edition(held.fetch_rest(UNTIL_CLOSED))
+            })?;
+            if rests.iter().all(Result::is_ok) {
+                let saved = Mark::saved(prefix, &editions);
+                let objects = editions.into_iter().zip(rests).map(|((name, (ticket, _)), rest)| {
+                    Ok((name, known.remove(&ticket).expect("all are held")?.open(rest?)?))
+                });
+                return Ok((saved, objects.collect::<Result<_>>()?));
+            }
+            for ((_, (ticket, _)), rest) in editions.iter().zip(rests) {
+                known.extend(rest.err().map(|error| (*ticket, Err(error))));
+            }
+        }
+        outrun_for = awake_time() - began;
+        if outrun_for > CATCH_UP_WITHIN {
+            let error = known.into_values().find_map(Result::err).expect("not all are held");
+            let message =
+                format!("could not hold all the names at one moment ({error}); try again");
+            return Err(Error::new(ErrorKind::Unavailable, message));
+        }
+    }
+}
+
+/// Such a failure is kept, since the name may have moved on. Any other ends the save.
+fn if_about_the_edition<T>(outcome: Result<T>) -> Result<Result<T>> {
+    match outcome {
+        Err(error) if !is_about_the_edition(&error) => Err(error),
+        outcome => Ok(outcome),
+    }
+}
+
+/// Every value that the names hold: each once, and after all that it contains.
+#[derive(Default)]
+struct Values {
+    /// Each with the places of the handles inside it.
+    all: Vec<(Handle, Vec<usize>)>,
+    places: FxHashMap<ValueId, usize>,
+}
+
+impl Values {
+    /// Gives these handles' places. It does not recurse, because a nest can be of any depth.
+    fn add(&mut self, handles: Vec<Handle>) -> Result<Vec<usize>> {
+        let ids = |handles: &[Handle]| Vec::from_iter(handles.iter().map(Handle::first_id));
+        let unopened = |handles: Vec<Handle>| handles.into_iter().rev().map(|it| (it, None));
+        let outer = ids(&handles);
+        let mut steps: Vec<(Handle, Option<Vec<ValueId>>)> = unopened(handles).collect();
+        while let Some((handle, inner)) = steps.pop() {
+            match inner {
+                _ if self.places.contains_key(&handle.first_id()) => {}
+                Some(inner) => {
+                    self.places.insert(handle.first_id(), self.all.len());
+                    self.all.push((handle, self.places_of(&inner)));
+                }
+                None => {
+                    let inner = handle.inner(UNTIL_CLOSED)?;
+                    steps.push((handle, Some(ids(&inner))));
+                    steps.extend(unopened(inner));
+                }
+            }
+        }
+        Ok(self.places_of(&outer))
+    }
+
+    fn places_of(&self, ids: &[ValueId]) -> Vec<usize> {
+        ids.iter().map(|id| self.places[id]).collect()
+    }
+
+    fn write(
+        self,
+        employer: &Worker,
+        save: &Path,
+        sharing: Sharing,
+    ) -> Result<Vec<manifest::Value>> {
+        let item = |(it, _): &(Handle, _)| Item {
+            nbytes: it.nbytes(),
+            group: Some(it.stored_as().group()),
+        };
+        let mut crew = Crew::hire(employer)?;
+        let if_stuck = IfStuck::MoveShare(match sharing {
+            Sharing::NotNeeded => &[ErrorKind::NotSaved, ErrorKind::StoreFull, NOT_SHARED],
+            _ => &[ErrorKind::NotSaved, ErrorKind::StoreFull],
+        });
+        if sharing == Sharing::ByEveryHost {
+            crew.run_on_each(if_stuck, || Task::Find { save: save.into() })?;
+        }
+        let done = crew.run(if_stuck, &Vec::from_iter(self.all.iter().map(item)), |places| {
+            let values = places.iter().map(|&at| (at, self.all[at].0.nbytes())).collect();
+            let handles = places.iter().map(|&at| self.all[at].0.bare()).collect::<Result<_>>()?;
+            Ok((Task::Write { save: save.into(), values }, handles))
+        })?;
+        let mut files =
+            Vec::from_iter(done.into_iter().flat_map(|it| it.places.into_iter().zip(it.files)));
+        files.sort_unstable_by_key(|(place, _)| *place);
+        assert_eq!(files.len(), self.all.len(), "each value is written once");
+        let values = files.into_iter().zip(self.all);
+        values
+            .map(|((_, file), (it, inner))| manifest::Value::new(file, it.meta(), inner))
+            .collect()
+    }
+}

@@ -10,10 +10,12 @@ to machine.csv how it and its link fared in each second, which tells their stall
 burst  `moorings bench burst`, with tiles that fill half of a link. It gives the waits of the hosts
        that last, beside those of plain sockets.
 check  `moorings check load`. Gather every machine's --out, and run `moorings check judge` on them.
+counts, steps  Those loads of `moorings bench`, at their full size and with no fault.
 
-A third of the way in, the last machine's node is frozen, and 5 s later killed. With --racks, so is
-every node of its rack, except the first machine's. What follows `--` is for the load. The machines
-meet without authentication, on --port and the next three, so use a trusted network.
+In the first two, a third of the way in, the last machine's node is frozen, and 5 s later killed.
+With --racks, so is every node of its rack, except the first machine's. What follows `--` is for the
+load. The machines meet without authentication, on --port and the next three, so use a trusted
+network.
 """
 
 import argparse
@@ -141,6 +143,13 @@ def burst(options: argparse.Namespace, path: str, _node: subprocess.Popen) -> in
     return subprocess.call([*command, *options.flags])
 
 
+def other_load(options: argparse.Namespace, path: str, _node: subprocess.Popen) -> int:
+    command = [executable(), "bench", options.load, f"--node={path}", f"--rank={options.index}"]
+    command += [f"--of={options.count}", f"--coordinator={options.first}:{options.port + 3}"]
+    command += [f"--duration={options.seconds}", f"--save={options.out}/{options.load}.json"]
+    return subprocess.call([*command, *options.flags])
+
+
 def check(options: argparse.Namespace, path: str, node: subprocess.Popen) -> int:
     record = options.out / "record"
     record.mkdir()
@@ -176,7 +185,7 @@ def main() -> int:
     add("--racks", type=int, default=0, help="machine i is in rack i mod this (none)")
     add("--seconds", type=float, default=75, help="of load (75)")
     add("--link-mb-s", type=float, default=150, help="what a link is said to carry (150)")
-    add("load", choices=["burst", "check"])
+    add("load", choices=["burst", "check", "counts", "steps"])
     add("flags", nargs="*")
     options = parser.parse_args()
     options.out.mkdir(parents=True)
@@ -185,7 +194,8 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as folder:
         path = f"{folder}/node.sock"
         with running_node(options, team, path) as node:
-            return {"burst": burst, "check": check}[options.load](options, path, node)
+            load = {"burst": burst, "check": check}.get(options.load, other_load)
+            return load(options, path, node)
 
 
 if __name__ == "__main__":

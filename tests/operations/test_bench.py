@@ -44,6 +44,21 @@ def test_counts_keeps_its_handles_and_values_turning_over(workers):
     assert result["puts_per_s"] == pytest.approx(50, abs=1)
     assert min(result["handles_held"]) > 0 and result["remote_fetches_per_s"] > 0
     assert 0 < result["fullest_store"] < 1
+    assert sum(result["machine_time"]["shares"].values()) == pytest.approx(1)
+
+
+def test_the_phases_of_an_exchange_add_up_to_its_wait():
+    result = result_of(launch(f"{COUNTS} --nodes 4"))
+    phases = result["phases"]["each direct exchange"]["ms"]
+    longest = result["exchange_ms"]["1 MB direct"]["max"]
+    assert phases["all"]["last"] == pytest.approx(longest, abs=0.001)
+    assert all(row["p50"] > 0 for row in phases.values())
+
+
+def test_bound_times_every_rank_and_step_in_each_way():
+    result = result_of(launch("bound --workers 4 --duration 0.3 --warm-up 0.05"))
+    assert [row["count"] for row in result["exchange_ms"].values()] == [4 * 6] * 3
+    assert [row["count"] for row in result["lost_ms"].values()] == [6] * 4
 
 
 def test_counts_times_handoffs_of_every_kind_from_send_to_recv():

@@ -7,7 +7,7 @@ from argparse import Namespace
 from collections.abc import Callable
 from pathlib import Path
 
-from . import burst, scale, single_handoffs, sizes, small_puts
+from . import bound, burst, scale, single_handoffs, sizes, small_puts
 from .figures import figures
 from .options import parse
 from .run import Run
@@ -17,6 +17,7 @@ from .team import Failed
 from .timing import for_json
 
 _WITH_THEIR_OWN_RUNS = {
+    "bound": bound,
     "burst": burst,
     "handoffs": single_handoffs,
     "puts": small_puts,

@@ -5,10 +5,11 @@ from argparse import Namespace
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
+from . import phases
 from .frees import from_last_drops
 from .options import FULL_LOADS
 from .payload import KB, MB, size_name
-from .plan import Wait
+from .plan import DIRECT, NEIGHBOUR, Wait
 from .run import LARGE_VALUE, RECLAIM_LIMIT_S, SIZES, Record
 from .stage import Stage
 from .timing import summarise
@@ -34,6 +35,7 @@ def figures(options: Namespace, stage: Stage, record: Record) -> dict:
         "errors": sum((Counter(player["errors"]) for _, player in players), Counter()),
         **_handoffs(options, players, record.machines[0]["samples"]),
         **_resources(record.machines),
+        **_where_the_time_goes(options, record),
         **_memory_back(options, record.machines),
         **_causes_of_waiting(stage, players, record.machines[0]["samples"]),
     }
@@ -67,6 +69,16 @@ def figures(options: Namespace, stage: Stage, record: Record) -> dict:
         for i in range(10)
     ]
     return found
+
+
+def _where_the_time_goes(options: Namespace, record: Record) -> dict:
+    found = {}
+    if options.workload == "counts":
+        if direct := [it for it in record.passages if it.kind == DIRECT]:
+            found["each direct exchange"] = phases.of_single_exchanges(direct)
+    elif neighbours := [it for it in record.passages if it.kind == NEIGHBOUR]:
+        found["until hosts had ended"] = phases.of_steps(neighbours)
+    return {"phases": found, "machine_time": phases.of_machines(record.machines)}
 
 
 def _causes_of_waiting(stage: Stage, players: list, samples: list[dict]) -> dict:

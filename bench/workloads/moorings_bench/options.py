@@ -17,6 +17,7 @@ _DEFAULTS: dict[str, dict] = {
     "bytes": {"nodes": 8, "workers": None, "memory": 5 * GB, "duration": 60.0},
     "steps": {"nodes": 60, "workers": 1000, "memory": GB, "duration": 30.0},
     "burst": {"nodes": 4, "workers": 512, "memory": 4 * GB, "duration": 30.0, "period": 1.0},
+    "bound": {"nodes": 4, "memory": GB, "duration": 10.0, "warm_up": 1.0, "rate": 200.0},
     "puts": {"nodes": 4, "workers": 128, "memory": GB, "duration": 10.0, "size": KB},
     "handoffs": {"nodes": 4, "workers": 128, "memory": GB, "duration": 10.0, "chains": 1},
     "relay": {"nodes": 8, "workers": 24, "memory": GB, "duration": 10.0},
@@ -75,7 +76,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--exchanges", type=float, help="timed ones a second, of each kind (40; 20 for ensemble)")
 
     add = parser.add_argument_group("counts and ensemble").add_argument
-    add("--rate", type=float, help="handoffs a second (200 for each worker)")
+    add("--rate", type=float, help="handoffs a second (200 for each worker); bound: of each rank")
     add("--handles", type=int, help="live handles (3000 for each worker)")
     add("--values", type=int, default=30_000, help="live values")
     add("--puts", type=float, default=460.0, help="puts a second, and remote fetches")
@@ -141,6 +142,12 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
         parser.error("--aimed is for the exchanges of Python workers; leave it out")
     if options.fused and options.workload != "burst":
         parser.error("--fused is for burst; leave it out")
+    if options.workload == "bound" and (
+        options.node or options.native or options.fault or options.aimed
+    ):
+        parser.error(
+            "bound starts its own nodes, and takes no --node, --native, --fault or --aimed"
+        )
     if options.workload == "puts" and (options.native or options.fault):
         parser.error("puts has no native workers and no faults; use counts for those")
     if options.workload == "burst" and (options.native or options.fault in ("pause", "lose")):

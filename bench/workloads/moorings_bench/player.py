@@ -50,6 +50,8 @@ class Player:
         self.index, self.worker, self.ids, self.script = index, worker, ids, script
         self.origin = math.inf
         self.finishes: list[tuple[int, int, float]] = []
+        self.produced: list[tuple[int, float, float]] = []  # When each put began and ended.
+        self.consumed: list[tuple[int, float, float, float]] = []  # Received, fetched and checked.
         self.errors: Counter = Counter()
         self.handoffs = 0  # Received, of the load.
         self.marks: list[tuple[int, int]] = []
@@ -83,12 +85,15 @@ class Player:
 
     def start_exchange(self, numbered: tuple[int, Exchange]) -> None:
         number, (_, start, size, offset, _, paths) = numbered
-        if start >= 0 and (late_s := monotonic() - self.origin - start) > LATE_START_S:
+        began_s = monotonic() - self.origin
+        if start >= 0 and (late_s := began_s - start) > LATE_START_S:
             self.late_starts.append(late_s)
         watched = number in self.script.watched
         array = self.script.payload.array(offset, size)
         aim = self.script.aim(paths, self.ids.__getitem__)
         with self.worker.put(array, timeout=PATIENCE_S, **aim) as handle:
+            if number >= 0:
+                self.produced.append((number, began_s, monotonic() - self.origin))
             for path in paths:
                 self.send(path[0], [handle, number, size, offset, watched, path[1:]])
                 watched = False
@@ -107,14 +112,19 @@ class Player:
             with handle:
                 self.send(path[0], [*body[:-1], path[1:]])
             return
+        received_s = monotonic() - self.origin
         try:
-            self.script.payload.check(handle.fetch(timeout=PATIENCE_S), offset, size)
+            array = handle.fetch(timeout=PATIENCE_S)
         except moorings.Error as error:
             self.note_error(error)
             handle.drop()
             return
+        fetched_s = monotonic() - self.origin
+        self.script.payload.check(array, offset, size)
+        del array
         now_s = monotonic() - self.origin
         if number >= 0:
+            self.consumed.append((number, received_s, fetched_s, now_s))
             self.finishes.append((number, self.index, now_s))
         if watched:
             self.script.frees.watch(handle.id, size, now_s)
@@ -203,4 +213,5 @@ class Player:
             pass
         self.let_go()
         result = {"finishes": self.finishes, "marks": self.marks, "errors": self.errors}
+        result |= {"produced": self.produced, "consumed": self.consumed}
         self.meet(parent, result | {"late_starts": self.late_starts} | self.findings())

@@ -15,14 +15,14 @@ import numpy as np
 
 import moorings
 
-from . import handoffs, plan, workloads
+from . import handoffs, phases, plan, workloads
 from .crew import Crew
 from .floor import Floor
 from .frees import Frees
 from .native import native_crew
 from .payload import MB, Payload
 from .player import Script
-from .stage import Stage, busy_seconds, cpu_seconds
+from .stage import Stage, busy_seconds, cpu_seconds, machine_seconds, queued_seconds
 from .timing import sleep_until
 
 FLOOR_IDLE_RATE = 100  # Of each kind, a second.
@@ -42,6 +42,7 @@ class Record:
     loaded_floor: list[plan.Wait] = field(default_factory=list)
     exchanges: list[plan.Wait] = field(default_factory=list)
     handoff_waits_s: list[float] = field(default_factory=list)
+    passages: list[phases.Passage] = field(default_factory=list)
     machines: list[dict] = field(default_factory=list)
 
 
@@ -186,11 +187,10 @@ class Run:
         machines = team.gather(mine)
         self.record.machines = [machine for machine in machines if machine]
         if machines:
-            self.record.handoff_waits_s = handoffs.waits(
-                (pair for machine in self.record.machines for pair in machine["players"]),
-                [(machines[rank] or mine)["drift"] for rank in self.stage.rank_of_host],
-                self.stage.victims,
-            )
+            pairs = [pair for machine in self.record.machines for pair in machine["players"]]
+            drifts = [(machines[rank] or mine)["drift"] for rank in self.stage.rank_of_host]
+            self.record.handoff_waits_s = handoffs.waits(pairs, drifts, self.stage.victims)
+            self.record.passages = phases.passages(self.workload.exchanges, pairs, drifts)
 
     def observe(self, origin: float) -> list[dict]:
         """Samples the nodes from the start of the timed part to its end, and injects the fault."""
@@ -218,6 +218,11 @@ class Run:
             "at_s": time.monotonic() - origin,
             "node_cpu_s": [cpu_seconds(node.pid) for node in nodes],
             "machine_cpu_s": busy_seconds(),
+            "machine_s": machine_seconds(),
+            "queued_s": [
+                sum(queued_seconds(it.pid) for it in nodes),
+                sum(map(queued_seconds, pids)),
+            ],
             "worker_cpu_s": sum(map(cpu_seconds, pids)),
             "private_bytes": sum(node.private_bytes() for node in nodes),
             "shared_bytes": sum(node.shared_bytes() for node in nodes),

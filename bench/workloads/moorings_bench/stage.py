@@ -13,6 +13,7 @@ import moorings
 
 from .team import Failed, Team
 
+MACHINE_STATES = ("programs", "kernel", "interrupts", "disk", "stolen", "idle")
 _TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 
 
@@ -48,10 +49,29 @@ def cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / _TICKS_PER_S
 
 
+def queued_seconds(pid: int) -> float:
+    """For how long a process's first thread has been ready to run, and has had no core."""
+    return int(Path(f"/proc/{pid}/schedstat").read_text().split()[1]) / 1e9
+
+
+def machine_seconds() -> list[float]:
+    """What the whole machine's cores have spent in each of `MACHINE_STATES`."""
+    ticks = map(int, Path("/proc/stat").read_text().split()[1:9])
+    user, nice, system, idle, disk, irq, softirq, steal = ticks
+    return [n / _TICKS_PER_S for n in (user + nice, system, irq + softirq, disk, steal, idle)]
+
+
 def busy_seconds() -> float:
     """Of the whole machine, so that a figure shows whether other programs were running."""
-    user, nice, system, _, _, irq, softirq, steal = Path("/proc/stat").read_text().split()[1:9]
-    return sum(map(int, (user, nice, system, irq, softirq, steal))) / _TICKS_PER_S
+    programs, kernel, interrupts, _, stolen, _ = machine_seconds()
+    return programs + kernel + interrupts + stolen
+
+
+def cores_of_hosts(hosts: int) -> list[list[int]]:
+    """This process's cores, in equal shares. Hosts have one in common if there are too few."""
+    cores = sorted(os.sched_getaffinity(0))
+    each = max(len(cores) // hosts, 1)
+    return [[cores[(host * each + n) % len(cores)] for n in range(each)] for host in range(hosts)]
 
 
 def _pid_behind(address: str) -> int:
@@ -115,7 +135,11 @@ def open_stage(options: Namespace) -> Iterator[Stage]:
     # Hosts that fail together share a rack. Otherwise they have both copies of some values.
     racked = options.fault_hosts if options.fault and options.fault_hosts > 1 else 0
     settings = {"memory": options.memory, **options.set}
+    all_cores = os.sched_getaffinity(0)
+    if options.workload == "bound":  # A node counts its cores when it starts.
+        os.sched_setaffinity(0, cores_of_hosts(options.nodes)[0])
     with moorings.LocalCluster(max(options.nodes - racked, 1), **settings) as cluster:
+        os.sched_setaffinity(0, all_cores)
         for _ in range(racked):
             cluster.add_node(rack="struck")
         yield Stage(options, team, [Node(n.address, n.pid) for n in cluster.nodes], machine)

@@ -3,11 +3,13 @@
 import math
 from collections.abc import Iterator
 
+from . import phases
 from .payload import MB
 from .timing import PERCENTILES
 
 _WAITS = {
     "exchange_ms": "exchange",
+    "lost_ms": "lost in a step",
     "handoff_ms": "any handoff",
     "loaded_floor_ms": "floor, loaded",
     "idle_floor_ms": "floor, idle",
@@ -115,4 +117,5 @@ def _summary(r: dict) -> str:
 
 def table(result: dict) -> str:
     facts = [f"{name:26}{text}" for name, text in _facts(result)]
-    return "\n".join([heading(result), *wait_rows(result), "", *facts, "", _summary(result)])
+    rows = [*wait_rows(result), *phases.lines(result)]
+    return "\n".join([heading(result), *rows, "", *facts, "", _summary(result)])

@@ -100,6 +100,13 @@ def test_every_rank_of_a_burst_gets_five_values_from_other_hosts():
     assert all((it.producer - to) % 4 for it, to in zip(step, consumers, strict=True))
 
 
+def test_full_holds_long_values_and_gives_the_cpu_for_a_gib():
+    result = result_of(launch("full --nodes 3 --memory 512MB --largest 64MB --sample-every 0.5"))
+    small, long, huge = (row["count"] for row in result["exchange_ms"].values())
+    assert (small, huge) == (10, 1) and long > 100
+    assert result["cpu_s_per_gib"] > 0 and result["mean_fill"] > 0
+
+
 def test_puts_counts_the_puts_of_the_timed_part():
     result = result_of(launch("puts --nodes 3 --workers 2"))
     assert result["load_put_ms"]["1 KB"]["count"] == 2 * result["puts_per_s"] > 0

@@ -5,7 +5,7 @@ from argparse import Namespace
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
-from . import phases
+from . import full, phases
 from .frees import from_last_drops
 from .options import FULL_LOADS
 from .payload import KB, MB, size_name
@@ -55,6 +55,8 @@ def figures(options: Namespace, stage: Stage, record: Record) -> dict:
     if options.workload == "bytes":
         done = sum(wait.exchange.size for wait in exchanges if wait.seconds < math.inf)
         found["put_bytes_per_s"] = done / options.duration
+    if options.workload == "full":
+        found |= full.figures(options, exchanges, found["cores"], record.machines[0]["samples"])
     if options.keep:
         rereads = sorted(tuple(reread) for _, player in players for reread in player["rereads"])
         found["reread_ms"] = _grouped((size_name(size), seconds) for size, seconds in rereads)
@@ -105,7 +107,7 @@ def _grouped(pairs: Iterable[tuple[str, float]]) -> dict:
 
 def _by_label(waits: list[Wait]) -> dict:
     ordered = sorted(waits, key=lambda wait: (wait.exchange.size, wait.exchange.kind))
-    return _grouped((wait.label, wait.seconds) for wait in ordered)
+    return _grouped((full.label(wait), wait.seconds) for wait in ordered)
 
 
 def _handoffs(options: Namespace, players: list, samples: list[dict]) -> dict:

@@ -15,6 +15,7 @@ _DEFAULTS: dict[str, dict] = {
     "counts": {"nodes": 60, "workers": 1000, "memory": 4 * GB, "duration": 30.0},
     "ensemble": {"nodes": 60, "workers": 1000, "memory": 6 * GB, "duration": 30.0},
     "bytes": {"nodes": 8, "workers": None, "memory": 5 * GB, "duration": 60.0},
+    "full": {"nodes": 8, "workers": None, "memory": 3 * GB, "duration": 32.0},
     "steps": {"nodes": 60, "workers": 1000, "memory": GB, "duration": 30.0},
     "burst": {"nodes": 4, "workers": 512, "memory": 4 * GB, "duration": 30.0, "period": 1.0},
     "bound": {"nodes": 4, "memory": GB, "duration": 10.0, "warm_up": 1.0, "rate": 200.0},
@@ -85,7 +86,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--bytes-per-s", type=_size, default=463_000_000, help="bytes: the rate of puts")
     add("--keep", type=float, default=0.0, metavar="SECONDS",
         help="bytes: hold each value this long, and then fetch it again")  # fmt: skip
-    add("--largest", type=_size, default=2 * GB, help="bytes, sizes: the largest value")
+    add("--largest", type=_size, default=2 * GB, help="bytes, full, sizes: the largest value")
     add("--period", type=float, help="steps, burst: seconds from one to the next (2; 1)")
     add("--size", type=_size, help="steps, burst, puts: of each value (1MB; 1KB for puts)")
     add(
@@ -108,7 +109,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--watch-rate", type=float, default=4.0, help="values a second followed until freed")
     add("--timed-share", type=float,
         help="of handoffs, timed from send to recv (0.02, and less beyond 50 s)")  # fmt: skip
-    add("--sample-every", type=float, default=10.0, help="seconds between samples of memory")
+    add("--sample-every", type=float, help="seconds between samples of memory (10; 1 for full)")
 
     add = parser.add_argument_group("a fault on the last host").add_argument
     add("--fault", choices=["kill", "pause", "lose"],
@@ -180,8 +181,10 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
         parser.error("sizes has no native workers; leave out --native")
     if options.native and options.workload == "relay" and options.fault:
         parser.error("relay takes --native or --fault, but not both")
-    if options.workload == "ensemble" and (options.native or options.fault):
-        parser.error("ensemble has no native workers and no faults; use counts for those")
+    if options.workload in ("ensemble", "full") and (options.native or options.fault):
+        parser.error(
+            f"{options.workload} has no native workers and no faults; use counts for those"
+        )
     if options.fault == "lose" and options.of == 1:
         parser.error("--fault lose needs several machines; use --fault kill on one")
 
@@ -199,6 +202,10 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
         default(rate=200.0 * options.workers, handles=3000 * options.workers)
     if options.workload == "ensemble":  # It has all its handles once the first are dropped.
         default(warm_up=options.handles / options.rate, exchanges=20.0)
+    if options.workload == "full":  # Its stores must fill first. No value's last drop is followed.
+        default(warm_up=10.0, exchanges=20.0 * options.nodes, sample_every=1.0)
+        options.watch_rate = 0
+    default(sample_every=10.0)
     if options.keep:  # The values that are followed must be dropped when their exchanges end.
         options.watch_rate = 0
     default(warm_up=3.0 + options.keep, exchanges=40.0)

@@ -229,10 +229,10 @@ class Run:
         }
         if self.observer:
             stats = self.observer.stats()
-            sample["fullest_store"] = max(
-                host["used_bytes"] / max(host["memory_bytes"], 1)
-                for host in stats["hosts"].values()
-            )
+            fills = [
+                it["used_bytes"] / max(it["memory_bytes"], 1) for it in stats["hosts"].values()
+            ]
+            sample["fullest_store"], sample["fill"] = max(fills), sum(fills) / len(fills)
             sample["stats"] = {name: stats.get(name, 0) for name in (*COUNTERS, *SIZES)}
         return sample
 

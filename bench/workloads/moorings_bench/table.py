@@ -72,6 +72,14 @@ def _facts(r: dict) -> Iterator[tuple[str, str]]:
         yield "node memory a handle", f"{r['node_bytes_per_handle']:.0f} bytes"
     if "put_bytes_per_s" in r:
         yield "put and fetched", f"{r['put_bytes_per_s'] / 1e6:.0f} MB/s"
+    if "cpu_s_per_gib" in r:
+        yield "CPU for a GiB", f"{r['cpu_s_per_gib']:.2f} s, of nodes and workers"
+        yield "stores' mean fill", f"{r['mean_fill']:.0%}, spare copies included"
+        yield (
+            "longest 1 MB wait",
+            "{ms:.0f} ms, from {at_s:.2f} s".format(**r["longest_small_wait"]),
+        )
+        yield "huge values put at", ", ".join(f"{at_s:.2f} s" for at_s in r["huge_values_at_s"])
     for name, sizes in r.get("kept_bytes", {}).items():
         yield f"{name.removesuffix('_bytes')} MB", " ".join(f"{size / MB:.0f}" for size in sizes)
     yield "values stored", "{:,} at the start, {:,} at the end".format(*r["values"])
@@ -104,6 +112,14 @@ def _summary(r: dict) -> str:
     def p99s(key: str) -> str:
         return "/".join(f"{row['p99']:.2f}" for row in r.get(key, {}).values()) or "-"
 
+    if "cpu_s_per_gib" in r:
+        small = next(iter(r["exchange_ms"].values()))
+        return (
+            f"full: {r['cpu_s_per_gib']:.2f} CPU s/GiB | "
+            f"1 MB p99 {small['p99']:.1f} ms, longest {small['max']:.0f} | "
+            f"{r['mean_fill']:.0%} full | {sum(r['errors'].values())} errors | "
+            f"gate {'passed' if r['gate']['passed'] else 'MISSED'}"
+        )
     return (
         f"{r['options']['workload']}: p99 {p99s('exchange_ms')} ms | "
         f"any handoff {p99s('handoff_ms')} | "

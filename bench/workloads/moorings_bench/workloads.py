@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from . import ensemble, plan
+from . import ensemble, full, plan
 from .counts import CountsPlayer, Load
 from .keeping import KeepingPlayer
 from .player import Player
@@ -51,6 +51,12 @@ def _bytes(options: Namespace, hosts: int, span: tuple, rng) -> Workload:
     return Workload(2 * len(sizes) * hosts, exchanges, player)
 
 
+def _full(options: Namespace, hosts: int, span: tuple, rng) -> Workload:
+    exchanges = full.draw(options, hosts, span, rng)
+    player = partial(full.HoldingPlayer, drops=full.drops(exchanges, hosts * options.memory))
+    return Workload(full.WORKERS_OF_A_HOST * hosts, exchanges, player)
+
+
 def _steps(options: Namespace, hosts: int, span: tuple, rng) -> Workload:
     exchanges = plan.steps(rng, options.period, options.size, span, options.workers)
     return Workload(options.workers, exchanges, Player)
@@ -68,6 +74,7 @@ def draw(options: Namespace, hosts: int, rng) -> Workload:
         "counts": _counts,
         "ensemble": _ensemble,
         "bytes": _bytes,
+        "full": _full,
         "steps": _steps,
         "relay": _relay,
     }[options.workload]

@@ -18,6 +18,23 @@
     call report(c_team_up(worker, starts, size(ids, kind=c_size_t), name_start, team%members), stat)
   end subroutine
 
+  !> Makes a team of the workers that are waiting under `name`, once one has joined as each of `size`
+  !> ranks, which count from 0. A later join as the same rank displaces this one.
+  subroutine moorings_team_join(worker, name, rank, size, team, timeout, stat)
+    type(moorings_worker), intent(in) :: worker
+    character(*), intent(in) :: name
+    integer, intent(in) :: rank, size
+    type(moorings_ranks), intent(out) :: team
+    real(c_double), intent(in), optional :: timeout
+    integer, intent(out), optional :: stat
+    character(:, c_char), allocatable, target :: name_text
+    type(c_ptr) :: name_start
+
+    call to_c(name, name_text, name_start)
+    call report(c_team_join(worker, name_start, int(rank, c_int), int(size, c_int), &
+      seconds(timeout), team%members), stat)
+  end subroutine
+
   !> The shape of the array that moorings_read would fill.
   function moorings_global_shape(global, stat) result(extents)
     type(moorings_message), intent(in), target :: global
@@ -32,27 +49,146 @@
   !> Collective. This rank has field(lower:upper), and wants field(wanted_lower:wanted_upper). Either
   !> may be empty. The field ends where its last tiles do, unless `extents` is its shape. With `gaps`,
   !> what no rank has may be wanted too, and moorings_run takes a `fill_value`. With `c_order`, ranks
-  !> in Python give their indices in reverse.
+  !> in Python give their indices in reverse. `periodic` lists the dimensions that wrap round, where
+  !> what is wanted may pass either edge, and 0 is the point before the first.
   subroutine moorings_plan(team, lower, upper, wanted_lower, wanted_upper, plan, extents, gaps, &
-      c_order, timeout, stat)
+      c_order, timeout, stat, periodic)
     class(moorings_ranks), intent(in) :: team
     integer, intent(in) :: lower(:), upper(:), wanted_lower(:), wanted_upper(:)
     type(moorings_plan_t), intent(out) :: plan
-    integer, intent(in), optional :: extents(:)
+    integer, intent(in), optional :: extents(:), periodic(:)
     logical, intent(in), optional :: gaps, c_order
     real(c_double), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
-    type(box_t), allocatable :: whole
-    type(box_t) :: has, wants
+
+    call make_plan(team, column(lower), column(upper), column(wanted_lower), column(wanted_upper), &
+      extents, plan, periodic, gaps, c_order, timeout, stat)
+  end subroutine
+
+  !> The same for any number of boxes. Each is a column of the bounds, as in lower(:, n).
+  subroutine moorings_plan_blocks(team, lower, upper, wanted_lower, wanted_upper, extents, plan, &
+      periodic, gaps, c_order, timeout, stat)
+    class(moorings_ranks), intent(in) :: team
+    integer, intent(in) :: lower(:, :), upper(:, :), wanted_lower(:, :), wanted_upper(:, :)
+    integer, intent(in) :: extents(:)
+    type(moorings_plan_t), intent(out) :: plan
+    integer, intent(in), optional :: periodic(:)
+    logical, intent(in), optional :: gaps, c_order
+    real(c_double), intent(in), optional :: timeout
+    integer, intent(out), optional :: stat
+
+    call make_plan(team, lower, upper, wanted_lower, wanted_upper, extents, plan, periodic, gaps, &
+      c_order, timeout, stat)
+  end subroutine
+
+  subroutine make_plan(team, lower, upper, wanted_lower, wanted_upper, extents, plan, periodic, &
+      gaps, c_order, timeout, stat)
+    class(moorings_ranks), intent(in) :: team
+    integer, intent(in) :: lower(:, :), upper(:, :), wanted_lower(:, :), wanted_upper(:, :)
+    integer, intent(in), optional :: extents(:), periodic(:)
+    type(moorings_plan_t), intent(out) :: plan
+    logical, intent(in), optional :: gaps, c_order
+    real(c_double), intent(in), optional :: timeout
+    integer, intent(out), optional :: stat
+    type(box_t), allocatable :: whole, has(:), wants(:)
+    integer(c_int32_t) :: axes
+    integer :: n, rank
 
     plan%c_order = is_set(c_order)
-    if (size(lower) == size(upper)) has = box_of(lower, upper - lower + 1, plan%c_order)
-    if (size(wanted_lower) == size(wanted_upper)) &
-      wants = box_of(wanted_lower, wanted_upper - wanted_lower + 1, plan%c_order)
+    call find_boxes(lower, upper, plan%c_order, has)
+    call find_boxes(wanted_lower, wanted_upper, plan%c_order, wants)
     if (present(extents)) whole = box_of(spread(1, 1, size(extents)), extents, plan%c_order)
-    call report(c_plan(team%members, has, wants, whole, logical(is_set(gaps), c_bool), &
-      seconds(timeout), plan%routes), stat)
+    axes = 0
+    rank = min(size(wanted_lower, 1), max_rank)
+    if (present(periodic)) then
+      do n = 1, size(periodic)
+        ! The last bit is no axis of any field, so the library refuses it on every rank.
+        if (periodic(n) < 1 .or. periodic(n) > rank) then
+          axes = ibset(axes, 31)
+        else
+          axes = ibset(axes, merge(rank - periodic(n), periodic(n) - 1, plan%c_order))
+        end if
+      end do
+    end if
+    call report(c_plan(team%members, has, size(has, kind=c_size_t), wants, &
+      size(wants, kind=c_size_t), whole, axes, logical(is_set(gaps), c_bool), seconds(timeout), &
+      plan%routes), stat)
   end subroutine
+
+  !> If the bounds disagree, it gives one box that the library refuses on every rank.
+  subroutine find_boxes(lower, upper, c_order, boxes)
+    integer, intent(in) :: lower(:, :), upper(:, :)
+    logical, intent(in) :: c_order
+    type(box_t), allocatable, intent(out) :: boxes(:)
+    integer :: n
+
+    if (any(shape(lower) /= shape(upper))) then
+      allocate (boxes(1))
+      return
+    end if
+    allocate (boxes(size(lower, 2)))
+    do n = 1, size(boxes)
+      boxes(n) = box_of(lower(:, n), upper(:, n) - lower(:, n) + 1, c_order)
+    end do
+  end subroutine
+
+  pure function column(numbers)
+    integer, intent(in) :: numbers(:)
+    integer :: column(size(numbers), 1)
+    column(:, 1) = numbers
+  end function
+
+  !> Collective. As moorings_run, with a moorings_block for each of the plan's boxes, in their order.
+  !> To fill one in reverse, as across the fold of a tripolar grid, give a section such as a(n:1:-1, j).
+  subroutine moorings_run_blocks(plan, tiles, out, fill_value, timeout, stat)
+    type(moorings_plan_t), intent(in) :: plan
+    type(moorings_block_t), intent(in) :: tiles(:), out(:)
+    class(*), intent(in), optional, target :: fill_value
+    real(c_double), intent(in), optional :: timeout
+    integer, intent(out), optional :: stat
+    type(section_t) :: from(size(tiles)), into(size(out))
+    type(c_ptr) :: fill
+    integer :: n
+
+    do n = 1, size(tiles)
+      from(n) = turned(tiles(n)%section, plan%c_order)
+    end do
+    do n = 1, size(out)
+      into(n) = turned(out(n)%section, plan%c_order)
+    end do
+    fill = c_null_ptr
+    if (present(fill_value) .and. size(out) > 0) fill = element_of(fill_value, into(1)%layout%dtype)
+    call report(c_run_blocks(plan%routes, from, size(from, kind=c_size_t), into, &
+      size(into, kind=c_size_t), fill, c_null_ptr, seconds(timeout)), stat)
+  end subroutine
+
+  !> It is null unless the value has that type.
+  type(c_ptr) function element_of(value, dtype) result(start)
+    class(*), intent(in), target :: value
+    integer(c_int), intent(in) :: dtype
+
+    start = c_null_ptr
+    select type (value)
+    type is (logical(c_bool))
+      if (dtype == dtype_bool) start = c_loc(value)
+    type is (integer(c_int8_t))
+      if (dtype == dtype_int8) start = c_loc(value)
+    type is (integer(c_int16_t))
+      if (dtype == dtype_int16) start = c_loc(value)
+    type is (integer(c_int32_t))
+      if (dtype == dtype_int32) start = c_loc(value)
+    type is (integer(c_int64_t))
+      if (dtype == dtype_int64) start = c_loc(value)
+    type is (real(c_float))
+      if (dtype == dtype_float32) start = c_loc(value)
+    type is (real(c_double))
+      if (dtype == dtype_float64) start = c_loc(value)
+    type is (complex(c_float_complex))
+      if (dtype == dtype_complex64) start = c_loc(value)
+    type is (complex(c_double_complex))
+      if (dtype == dtype_complex128) start = c_loc(value)
+    end select
+  end function
 
   !> Forgets a plan, as closing its worker does. It is not collective.
   subroutine moorings_free_plan(plan)

@@ -22,6 +22,12 @@
     call run(plan, section_bool(tile), section_bool(out), item_bytes, fill, timeout, stat)
   end subroutine
 
+  type(moorings_block_t) function block_bool(array) result(block)
+    logical(c_bool), intent(in), pointer :: array(..)
+    include "moorings_elements.inc"
+    block%section = section_of(elements, dtype_bool)
+  end function
+
   type(section_t) function section_bool(array) result(section)
     logical(c_bool), intent(in), target :: array(..)
     include "moorings_elements.inc"
@@ -49,6 +55,12 @@
     include "moorings_run.inc"
     call run(plan, section_int8(tile), section_int8(out), item_bytes, fill, timeout, stat)
   end subroutine
+
+  type(moorings_block_t) function block_int8(array) result(block)
+    integer(c_int8_t), intent(in), pointer :: array(..)
+    include "moorings_elements.inc"
+    block%section = section_of(elements, dtype_int8)
+  end function
 
   type(section_t) function section_int8(array) result(section)
     integer(c_int8_t), intent(in), target :: array(..)
@@ -78,6 +90,12 @@
     call run(plan, section_int16(tile), section_int16(out), item_bytes, fill, timeout, stat)
   end subroutine
 
+  type(moorings_block_t) function block_int16(array) result(block)
+    integer(c_int16_t), intent(in), pointer :: array(..)
+    include "moorings_elements.inc"
+    block%section = section_of(elements, dtype_int16)
+  end function
+
   type(section_t) function section_int16(array) result(section)
     integer(c_int16_t), intent(in), target :: array(..)
     include "moorings_elements.inc"
@@ -105,6 +123,12 @@
     include "moorings_run.inc"
     call run(plan, section_int32(tile), section_int32(out), item_bytes, fill, timeout, stat)
   end subroutine
+
+  type(moorings_block_t) function block_int32(array) result(block)
+    integer(c_int32_t), intent(in), pointer :: array(..)
+    include "moorings_elements.inc"
+    block%section = section_of(elements, dtype_int32)
+  end function
 
   type(section_t) function section_int32(array) result(section)
     integer(c_int32_t), intent(in), target :: array(..)
@@ -134,6 +158,12 @@
     call run(plan, section_int64(tile), section_int64(out), item_bytes, fill, timeout, stat)
   end subroutine
 
+  type(moorings_block_t) function block_int64(array) result(block)
+    integer(c_int64_t), intent(in), pointer :: array(..)
+    include "moorings_elements.inc"
+    block%section = section_of(elements, dtype_int64)
+  end function
+
   type(section_t) function section_int64(array) result(section)
     integer(c_int64_t), intent(in), target :: array(..)
     include "moorings_elements.inc"
@@ -161,6 +191,12 @@
     include "moorings_run.inc"
     call run(plan, section_float32(tile), section_float32(out), item_bytes, fill, timeout, stat)
   end subroutine
+
+  type(moorings_block_t) function block_float32(array) result(block)
+    real(c_float), intent(in), pointer :: array(..)
+    include "moorings_elements.inc"
+    block%section = section_of(elements, dtype_float32)
+  end function
 
   type(section_t) function section_float32(array) result(section)
     real(c_float), intent(in), target :: array(..)
@@ -190,6 +226,12 @@
     call run(plan, section_float64(tile), section_float64(out), item_bytes, fill, timeout, stat)
   end subroutine
 
+  type(moorings_block_t) function block_float64(array) result(block)
+    real(c_double), intent(in), pointer :: array(..)
+    include "moorings_elements.inc"
+    block%section = section_of(elements, dtype_float64)
+  end function
+
   type(section_t) function section_float64(array) result(section)
     real(c_double), intent(in), target :: array(..)
     include "moorings_elements.inc"
@@ -218,6 +260,12 @@
     call run(plan, section_complex64(tile), section_complex64(out), item_bytes, fill, timeout, stat)
   end subroutine
 
+  type(moorings_block_t) function block_complex64(array) result(block)
+    complex(c_float_complex), intent(in), pointer :: array(..)
+    include "moorings_elements.inc"
+    block%section = section_of(elements, dtype_complex64)
+  end function
+
   type(section_t) function section_complex64(array) result(section)
     complex(c_float_complex), intent(in), target :: array(..)
     include "moorings_elements.inc"
@@ -245,6 +293,12 @@
     include "moorings_run.inc"
     call run(plan, section_complex128(tile), section_complex128(out), item_bytes, fill, timeout, stat)
   end subroutine
+
+  type(moorings_block_t) function block_complex128(array) result(block)
+    complex(c_double_complex), intent(in), pointer :: array(..)
+    include "moorings_elements.inc"
+    block%section = section_of(elements, dtype_complex128)
+  end function
 
   type(section_t) function section_complex128(array) result(section)
     complex(c_double_complex), intent(in), target :: array(..)

@@ -2,6 +2,7 @@
 
 public :: moorings_team_up, moorings_put_global, moorings_read, moorings_global_shape
 public :: moorings_plan, moorings_run, moorings_free_plan
+public :: moorings_team_join, moorings_plan_blocks, moorings_run_blocks, moorings_block
 
 type, bind(c) :: number_t
   integer(c_int64_t) :: number = 0
@@ -23,6 +24,12 @@ type, bind(c) :: section_t
   type(c_ptr) :: data
   type(layout_t) :: layout
   integer(c_int64_t) :: strides(max_rank)
+end type
+
+!> Where an array or a section lies. `moorings_block` gives one.
+type, public :: moorings_block_t
+  private
+  type(section_t) :: section
 end type
 
 type, bind(c) :: box_t
@@ -57,7 +64,25 @@ interface moorings_run
     run_float32, run_float64, run_complex64, run_complex128
 end interface
 
+!> moorings_block(array)
+!>
+!> For moorings_run_blocks. It has no copy of the array or section, which must be a `target`.
+interface moorings_block
+  module procedure block_bool, block_int8, block_int16, block_int32, block_int64, &
+    block_float32, block_float64, block_complex64, block_complex128
+end interface
+
 interface
+  integer(c_int) function c_team_join(worker, name, rank, size, timeout, team) &
+      bind(c, name="moorings_team_join")
+    import
+    type(moorings_worker), value :: worker
+    type(c_ptr), value :: name
+    integer(c_int), value :: rank, size
+    real(c_double), value :: timeout
+    type(number_t), intent(out) :: team
+  end function
+
   integer(c_int) function c_team_up(worker, ids, count, name, team) &
       bind(c, name="moorings_team_up_named")
     import
@@ -94,11 +119,14 @@ interface
     real(c_double), value :: timeout
   end function
 
-  integer(c_int) function c_plan(team, has, wants, whole, fills_gaps, timeout, plan) &
-      bind(c, name="moorings_plan")
+  integer(c_int) function c_plan(team, has, has_count, wants, wants_count, whole, periodic, &
+      fills_gaps, timeout, plan) bind(c, name="moorings_plan_blocks")
     import
     type(number_t), value :: team
-    type(box_t), intent(in), optional :: has, wants, whole
+    type(box_t), intent(in) :: has(*), wants(*)
+    integer(c_size_t), value :: has_count, wants_count
+    type(box_t), intent(in), optional :: whole
+    integer(c_int32_t), value :: periodic
     logical(c_bool), value :: fills_gaps
     real(c_double), value :: timeout
     type(number_t), intent(out) :: plan
@@ -109,6 +137,17 @@ interface
     type(number_t), value :: plan
     type(section_t), intent(in) :: tile
     type(section_t), intent(inout) :: into
+    type(c_ptr), value :: fill, site
+    real(c_double), value :: timeout
+  end function
+
+  integer(c_int) function c_run_blocks(plan, tiles, tile_count, into, into_count, fill, site, &
+      timeout) bind(c, name="moorings_run_blocks")
+    import
+    type(number_t), value :: plan
+    type(section_t), intent(in) :: tiles(*)
+    type(section_t), intent(inout) :: into(*)
+    integer(c_size_t), value :: tile_count, into_count
     type(c_ptr), value :: fill, site
     real(c_double), value :: timeout
   end function

@@ -14,7 +14,8 @@ from . import _queues  # noqa: F401  A finalizer may drop a handle, and can impo
 from ._global_array import GlobalArray
 from ._native import VERSION as __version__
 from ._native import Handle, Message
-from ._teams import Plan, Team
+from ._plans import BlockPlan, Plan
+from ._teams import Team
 from ._worker import Draft, Worker, WorkerInfo, connect, current_worker
 from .errors import (
     BadHandle,
@@ -77,6 +78,7 @@ __all__ = [
     "Refused",
     "StoreFull",
     "Team",
+    "BlockPlan",
     "Timeout",
     "Unavailable",
     "ValueLost",

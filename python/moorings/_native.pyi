@@ -368,6 +368,12 @@ class Ready(Generic[_Result]):
 @final
 class Team:
     def __new__(cls, worker: Worker, ids: tuple[str, ...], name: str) -> Self: ...
+    @staticmethod
+    def join(
+        worker: Worker, place: tuple[str, int, int], timeout: float | None, is_async: bool
+    ) -> Any: ...
+    @property
+    def ids(self) -> list[str]: ...
     @overload
     def put_global(
         self,
@@ -408,7 +414,7 @@ class Team:
 @final
 class Plan:
     @property
-    def shape(self) -> list[int] | None: ...
+    def shapes(self) -> list[list[int]]: ...
     @overload
     def run(
         self,

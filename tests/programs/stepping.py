@@ -26,7 +26,8 @@ class Alarm(Exception):
 
 def interrupt_a_call(_, frame):
     """Anywhere else, only the program could know whether its call had returned."""
-    if any(it.f_globals["__name__"] == "moorings._teams" for it, _ in traceback.walk_stack(frame)):
+    modules = {it.f_globals["__name__"] for it, _ in traceback.walk_stack(frame)}
+    if modules & {"moorings._teams", "moorings._plans"}:
         raise Alarm
 
 

@@ -61,7 +61,7 @@ pub(super) trait Kept: Any + Default + Send {
 pub(super) struct Given<'a> {
     pub arguments: Vec<u8>,
     pub step: Option<i64>,
-    pub tile: Option<Source<'a>>,
+    pub tiles: Vec<Source<'a>>,
     pub significant: Vec<u8>,
 }
 
@@ -86,7 +86,7 @@ pub struct Turn<'a> {
     call: Option<Call>,
     /// A plan is never let go of while its run is `Busy`.
     _plan: Option<Plan>,
-    tile: Option<Source<'a>>,
+    tiles: Vec<Source<'a>>,
 }
 
 impl Series {
@@ -142,9 +142,9 @@ impl Series {
             let has_refused = matches!(*state, State::Busy { .. });
             mem::replace(&mut *state, State::Busy { has_refused })
         };
-        let tile = given.as_ref().ok().and_then(|it| it.tile.clone());
+        let tiles = given.as_ref().map_or(Vec::new(), |it| it.tiles.clone());
         let turn =
-            |call| Turn { series: self.clone(), call: Some(call), _plan: plan.cloned(), tile };
+            |call| Turn { series: self.clone(), call: Some(call), _plan: plan.cloned(), tiles };
         let plan = plan.map(Plan::number);
         match before {
             State::Busy { .. } => Err(at_once()),
@@ -217,7 +217,7 @@ impl Call {
             (Err(_), Err(_)) => true,
             (Ok(arguments), Ok(given)) => {
                 (arguments, self.round.heading.step) == (&given.arguments, given.step)
-                    && self.digest == Some(digest_of(given.tile.as_ref(), &self.significant))
+                    && self.digest == Some(digest_of(&given.tiles, &self.significant))
             }
             (Ok(_), &Err(error)) | (Err(error), Ok(_)) if error.kind == ErrorKind::Refused => {
                 return Err(refused(format!("{} ({error})", unfinished())));
@@ -280,17 +280,16 @@ impl Drop for Turn<'_> {
         let Some(mut call) = self.call.take().filter(|_| ranks.worker.check().is_ok()) else {
             return;
         };
-        call.digest.get_or_insert_with(|| digest_of(self.tile.as_ref(), &call.significant));
+        call.digest.get_or_insert_with(|| digest_of(&self.tiles, &call.significant));
         call.round.is_repeat = true;
         self.release(State::Unfinished(Box::new(call)));
     }
 }
 
-fn digest_of(tile: Option<&Source>, significant: &[u8]) -> u32 {
+fn digest_of(tiles: &[Source], significant: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
-    if let Some(tile) = tile {
-        let tiles = std::slice::from_ref(tile);
-        Source::joined(tiles, tile.order(), |parts| {
+    for tile in tiles {
+        Source::joined(std::slice::from_ref(tile), tile.order(), |parts| {
             if significant.is_empty() {
                 return parts.iter().for_each(|it| hasher.update(it));
             }

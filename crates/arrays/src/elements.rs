@@ -106,6 +106,13 @@ impl<const W: bool> Elements<'_, W> {
         if ends.is_some_and(|(first, last)| first < last) { Order::Fortran } else { Order::C }
     }
 
+    /// Whether those are the very same elements, in the same order.
+    pub(super) fn is_at(&self, other: &Target) -> bool {
+        let mut axes = self.shape.iter().zip(self.strides.iter().zip(&other.strides));
+        (self.first, &self.shape) == (other.first, &other.shape)
+            && axes.all(|(&n, (a, b))| n < 2 || a == b)
+    }
+
     /// From its lowest byte to its highest.
     pub(super) fn addresses(&self) -> Range<usize> {
         if self.nbytes() == 0 {
@@ -142,10 +149,21 @@ impl<'a> Source<'a> {
 
     pub(super) fn to_vec(&self, order: Order) -> Vec<u8> {
         let mut bytes = vec![0; self.nbytes()];
-        // SAFETY: the vector has room for exactly these elements.
+        self.pack_into(&mut bytes, order);
+        bytes
+    }
+
+    pub(super) fn append_to(&self, bytes: &mut Vec<u8>, order: Order) {
+        let start = bytes.len();
+        bytes.resize(start + self.nbytes(), 0);
+        self.pack_into(&mut bytes[start..], order);
+    }
+
+    fn pack_into(&self, bytes: &mut [u8], order: Order) {
+        assert_eq!(bytes.len(), self.nbytes());
+        // SAFETY: the slice has room for exactly these elements.
         unsafe { Target::contiguous(bytes.as_mut_ptr(), self.item_bytes, &self.shape, order) }
             .copy_from(self);
-        bytes
     }
 
     /// Shows `read` the bytes of all these, each packed in this order, as parts to be joined.

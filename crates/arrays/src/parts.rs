@@ -31,7 +31,7 @@ impl<'a> Part<'a> {
         if !are_within(spans, shape) || start.saturating_add(nbytes) > isize::MAX as u64 {
             return Err(refused(format!("that part is not within an array of shape {shape:?}")));
         }
-        check_shape(&into, spans)?;
+        check_shape(&into, &counts(spans))?;
         let (mut first_byte, mut strides) = (start, packed_strides(item_bytes, shape, order));
         for (span, stride) in spans.iter().zip(&mut strides).filter(|_| into.nbytes() > 0) {
             first_byte += span.start * *stride as u64;
@@ -79,9 +79,9 @@ impl Piece for Part<'_> {
     }
 }
 
-pub(super) fn check_shape(into: &Target, spans: &[Span]) -> Result<()> {
-    let (given, needed) = (into.shape(), counts(spans));
-    match *given == *needed {
+pub(super) fn check_shape(into: &Target, needed: &[u64]) -> Result<()> {
+    let given = into.shape();
+    match given == needed {
         true => Ok(()),
         false => Err(refused(format!("the array to fill has shape {given:?}, not {needed:?}"))),
     }

@@ -5,6 +5,7 @@
 //! Every neighbour is sent a message in every run, even an empty one, so no rank gets over a run ahead of them.
 
 use std::{
+    ops::Range,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -22,7 +23,7 @@ use super::{
     parts::{Part, check_shape},
     regions::{Dims, Region, Span, are_within, counts, size},
     round::{Line, may_pass, open, unless_passing},
-    routes::{Route, Trade},
+    routes::{Route, Section, Trade},
 };
 
 /// Up to this size a part goes in its message, which is quicker than any put.
@@ -35,9 +36,9 @@ const MOST_WAIT_FOR_A_FAILURE: Duration = Duration::from_millis(50);
 pub struct Field<'a> {
     /// Any text, which must be the same for a giver and its taker.
     pub dtype: String,
-    /// Each may be absent if it would be empty.
-    pub tile: Option<Source<'a>>,
-    pub into: Option<Target<'a>>,
+    /// One for each box of the plan's. Those at the end may be left out if they would be empty.
+    pub tiles: Vec<Source<'a>>,
+    pub into: Vec<Target<'a>>,
     /// As in [`super::Tile`].
     pub significant: Vec<u8>,
     /// One element, for the gaps.
@@ -62,11 +63,12 @@ pub(super) struct Routes {
     calls: Weak<Series>,
     /// Of the call that made them.
     number: u64,
-    has: Option<Dims<u64>>,
-    wanted: Option<Dims<Span>>,
-    has_gaps: bool,
-    /// Where the part that it gives to itself is in its tile, and in what it wants.
-    kept: Option<(Dims<Span>, Dims<Span>)>,
+    has: Vec<Dims<u64>>,
+    wanted: Vec<Dims<u64>>,
+    /// For each of those.
+    has_gaps: Vec<bool>,
+    /// What it gives to itself.
+    kept: Trade,
     /// Those of one host are together.
     neighbours: Vec<(Member, Trade)>,
 }
@@ -77,8 +79,8 @@ struct Run {
     puts: Vec<StartedPut>,
     /// The pledge of the last of those, until all its takers have been told.
     unsent: Option<Handle>,
-    /// A copy of the part that it keeps, if filling might overwrite that.
-    kept: Option<Vec<u8>>,
+    /// A copy of each part that it keeps, if filling might overwrite that.
+    kept: Vec<Option<Vec<u8>>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -91,33 +93,45 @@ struct Gift<'a> {
 
 #[derive(Serialize, Deserialize)]
 enum Place<'a> {
+    /// The parts, end to end.
     Mailed(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// These spans of the array of this shape that starts at this byte of the message's value.
-    Stored {
-        start: u64,
-        shape: Dims<u64>,
-        spans: Dims<Span>,
-    },
+    Stored(Vec<Stored>),
+}
+
+/// These spans of the array of this shape that starts at this byte of the message's value.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Stored {
+    start: u64,
+    shape: Dims<u64>,
+    spans: Dims<Span>,
 }
 
 impl Routes {
     pub fn new(
         calls: &Arc<Series>,
         number: u64,
-        has: Option<Dims<u64>>,
+        has: Vec<Dims<u64>>,
         Route { wanted, mut neighbours }: Route,
     ) -> Result<Self> {
         let Ranks { ref ids, rank, .. } = calls.ranks;
-        let fits = |spans: &Option<Dims<Span>>, shape: Option<&[u64]>| {
-            spans.as_ref().is_none_or(|it| shape.is_some_and(|shape| are_within(it, shape)))
+        let fit = |parts: &[Section], shapes: &[Dims<u64>]| {
+            parts
+                .iter()
+                .all(|it| shapes.get(it.array).is_some_and(|shape| are_within(&it.spans, shape)))
         };
-        if !neighbours.iter().all(|(&n, it)| n < ids.len() && fits(&it.gives, has.as_deref())) {
+        if !neighbours
+            .iter()
+            .all(|(&n, it)| n < ids.len() && fit(&it.gives, &has) && fit(&it.takes, &wanted))
+        {
             return Err(nonsense("a plan"));
         }
-        let taken = neighbours.values().filter_map(|trade| trade.takes.as_deref());
-        let taken = taken.map(size).fold(0, u64::saturating_add);
-        let has_gaps = wanted.as_deref().is_some_and(|all| taken < size(all));
-        let kept = neighbours.remove(&rank).and_then(|own| own.gives.zip(own.takes));
+        let mut lacking =
+            Vec::from_iter(wanted.iter().map(|it| it.iter().copied().fold(1, u64::saturating_mul)));
+        for part in neighbours.values().flat_map(|trade| &trade.takes) {
+            lacking[part.array] = lacking[part.array].saturating_sub(size(&part.spans));
+        }
+        let has_gaps = lacking.into_iter().map(|elements| elements > 0).collect();
+        let kept = neighbours.remove(&rank).unwrap_or_default();
         let mut neighbours =
             Vec::from_iter(neighbours.into_iter().map(|(n, it)| ((n, ids[n]), it)));
         // Each host starts with the next, so that they don't all send to the same one.
@@ -139,9 +153,9 @@ impl Plan {
         self.routes.number
     }
 
-    /// Of what this rank wants.
-    pub fn shape(&self) -> Option<Dims<u64>> {
-        self.routes.wanted.as_deref().map(counts)
+    /// Of the boxes that this rank wants.
+    pub fn shapes(&self) -> &[Dims<u64>] {
+        &self.routes.wanted
     }
 
     /// Gives this rank's neighbours their parts of its tile, and takes theirs. A rank that has failed gives
@@ -151,10 +165,10 @@ impl Plan {
     pub fn run<'a>(&self, field: Result<Field<'a>>, wait: Wait) -> Result<Ready<'a, ()>> {
         let routes = &self.routes;
         let field = field.and_then(|field| routes.check(&field).map(|()| field));
-        let given = field.as_ref().map(|Field { dtype, step, tile, significant, .. }| Given {
+        let given = field.as_ref().map(|Field { dtype, step, tiles, significant, .. }| Given {
             arguments: dtype.clone().into(),
             step: *step,
-            tile: tile.clone(),
+            tiles: tiles.clone(),
             significant: significant.clone(),
         });
         self.calls.attempt("run", Some(self), given, wait, |line, run: &mut Run| {
@@ -166,38 +180,58 @@ impl Plan {
 }
 
 impl Routes {
-    fn check(&self, Field { tile, into, fill, .. }: &Field) -> Result<()> {
+    fn check(&self, Field { tiles, into, fill, .. }: &Field) -> Result<()> {
         let filled = |shape: &&[u64]| !shape.contains(&0);
-        let (given, planned) = (tile.as_ref().map(Source::shape), self.has.as_deref());
-        if given.filter(filled) != planned.filter(filled) {
-            let name = |it: Option<&[u64]>| it.map_or("none".into(), |it| format!("shape {it:?}"));
-            let (given, planned) = (name(given), name(planned));
-            return Err(refused(format!("the tile has {given}, and the plan's has {planned}")));
+        let count = tiles.len().max(self.has.len());
+        for n in 0..count {
+            let (given, planned) =
+                (tiles.get(n).map(Source::shape), self.has.get(n).map(|it| &it[..]));
+            if given.filter(filled) != planned.filter(filled) {
+                let name =
+                    |it: Option<&[u64]>| it.map_or("none".into(), |it| format!("shape {it:?}"));
+                let (given, planned) = (name(given), name(planned));
+                let tile = if count > 1 { format!("tile {n}") } else { "the tile".into() };
+                return Err(refused(format!("{tile} has {given}, and the plan's has {planned}")));
+            }
         }
-        let into = match (into, &self.wanted) {
-            (Some(into), Some(wanted)) => check_shape(into, wanted).map(|()| into)?,
-            (Some(into), None) if into.nbytes() > 0 => {
-                return Err(refused("this rank wants nothing in this plan, so it fills no array"));
+        for n in 0..into.len().max(self.wanted.len()) {
+            match (into.get(n), self.wanted.get(n)) {
+                (Some(into), Some(wanted)) => check_shape(into, wanted)?,
+                (Some(into), None) if into.nbytes() > 0 => {
+                    return Err(refused(match n {
+                        0 => "this rank wants nothing in this plan, so it fills no array".into(),
+                        _ => format!(
+                            "this rank wants {} boxes, and gives more arrays to fill",
+                            self.wanted.len()
+                        ),
+                    }));
+                }
+                (None, Some(wanted)) if filled(&&wanted[..]) => {
+                    return Err(refused(
+                        "give an array to fill, which also says what dtype to expect",
+                    ));
+                }
+                _ => {}
             }
-            (None, Some(wanted)) if size(wanted) > 0 => {
-                return Err(refused("give an array to fill, which also says what dtype to expect"));
-            }
-            _ => return Ok(()),
-        };
-        if self.has_gaps && fill.as_ref().is_none_or(|fill| fill.len() != into.item_bytes()) {
+        }
+        let mut sizes = into.iter().filter(|it| filled(&it.shape())).map(Target::item_bytes);
+        let Some(item_bytes) = sizes.next() else { return Ok(()) };
+        if self.has_gaps.contains(&true)
+            && fill.as_ref().is_none_or(|fill| fill.len() != item_bytes)
+        {
             return Err(refused("the plan's fill value is not one element of this type"));
         }
-        match tile.as_ref().filter(|_| self.kept.is_some()) {
-            Some(tile) if tile.item_bytes() != into.item_bytes() => {
-                Err(refused("the tile and the array to fill have different types"))
-            }
-            _ => Ok(()),
+        let kept = self.kept.gives.iter().map(|part| tiles[part.array].item_bytes());
+        match sizes.chain(kept).all(|it| it == item_bytes) {
+            true => Ok(()),
+            false => Err(refused("the tile and the array to fill have different types")),
         }
     }
 
     fn give(&self, line: &mut Line, run: &mut Run, field: &Field) -> Result<()> {
-        let (Field { dtype, site, .. }, tile) = (field, field.tile.as_ref());
-        let (order, mut given) = (tile.map_or(Order::C, Source::order), 0);
+        let Field { dtype, site, tiles, .. } = field;
+        let (order, mut given) =
+            (tiles.iter().max_by_key(|it| it.nbytes()).map_or(Order::C, Source::order), 0);
         for host in self.neighbours.chunk_by(|(a, _), (b, _)| a.1.node == b.1.node) {
             let told = line.round.told - given;
             given += host.len();
@@ -205,13 +239,14 @@ impl Routes {
                 continue;
             }
             let is_stored = |trade: &Trade| {
-                let nbytes =
-                    tile.zip(trade.gives.as_ref()).map(|(it, part)| it.section(part).nbytes());
-                nbytes.is_some_and(|nbytes| nbytes > MOST_MAILED_BYTES || !trade.may_mail)
+                let bytes_of =
+                    |it: &Section| size(&it.spans) as usize * tiles[it.array].item_bytes();
+                !trade.may_mail
+                    || trade.gives.iter().map(bytes_of).sum::<usize>() > MOST_MAILED_BYTES
             };
             let stored = host.iter().filter(|(_, trade)| is_stored(trade));
-            let stored = Vec::from_iter(stored.filter_map(|(_, trade)| trade.gives.as_deref()));
-            let (sections, places) = tile.map(|tile| lay_out(tile, &stored)).unwrap_or_default();
+            let stored = Vec::from_iter(stored.flat_map(|(_, trade)| &trade.gives));
+            let (sections, places) = lay_out(tiles, &stored);
             if run.unsent.is_none() && !sections.is_empty() {
                 let shape = vec![sections.iter().map(|it| it.nbytes() as u64).sum()];
                 let meta = Description::Array { dtype: "|u1", shape, order }.to_meta();
@@ -223,14 +258,19 @@ impl Routes {
                 run.puts.push(put);
             }
             let mut places = places.into_iter();
-            host[..told].iter().filter(|(_, it)| is_stored(it)).for_each(|_| _ = places.next());
+            for (_, trade) in host[..told].iter().filter(|(_, it)| is_stored(it)) {
+                places.by_ref().take(trade.gives.len()).for_each(drop);
+            }
             for ((rank, _), trade) in &host[told..] {
-                let bytes;
-                let (place, value) = match tile.zip(trade.gives.as_ref()) {
-                    None => (None, None),
-                    Some(_) if is_stored(trade) => (places.next(), run.unsent.as_ref()),
-                    Some((tile, part)) => {
-                        bytes = tile.section(part).to_vec(order);
+                let mut bytes = Vec::new();
+                let (place, value) = match trade.gives.len() {
+                    0 => (None, None),
+                    count if is_stored(trade) => {
+                        let own = places.by_ref().take(count).collect();
+                        (Some(Place::Stored(own)), run.unsent.as_ref())
+                    }
+                    _ => {
+                        trade.gives.iter().for_each(|it| it.of(tiles).append_to(&mut bytes, order));
                         (Some(Place::Mailed(&bytes)), None)
                     }
                 };
@@ -250,7 +290,8 @@ impl Routes {
         // Each host is first sent to by the one before it.
         let senders = Vec::from_iter(self.neighbours.iter().rev());
         let ranks = Vec::from_iter(senders.iter().map(|((rank, _), _)| *rank));
-        let is_in_place = field.tile.as_ref().zip(field.into.as_ref()).is_some_and(share_memory);
+        let filled = Addresses::of(&field.into);
+        let is_in_place = field.tiles.iter().any(|tile| filled.meet(tile));
         // Then a try that waits in vain for another rank has copied nothing, and has left the tile as it was.
         let takes_all_at_once = line.round.is_repeat || is_in_place;
         if takes_all_at_once {
@@ -258,7 +299,7 @@ impl Routes {
             run.await_puts(line.wait)?;
         }
         line.round.has_changed_tile = is_in_place;
-        self.fill_from_here(run, field);
+        self.fill_from_here(run, field, &filled);
         let (worker, mut taken) = (&line.ranks.worker, 0);
         for givers in senders.chunk_by(|(a, _), (b, _)| takes_all_at_once || a.1.node == b.1.node) {
             line.hear(&ranks, taken + givers.len())?;
@@ -271,20 +312,32 @@ impl Routes {
         run.await_puts(line.wait)
     }
 
-    /// The gaps, and the part that this rank keeps.
-    fn fill_from_here(&self, run: &mut Run, Field { tile, into, fill, .. }: &Field) {
-        let Some(into) = into else { return };
-        let kept = self.kept.as_ref().zip(tile.as_ref()).map(|((from, to), tile)| {
-            let (mut part, order) = (tile.section(from), tile.order());
-            if run.kept.is_some() || share_memory((&part, into)) {
-                let copy = run.kept.get_or_insert_with(|| part.to_vec(order));
-                part = Source::packed(copy, part.item_bytes(), &counts(from), order)
+    /// The gaps, and the parts that this rank keeps.
+    fn fill_from_here(
+        &self,
+        run: &mut Run,
+        Field { tiles, into, fill, .. }: &Field,
+        filled: &Addresses,
+    ) {
+        let mut moves = Vec::with_capacity(self.kept.gives.len());
+        run.kept.resize(self.kept.gives.len(), None);
+        for ((from, to), copy) in self.kept.gives.iter().zip(&self.kept.takes).zip(&mut run.kept) {
+            let (mut part, place, order) = (from.of(tiles), to.of(into), tiles[from.array].order());
+            // So filling a halo in place costs nothing for the inside.
+            if copy.is_none() && !self.has_gaps[to.array] && part.is_at(&place) {
+                continue;
+            }
+            if copy.is_some() || filled.meet(&part) {
+                let copy = copy.get_or_insert_with(|| part.to_vec(order));
+                part = Source::packed(copy, part.item_bytes(), &counts(&from.spans), order)
                     .expect("it is a copy of that");
             }
-            (part, into.section(to))
-        });
-        fill.as_ref().filter(|_| self.has_gaps).inspect(|fill| into.fill(fill));
-        kept.inspect(|(part, into)| into.copy_from(part));
+            moves.push((part, place));
+        }
+        for (into, _) in into.iter().zip(&self.has_gaps).filter(|(_, has_gaps)| **has_gaps) {
+            fill.as_ref().inspect(|fill| into.fill(fill));
+        }
+        moves.iter().for_each(|(part, place)| place.copy_from(part));
     }
 }
 
@@ -311,31 +364,56 @@ fn for_good(error: Error) -> Error {
     if may_pass(&error) { Error { kind: ErrorKind::NotSaved, ..error } } else { error }
 }
 
-fn share_memory((tile, into): (&Source, &Target)) -> bool {
-    let (own, filled) = (tile.addresses(), into.addresses());
-    own.start < filled.end && filled.start < own.end
+/// Where some arrays lie: ranges by their starts, each with the highest end so far.
+struct Addresses(Vec<Range<usize>>);
+
+impl Addresses {
+    fn of(arrays: &[Target]) -> Self {
+        let mut all = Vec::from_iter(arrays.iter().map(Target::addresses));
+        all.sort_unstable_by_key(|it| it.start);
+        (1..all.len()).for_each(|n| all[n].end = all[n].end.max(all[n - 1].end));
+        Self(all)
+    }
+
+    fn meet(&self, other: &Source) -> bool {
+        let other = other.addresses();
+        let before = self.0.partition_point(|it| it.start < other.end);
+        self.0[..before].last().is_some_and(|it| other.start < it.end)
+    }
 }
 
-/// The sections of the tile that make one host's value, and where each of these parts then lies. The box
-/// around parts that overlap may be smaller than they are.
-fn lay_out<'a>(tile: &Source<'a>, parts: &[&[Span]]) -> (Vec<Source<'a>>, Vec<Place<'static>>) {
-    let total: u64 = parts.iter().map(|part| size(part)).sum();
-    if let Some(around) = Region::around(parts).filter(|it| size(&it.spans()) < total) {
-        let place = |part: &&[Span]| Place::Stored {
-            start: 0,
-            shape: around.shape.clone(),
-            spans: around.overlap(part).in_region,
+/// The sections of the tiles that make one host's value, and where each of these parts then lies. The box
+/// around a tile's parts may be smaller than they are, if they overlap.
+fn lay_out<'a>(tiles: &[Source<'a>], parts: &[&Section]) -> (Vec<Source<'a>>, Vec<Stored>) {
+    let (mut sections, mut places, mut end) = (Vec::new(), vec![Stored::default(); parts.len()], 0);
+    let mut by_tile = Vec::from_iter(0..parts.len());
+    by_tile.sort_by_key(|&n| parts[n].array);
+    for own in by_tile.chunk_by(|&a, &b| parts[a].array == parts[b].array) {
+        let mut add = |spans: &[Span]| {
+            let (section, start) = (tiles[parts[own[0]].array].section(spans), end);
+            end += section.nbytes() as u64;
+            sections.push(section);
+            start
         };
-        return (vec![tile.section(&around.spans())], parts.iter().map(place).collect());
+        let all = Vec::from_iter(own.iter().map(|&n| &parts[n].spans[..]));
+        let total: u64 = all.iter().map(|part| size(part)).sum();
+        let around = Region::around(&all).filter(|it| size(&it.spans()) < total);
+        let around = around.map(|it| (add(&it.spans()), it));
+        for (&n, part) in own.iter().zip(all) {
+            places[n] = match &around {
+                Some((start, around)) => Stored {
+                    start: *start,
+                    shape: around.shape.clone(),
+                    spans: around.overlap(part).in_region,
+                },
+                None => {
+                    let spans = part.iter().map(|span| Span::run(0, span.count)).collect();
+                    Stored { start: add(part), shape: counts(part), spans }
+                }
+            };
+        }
     }
-    let mut end = 0;
-    let each = parts.iter().map(|part| {
-        let (section, start) = (tile.section(part), end);
-        end += section.nbytes() as u64;
-        let spans = part.iter().map(|span| Span::run(0, span.count)).collect();
-        (section, Place::Stored { start, shape: counts(part), spans })
-    });
-    each.unzip()
+    (sections, places)
 }
 
 fn fill<'a>(
@@ -349,8 +427,11 @@ fn fill<'a>(
     let garbled = || nonsense("another rank's part");
     for (((rank, _), trade), heard) in heard {
         let (gift, value) = (open::<Option<Gift>>(heard)?, heard.handles.first());
-        let Some((spans, into)) = trade.takes.as_ref().zip(field.into.as_ref()) else { continue };
-        let (Gift { dtype, order, place }, into) = (gift.ok_or_else(garbled)?, into.section(spans));
+        if trade.takes.is_empty() {
+            continue;
+        }
+        let Gift { dtype, order, place } = gift.ok_or_else(garbled)?;
+        let targets = trade.takes.iter().map(|it| it.of(&field.into));
         if dtype != field.dtype {
             return Err(refused(format!(
                 "rank {rank} gives dtype {dtype}, and this rank has {}; convert them to one",
@@ -358,17 +439,23 @@ fn fill<'a>(
             )));
         }
         match place {
-            Place::Mailed(bytes) => {
-                let part = Source::packed(bytes, into.item_bytes(), into.shape(), order);
-                into.copy_from(&part.ok_or_else(garbled)?);
+            Place::Mailed(mut bytes) => {
+                for into in targets {
+                    let part = Source::packed(bytes, into.item_bytes(), into.shape(), order);
+                    into.copy_from(&part.ok_or_else(garbled)?);
+                    bytes = &bytes[into.nbytes()..];
+                }
             }
-            Place::Stored { start, shape, spans } => {
+            Place::Stored(places) if places.len() != trade.takes.len() => return Err(garbled()),
+            Place::Stored(places) => {
                 let value = value.ok_or_else(garbled)?;
                 // The giver's put may have failed since it was sent.
                 unless_passing(worker.admit(&[value], wait.with_grace()))?
                     .map_err(|error| reported(*rank, &error))?;
-                values.push(value);
-                parts.push(Part::new((start, &shape, order), &spans, into)?);
+                for (Stored { start, shape, spans }, into) in places.into_iter().zip(targets) {
+                    values.push(value);
+                    parts.push(Part::new((start, &shape, order), &spans, into)?);
+                }
             }
         }
     }

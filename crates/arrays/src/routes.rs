@@ -1,115 +1,115 @@
 //! Working out, from what each rank has and wants, who gives what to whom.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use moorings_client::{Result, layers::refused};
 use serde::{Deserialize, Serialize};
 
-use super::regions::{Dims, Region, Regions, Span};
+use super::{
+    elements::Elements,
+    regions::{Dims, Overlap, Region, Regions, Span},
+    wanted::{Cut, Wanted},
+};
 
 /// A rank with more givers could have its mailbox filled by their parts, while they wait for its own.
 const MOST_GIVERS_BY_MAIL: usize = 256;
 
-/// A slice, as in Python.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Cut {
-    pub start: Option<i64>,
-    pub stop: Option<i64>,
-    pub step: Option<i64>,
-}
-
-impl Cut {
-    /// Whether its lower bound counts from the end and its upper from the start, as in a halo of `-1:5`.
-    fn crosses_the_start(self) -> bool {
-        let is_descending = self.step.is_some_and(|step| step < 0);
-        let (low, high) =
-            if is_descending { (self.stop, self.start) } else { (self.start, self.stop) };
-        low.is_some_and(|low| low < 0) && high.is_some_and(|high| high >= 0)
-    }
-
-    /// Its elements, in ascending order. `None` if its step is 0.
-    fn span(self, length: u64) -> Option<Span> {
-        let (length, step) = (i128::from(length), self.step.unwrap_or(1));
-        // Going down, a bound stands for the edge above its element.
-        let edge = |bound: Option<i64>, default| match bound.map(i128::from) {
-            Some(at) => {
-                (at + if at < 0 { length } else { 0 } + i128::from(step < 0)).clamp(0, length)
-            }
-            None => default,
-        };
-        let (low, high) = if step < 0 { (self.stop, self.start) } else { (self.start, self.stop) };
-        let (low, high, by) = (edge(low, 0) as u64, edge(high, length) as u64, step.unsigned_abs());
-        let count = (by > 0).then(|| high.saturating_sub(low).div_ceil(by))?;
-        let start = if step < 0 && count > 0 { high - 1 - (count - 1) * by } else { low };
-        Some(Span { start, count, step: by })
-    }
-}
-
 /// What one rank brings to a plan.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Wish {
-    pub has: Option<Region>,
-    /// Any later axes are wanted whole.
-    pub wants: Option<Vec<Cut>>,
+    pub has: Vec<Region>,
+    /// In each box, any later axes are wanted whole.
+    pub wants: Vec<Vec<Cut>>,
     /// The whole field's. If no rank gives it, the field ends where its last tiles do.
     pub shape: Option<Dims<u64>>,
+    /// The axes on which this rank's wanted boxes wrap. A negative one counts from the last.
+    pub periodic: Vec<i64>,
     pub fills_gaps: bool,
 }
 
 /// One rank's share of a plan.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Route {
-    pub wanted: Option<Dims<Span>>,
+    /// The shape of each box.
+    pub wanted: Vec<Dims<u64>>,
     /// Each rank that it gives to or takes from, which may be itself too.
     pub neighbours: BTreeMap<usize, Trade>,
 }
 
+/// What one side gives is in the order in which the other takes it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Trade {
-    /// Within this rank's tile.
-    pub gives: Option<Dims<Span>>,
-    /// Whether that may go in the message itself, if it is short.
+    /// Within this rank's tiles.
+    pub gives: Vec<Section>,
+    /// Whether those may go in the message itself, if they are short.
     pub may_mail: bool,
-    /// Within what this rank wants.
-    pub takes: Option<Dims<Span>>,
+    /// Within the boxes that this rank wants.
+    pub takes: Vec<Section>,
+}
+
+/// Some elements of one of a rank's arrays.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Section {
+    pub array: usize,
+    pub spans: Dims<Span>,
+}
+
+impl Section {
+    pub fn of<'a, const W: bool>(&self, arrays: &[Elements<'a, W>]) -> Elements<'a, W> {
+        arrays[self.array].section(&self.spans)
+    }
 }
 
 pub(super) fn work_out(wishes: &[Wish]) -> Result<Vec<Route>> {
     let shape = shape_of(wishes)?;
     let (mut owners, mut tiles) = (Vec::new(), Vec::new());
-    for (rank, tile) in wishes.iter().enumerate().filter_map(|(n, it)| Some((n, it.has.clone()?))) {
-        tile.check_within(&shape).map_err(|why| refused(format!("rank {rank}'s tile {why}")))?;
-        owners.push(rank);
-        tiles.push(tile);
+    for (rank, wish) in wishes.iter().enumerate() {
+        for (array, tile) in wish.has.iter().enumerate() {
+            tile.check_within(&shape)
+                .map_err(|why| refused(format!("rank {rank}'s tile {why}")))?;
+            owners.push((rank, array));
+            tiles.push(tile.clone());
+        }
     }
     let tiles = Regions::new(tiles);
     if let Some(both) = tiles.clash() {
-        let [(one, here), (other, there)] = both.map(|tile| (owners[tile], &tiles.all()[tile]));
+        let [(one, here), (other, there)] = both.map(|tile| (owners[tile].0, &tiles.all()[tile]));
+        let whose =
+            if one == other { format!("rank {one}") } else { format!("ranks {one} and {other}") };
         return Err(refused(format!(
-            "the tiles of ranks {one} and {other} overlap, at {here} and {there}; leave out their halos"
+            "the tiles of {whose} overlap, at {here} and {there}; leave out their halos"
         )));
     }
     let mut routes = Vec::from_iter(wishes.iter().map(|_| Route::default()));
     for (taker, wish) in wishes.iter().enumerate() {
-        let Some(cuts) = &wish.wants else { continue };
-        let wanted =
-            spans_of(cuts, &shape).map_err(|why| refused(format!("rank {taker} {why}")))?;
-        let overlaps = tiles.overlaps(&wanted);
-        if !wish.fills_gaps
-            && let Some(gap) = tiles.gap(&wanted, &overlaps)
-        {
-            return Err(refused(format!(
-                "rank {taker} wants a gap at {gap:?}, which no tile covers; give the plan a fill_value"
-            )));
+        let mut givers = BTreeSet::new();
+        for (array, cuts) in wish.wants.iter().enumerate() {
+            let wanted = Wanted::new(cuts, &shape, &wish.periodic)
+                .map_err(|why| refused(format!("rank {taker} {why}")))?;
+            for (start, elements) in &wanted.stretches {
+                let overlaps = tiles.overlaps(elements);
+                if !wish.fills_gaps
+                    && let Some(gap) = tiles.gap(elements, &overlaps)
+                {
+                    return Err(refused(format!(
+                        "rank {taker} wants a gap at {gap:?}, which no tile covers; give the plan a fill_value"
+                    )));
+                }
+                for (tile, Overlap { in_region, in_selection: mut spans }) in overlaps {
+                    let (giver, tile) = owners[tile];
+                    givers.insert(giver);
+                    let gives = &mut routes[giver].neighbours.entry(taker).or_default().gives;
+                    gives.push(Section { array: tile, spans: in_region });
+                    spans.iter_mut().zip(start).for_each(|(span, start)| span.start += start);
+                    let takes = &mut routes[taker].neighbours.entry(giver).or_default().takes;
+                    takes.push(Section { array, spans });
+                }
+            }
+            routes[taker].wanted.push(wanted.shape);
         }
-        let may_mail = overlaps.len() <= MOST_GIVERS_BY_MAIL;
-        for (tile, overlap) in overlaps {
-            let giving = routes[owners[tile]].neighbours.entry(taker).or_default();
-            (giving.gives, giving.may_mail) = (Some(overlap.in_region), may_mail);
-            routes[taker].neighbours.entry(owners[tile]).or_default().takes =
-                Some(overlap.in_selection);
+        for &giver in givers.iter().filter(|_| givers.len() <= MOST_GIVERS_BY_MAIL) {
+            routes[giver].neighbours.entry(taker).or_default().may_mail = true;
         }
-        routes[taker].wanted = Some(wanted);
     }
     Ok(routes)
 }
@@ -124,7 +124,7 @@ fn shape_of(wishes: &[Wish]) -> Result<Dims<u64>> {
             ))),
         };
     }
-    let mut tiles = wishes.iter().filter_map(|wish| wish.has.as_ref()).peekable();
+    let mut tiles = wishes.iter().flat_map(|wish| &wish.has).peekable();
     let first = tiles.peek().ok_or_else(|| refused("no rank has a tile"))?;
     let mut shape = Dims::from_elem(0, first.shape.len());
     for tile in tiles.filter(|tile| !tile.is_empty()) {
@@ -132,21 +132,6 @@ fn shape_of(wishes: &[Wish]) -> Result<Dims<u64>> {
         shape.iter_mut().zip(ends).for_each(|(length, end)| *length = end.max(*length));
     }
     Ok(shape)
-}
-
-fn spans_of(cuts: &[Cut], shape: &[u64]) -> Result<Dims<Span>, String> {
-    if cuts.len() > shape.len() {
-        return Err(format!("gives {} slices for a field of shape {shape:?}", cuts.len()));
-    }
-    if let Some(axis) = cuts.iter().position(|cut| cut.crosses_the_start()) {
-        return Err(format!(
-            "wants a slice that passes the start of axis {axis}, where a negative bound counts from the \
-             end; a plan does not wrap, so stop that slice at the edge"
-        ));
-    }
-    let along = |(axis, &length)| cuts.get::<usize>(axis).copied().unwrap_or_default().span(length);
-    let spans: Option<_> = shape.iter().enumerate().map(along).collect();
-    spans.ok_or_else(|| "gives a slice whose step is 0".into())
 }
 
 #[cfg(test)]
@@ -164,9 +149,9 @@ mod tests {
         };
         let wish = |rank: u64| {
             let offset: Dims<u64> = smallvec![rank / 300 * 10, rank % 300 * 10];
-            let wants = Some(offset.iter().copied().map(cut).collect());
-            let has = Some(Region { offset, shape: smallvec![10, 10] });
-            Wish { has, wants, shape: None, fills_gaps: false }
+            let wants = vec![offset.iter().copied().map(cut).collect()];
+            let has = vec![Region { offset, shape: smallvec![10, 10] }];
+            Wish { has, wants, shape: None, periodic: vec![], fills_gaps: false }
         };
         let routes = work_out(&Vec::from_iter((0..90_000).map(wish))).unwrap();
         assert!(routes.iter().all(|route| [4, 6, 9].contains(&route.neighbours.len())));

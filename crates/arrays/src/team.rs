@@ -7,7 +7,8 @@
 use std::sync::Arc;
 
 use moorings_client::{
-    Error, Handle, Message, Order, Result, StartedPut, To, Value, Wait, Worker,
+    Error, ErrorKind, Handle, Message, Order, Result, StartedPut, To, Value, Wait, Worker,
+    WorkerId,
     layers::{Ranks, nonsense, out_of_step, refused, reported},
 };
 use serde::{Deserialize, Serialize};
@@ -96,6 +97,21 @@ impl Team {
         Ok(Self(Series::new(Ranks::new(worker, ids, rank, name))))
     }
 
+    /// Each rank's worker.
+    pub fn ids(&self) -> &[WorkerId] {
+        &self.0.ranks.ids
+    }
+
+    /// Every rank's calls raise `PeerGone` from now on. The words follow this rank's name.
+    pub(crate) fn end_as_gone(&self, why: &str) {
+        let ranks = &self.0.ranks;
+        let error = Error::new(ErrorKind::PeerGone, format!("rank {} {why}", ranks.rank));
+        // A forked child must take no lock.
+        if ranks.worker.check().is_ok() {
+            ranks.fail(ranks.end_for(&error));
+        }
+    }
+
     /// Makes one array of every rank's tile, which only the root is given. A rank that has failed gives
     /// its error, and then all fail.
     pub fn put_global<'a>(
@@ -132,7 +148,7 @@ impl Team {
 
     /// Rank 0 works it out, and tells each rank only of its own neighbours.
     pub fn plan(&self, wish: Result<Wish>, wait: Wait) -> Result<Ready<'static, Plan>> {
-        let has = wish.as_ref().ok().and_then(|wish| Some(wish.has.as_ref()?.shape.clone()));
+        let has = Vec::from_iter(wish.iter().flat_map(|it| &it.has).map(|it| it.shape.clone()));
         let question = wish.map(Question::Plan);
         let given = question.as_ref().map(|it| it.given_with(None));
         self.0.attempt("plan", None, given, wait, |line, progress: &mut Progress| {
@@ -161,7 +177,7 @@ impl Question {
         Given {
             arguments: arguments.expect("it is plain data"),
             step: if let Self::Tile(own) = self { own.step } else { None },
-            tile: tile.map(|it| it.elements.clone()),
+            tiles: Vec::from_iter(tile.map(|it| it.elements.clone())),
             significant: tile.map_or(Vec::new(), |it| it.significant.clone()),
         }
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     elements::Target,
     parts::{Part, check_shape},
-    regions::{Dims, Region, Regions, Span, are_within},
+    regions::{Dims, Region, Regions, Span, are_within, counts},
 };
 
 const VERSION: u32 = 1;
@@ -147,7 +147,7 @@ impl Tiling {
         into: &Target<'a>,
     ) -> Result<Vec<Part<'a>>> {
         self.check_within(spans)?;
-        check_shape(into, spans)?;
+        check_shape(into, &counts(spans))?;
         if into.item_bytes() != self.form.itemsize {
             return Err(refused(format!("the array to fill is not of dtype {}", self.dtype())));
         }

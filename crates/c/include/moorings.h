@@ -174,11 +174,6 @@ typedef struct {
   moorings_tag tag;
 } moorings_message;
 
-// Moves a field from one decomposition to another.
-typedef struct {
-  uint64_t number;
-} moorings_plan_t;
-
 // Who may load a ticket, and for how long. Zeros mean anyone, once, until any `--ticket-ttl`.
 typedef struct {
   // Names or ids. The handles stay alive until each of these has loaded them or is gone.
@@ -196,6 +191,11 @@ typedef struct {
   size_t nbytes;
   moorings_pin pin;
 } moorings_ticket;
+
+// Moves a field from one decomposition to another.
+typedef struct {
+  uint64_t number;
+} moorings_plan_t;
 
 // Strings that stay valid until they are unpinned.
 typedef struct {
@@ -258,6 +258,16 @@ moorings_status moorings_team_up_named(moorings_worker worker,
                                        const char *name,
                                        moorings_team *team);
 
+// Makes a team of the workers that are waiting under `name`, once one has joined as each of `size`
+// ranks, which count from 0. A later join as the same rank displaces this one, which is then refused.
+// One that fails has left nothing behind. After a death, all join again.
+moorings_status moorings_team_join(moorings_worker worker,
+                                   const char *name,
+                                   int rank,
+                                   int size,
+                                   double timeout,
+                                   moorings_team *team);
+
 // Collective. Puts each rank's tile, or none if that is null. `place` has the tile's offset, and the
 // shape of the whole array. `fill` is null, or the element that a gap between tiles reads as.
 //
@@ -283,29 +293,6 @@ moorings_status moorings_read(const moorings_body *global,
                               const uint64_t *step,
                               const moorings_section *into,
                               double timeout);
-
-// Collective. Works out how to move a field from the box that each rank `has` to the one that it
-// `wants`. Either may be null. The field ends where its last tiles do, unless `whole` gives its shape,
-// and what is wanted beyond that is left out. A gap between tiles is refused, unless it `fills_gaps`.
-moorings_status moorings_plan(moorings_team team,
-                              const moorings_box *has,
-                              const moorings_box *wants,
-                              const moorings_box *whole,
-                              bool fills_gaps,
-                              double timeout,
-                              moorings_plan_t *plan);
-
-// Collective. Gives the parts of `tile` to the ranks that want them, and fills `into` with what this
-// one wants. Either is null if the plan has no such box. `fill` is null, or the element for the gaps.
-moorings_status moorings_run(moorings_plan_t plan,
-                             const moorings_section *tile,
-                             const moorings_section *into,
-                             const void *fill,
-                             const char *site,
-                             double timeout);
-
-// Forgets a plan, as closing its worker does. It is not collective. If its run is unfinished, its team ends.
-void moorings_free_plan(moorings_plan_t plan);
 
 // Hands a body to the worker with this name or id. The sender keeps its own handles, and may drop
 // them or exit at once. Messages from one sender arrive once and in order. One that has not been
@@ -373,6 +360,53 @@ moorings_status moorings_cancel(moorings_worker worker,
                                 const void *data,
                                 size_t nbytes,
                                 double timeout);
+
+// Collective. Works out how to move a field from the box that each rank `has` to the one that it
+// `wants`. Either may be null. The field ends where its last tiles do, unless `whole` gives its shape,
+// and what is wanted beyond that is left out. A gap between tiles is refused, unless it `fills_gaps`.
+moorings_status moorings_plan(moorings_team team,
+                              const moorings_box *has,
+                              const moorings_box *wants,
+                              const moorings_box *whole,
+                              bool fills_gaps,
+                              double timeout,
+                              moorings_plan_t *plan);
+
+// The same for any number of boxes. Axis `n` wraps round if `periodic` has the bit `1 << n`. There, a
+// wanted box may pass either edge, and the offset -1 is the point before the first.
+moorings_status moorings_plan_blocks(moorings_team team,
+                                     const moorings_box *has,
+                                     size_t has_count,
+                                     const moorings_box *wants,
+                                     size_t wants_count,
+                                     const moorings_box *whole,
+                                     uint32_t periodic,
+                                     bool fills_gaps,
+                                     double timeout,
+                                     moorings_plan_t *plan);
+
+// Collective. Gives the parts of `tile` to the ranks that want them, and fills `into` with what this
+// one wants. Either is null if the plan has no such box. `fill` is null, or the element for the gaps.
+moorings_status moorings_run(moorings_plan_t plan,
+                             const moorings_section *tile,
+                             const moorings_section *into,
+                             const void *fill,
+                             const char *site,
+                             double timeout);
+
+// The same, with one array for each of the plan's boxes, in their order. All have one type. To fill a box in
+// reverse, as across the fold of a tripolar grid, give its last element as `data`, and a negative stride.
+moorings_status moorings_run_blocks(moorings_plan_t plan,
+                                    const moorings_section *tiles,
+                                    size_t tile_count,
+                                    const moorings_section *into,
+                                    size_t into_count,
+                                    const void *fill,
+                                    const char *site,
+                                    double timeout);
+
+// Forgets a plan, as closing its worker does. It is not collective. If its run is unfinished, its team ends.
+void moorings_free_plan(moorings_plan_t plan);
 
 // Gives a name to a body, in place of whatever it meant. The handles stay alive, whatever becomes
 // of this worker or of any one host, until the name is published again or unpublished.

@@ -7,7 +7,7 @@ use std::{
     slice,
 };
 
-use moorings_arrays::{Contribution, Cut, Dims, Field, Region, Span, Team, Tile, Tiling, Wish};
+use moorings_arrays::{Contribution, Dims, Region, Span, Team, Tile, Tiling};
 use moorings_client::{self as client, ErrorKind, Handle};
 
 use crate::{
@@ -17,7 +17,7 @@ use crate::{
     layout::{MOORINGS_MAX_RANK, moorings_layout},
     messages::{moorings_body, moorings_message, unpack_tagged},
     status::{Out, Result, answer, guard, moorings_status, refused},
-    tables::{moorings_plan_t, moorings_team, moorings_worker},
+    tables::{moorings_team, moorings_worker},
 };
 
 /// A part of an array: where it starts, counting from 0, and its length on each axis.
@@ -29,9 +29,13 @@ pub struct moorings_box {
 }
 
 impl moorings_box {
-    fn region(&self) -> Result<Region> {
+    pub(crate) fn axes(&self) -> Result<usize> {
         let rank = usize::try_from(self.rank).ok().filter(|&rank| rank <= MOORINGS_MAX_RANK);
-        let rank = rank.ok_or_else(|| refused("give each bound one number for each index"))?;
+        rank.ok_or_else(|| refused("give each bound one number for each index"))
+    }
+
+    pub(crate) fn region(&self) -> Result<Region> {
+        let rank = self.axes()?;
         let unsigned = |numbers: &[i64]| {
             let numbers: Option<_> = numbers.iter().map(|&n| u64::try_from(n).ok()).collect();
             numbers.ok_or_else(|| refused("that is out of bounds, before the start of the array"))
@@ -44,11 +48,11 @@ impl moorings_box {
 }
 
 /// A rank whose arguments are wrong still takes part, so that no other waits for it.
-fn take_part<A>(own: Result<A>) -> client::Result<A> {
+pub(crate) fn take_part<A>(own: Result<A>) -> client::Result<A> {
     own.map_err(|why| client::Error::new(ErrorKind::Refused, why.message))
 }
 
-fn no_result<A>() -> client::Result<A> {
+pub(crate) fn no_result<A>() -> client::Result<A> {
     take_part(Err(refused("the pointer for the result is null")))
 }
 
@@ -83,6 +87,28 @@ pub unsafe extern "C" fn moorings_team_up_named(
         answer(Out::new(team), || {
             let (worker, name) = (worker.get()?, text(name, "name")?.unwrap_or_default());
             Ok(moorings_team::new(&worker, Team::new(&worker, &workers(ids, count)?, name)?))
+        })
+    }
+}
+
+/// Makes a team of the workers that are waiting under `name`, once one has joined as each of `size`
+/// ranks, which count from 0. A later join as the same rank displaces this one, which is then refused.
+/// One that fails has left nothing behind. After a death, all join again.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn moorings_team_join(
+    worker: moorings_worker,
+    name: *const c_char,
+    rank: c_int,
+    size: c_int,
+    timeout: f64,
+    team: *mut moorings_team,
+) -> moorings_status {
+    // SAFETY: the caller's promise.
+    unsafe {
+        answer(Out::new(team), || {
+            let (worker, name) = (worker.get()?, required(text(name, "name")?, "name")?);
+            let team = Team::join(&worker, name, rank.into(), size.into(), wait(timeout))?;
+            Ok(moorings_team::new(&worker, team))
         })
     }
 }
@@ -140,7 +166,10 @@ pub unsafe extern "C" fn moorings_put_global(
     })
 }
 
-unsafe fn element<'a>(fill: *const c_void, layout: &moorings_layout) -> Result<Option<&'a [u8]>> {
+pub(crate) unsafe fn element<'a>(
+    fill: *const c_void,
+    layout: &moorings_layout,
+) -> Result<Option<&'a [u8]>> {
     let len = layout.element()?.1 as usize;
     // SAFETY: the caller's promise.
     Ok((!fill.is_null()).then(|| unsafe { slice::from_raw_parts(fill.cast(), len) }))
@@ -218,75 +247,4 @@ pub unsafe extern "C" fn moorings_read(
         let Some(first) = handles.first() else { return Ok(()) };
         Ok(moorings_arrays::fetch_parts(first.worker(), &handles, &parts, wait(timeout))?)
     })
-}
-
-/// Collective. Works out how to move a field from the box that each rank `has` to the one that it
-/// `wants`. Either may be null. The field ends where its last tiles do, unless `whole` gives its shape,
-/// and what is wanted beyond that is left out. A gap between tiles is refused, unless it `fills_gaps`.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn moorings_plan(
-    team: moorings_team,
-    has: Option<&moorings_box>,
-    wants: Option<&moorings_box>,
-    whole: Option<&moorings_box>,
-    fills_gaps: bool,
-    timeout: f64,
-    plan: *mut moorings_plan_t,
-) -> moorings_status {
-    let wish = || {
-        let region = |given: Option<&moorings_box>| given.map(moorings_box::region).transpose();
-        let cut = |Span { start, count, .. }| {
-            let start = start as i64;
-            Cut { start: Some(start), stop: Some(start.saturating_add(count as i64)), step: None }
-        };
-        let wants = region(wants)?.map(|it| it.spans().into_iter().map(cut).collect());
-        Ok(Wish { has: region(has)?, wants, shape: region(whole)?.map(|it| it.shape), fills_gaps })
-    };
-    if plan.is_null() {
-        return guard(|| Ok(team.get()?.plan(no_result(), wait(timeout))?.take().map(drop)?));
-    }
-    // SAFETY: the caller's promise.
-    answer(unsafe { Out::new(plan) }, || {
-        let plan = team.get()?.plan(take_part(wish()), wait(timeout))?.take()?;
-        Ok(moorings_plan_t::new(&team.worker()?, plan))
-    })
-}
-
-/// Collective. Gives the parts of `tile` to the ranks that want them, and fills `into` with what this
-/// one wants. Either is null if the plan has no such box. `fill` is null, or the element for the gaps.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn moorings_run(
-    plan: moorings_plan_t,
-    tile: Option<&moorings_section>,
-    into: Option<&moorings_section>,
-    fill: *const c_void,
-    site: *const c_char,
-    timeout: f64,
-) -> moorings_status {
-    // SAFETY: the caller's promise.
-    guard(|| unsafe {
-        let site = c_string(site).map(CStr::to_string_lossy).unwrap_or_default();
-        let field = || {
-            let layout = into.or(tile).map(|section| section.layout).unwrap_or_default();
-            if tile.is_some_and(|tile| tile.layout.dtype != layout.dtype) {
-                return Err(refused("the tile and the array to fill have different types"));
-            }
-            Ok(Field {
-                dtype: layout.element()?.0.into(),
-                tile: tile.map(|tile| tile.elements()).transpose()?,
-                into: into.map(|into| into.elements()).transpose()?,
-                fill: element(fill, &layout)?.map(Vec::from),
-                significant: Vec::new(),
-                site: site.into(),
-                step: None,
-            })
-        };
-        Ok(plan.get()?.run(take_part(field()), wait(timeout))?.take()?)
-    })
-}
-
-/// Forgets a plan, as closing its worker does. It is not collective. If its run is unfinished, its team ends.
-#[unsafe(no_mangle)]
-pub extern "C" fn moorings_free_plan(plan: moorings_plan_t) {
-    plan.forget();
 }

@@ -10,6 +10,7 @@ mod elements;
 mod global_arrays;
 mod layout;
 mod messages;
+mod plans;
 mod published;
 mod requests;
 mod saves;

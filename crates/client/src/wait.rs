@@ -94,7 +94,7 @@ impl<'a> Wait<'a> {
         self.extended_by(GRACE)
     }
 
-    pub(crate) fn extended_by(self, time: Duration) -> Self {
+    pub fn extended_by(self, time: Duration) -> Self {
         Self { deadline: self.deadline.and_then(|at| at.checked_add(time)), ..self }
     }
 
@@ -112,7 +112,7 @@ impl<'a> Wait<'a> {
     }
 
     /// With that deadline, if it is the sooner.
-    pub(crate) fn cut_to(self, timeout: Duration) -> Self {
+    pub fn cut_to(self, timeout: Duration) -> Self {
         let deadlines = [self.deadline, Self::at_most(timeout).deadline];
         Self { deadline: deadlines.into_iter().flatten().min(), ..self }
     }

@@ -129,8 +129,8 @@ type Share<'py> = (
     (String, usize),
     Option<Vec<u8>>,
 );
-/// The tile's offset and shape, the wanted slices, the field's shape, and whether gaps are filled.
-type Boxes = (Option<[Vec<u64>; 2]>, Option<Vec<[Option<i64>; 3]>>, Option<Vec<u64>>, bool);
+/// Each tile's offset and shape, each wanted box's slices, the field's shape, its periodic axes, and whether gaps are filled.
+type Boxes = (Vec<[Vec<u64>; 2]>, Vec<Vec<[Option<i64>; 3]>>, Option<Vec<u64>>, Vec<i64>, bool);
 
 #[pymethods]
 impl Team {
@@ -139,6 +139,33 @@ impl Team {
         let ids = Vec::from_iter(ids.iter().map(To::from));
         let team = arrays::Team::new(&worker.worker, &ids, name);
         Ok(Self { worker: worker.worker.clone(), team: team.map_err(raise)? })
+    }
+
+    /// Gives a team, or with `is_async` a [`Call`] that gives one.
+    #[staticmethod]
+    fn join(
+        py: Python,
+        worker: &Worker,
+        place: (String, i64, i64),
+        timeout: Option<f64>,
+        is_async: bool,
+    ) -> PyResult<Py<PyAny>> {
+        let (own, (name, rank, size)) = (worker.worker.clone(), place);
+        let join = move |wait: Wait| {
+            let team = arrays::Team::join(&own, &name, rank, size, wait)?;
+            Ok(Self { worker: own.clone(), team })
+        };
+        if is_async {
+            let run = move |_: &(), wait: Wait| join(wait);
+            return Call::new(Some(&worker.worker), timeout, (), run, |_, _, it| Ok(it))?
+                .into_py_any(py);
+        }
+        blocking(py, timeout, join)?.into_py_any(py)
+    }
+
+    #[getter]
+    fn ids(&self) -> Vec<String> {
+        self.team.ids().iter().map(|&id| self.worker.id_of(id)).collect()
     }
 
     #[pyo3(signature = (*request))]
@@ -169,10 +196,14 @@ impl Team {
     fn plan<'py>(&self, request: Request<'py>) -> PyResult<Py<PyAny>> {
         let cut = |[start, stop, step]: [_; 3]| Cut { start, stop, step };
         let parse = |given: &Bound<'py, PyAny>| {
-            let (has, wants, shape, fills_gaps): Boxes = given.extract()?;
+            let (has, wants, shape, periodic, fills_gaps): Boxes = given.extract()?;
             Ok(Wish {
-                has: has.map(|[at, shape]| Region { offset: at.into(), shape: shape.into() }),
-                wants: wants.map(|cuts| cuts.into_iter().map(cut).collect()),
+                has: has
+                    .into_iter()
+                    .map(|[at, shape]| Region { offset: at.into(), shape: shape.into() })
+                    .collect(),
+                wants: wants.into_iter().map(|cuts| cuts.into_iter().map(cut).collect()).collect(),
+                periodic,
                 shape: shape.map(Into::into),
                 fills_gaps,
             })
@@ -189,11 +220,11 @@ pub struct Plan {
     plan: arrays::Plan,
 }
 
-/// The tile, the array to fill, their dtype and its significant bits, the fill value, the step, the caller's line,
+/// The tiles, the arrays to fill, their dtype and its significant bits, the fill value, the step, the caller's line,
 /// and what Python will return.
 type Arrays<'py> = (
-    Option<Bound<'py, PyAny>>,
-    Option<Bound<'py, PyAny>>,
+    Vec<Bound<'py, PyAny>>,
+    Vec<Bound<'py, PyAny>>,
     String,
     Vec<u8>,
     Option<Vec<u8>>,
@@ -205,17 +236,19 @@ type Arrays<'py> = (
 #[pymethods]
 impl Plan {
     #[getter]
-    fn shape(&self) -> Option<Vec<u64>> {
-        self.plan.shape().map(|it| it.to_vec())
+    fn shapes(&self) -> Vec<Vec<u64>> {
+        self.plan.shapes().iter().map(|it| it.to_vec()).collect()
     }
 
     #[pyo3(signature = (*request))]
     fn run<'py>(&self, request: Request<'py>) -> PyResult<Py<PyAny>> {
         let parse = |given: &Bound<'py, PyAny>| {
-            let (tile, into, dtype, significant, fill, step, site, _): Arrays = given.extract()?;
-            let tile = tile.map(|tile| elements_of(&tile, &mut Vec::new())).transpose()?;
-            let into = into.map(|into| elements_of(&into, &mut Vec::new())).transpose()?;
-            Ok(Field { dtype, tile, into, significant, fill, site, step })
+            let (tiles, into, dtype, significant, fill, step, site, _): Arrays = given.extract()?;
+            let tiles =
+                tiles.iter().map(|it| elements_of(it, &mut Vec::new())).collect::<PyResult<_>>()?;
+            let into =
+                into.iter().map(|it| elements_of(it, &mut Vec::new())).collect::<PyResult<_>>()?;
+            Ok(Field { dtype, tiles, into, significant, fill, site, step })
         };
         let plan = self.plan.clone();
         collective(&self.worker, request, parse, move |field, wait| plan.run(field, wait), drop)

@@ -23,7 +23,7 @@
   end subroutine
 
   type(moorings_block_t) function block_bool(array) result(block)
-    logical(c_bool), intent(in), pointer :: array(..)
+    logical(c_bool), intent(inout), pointer :: array(..)
     include "moorings_elements.inc"
     block%section = section_of(elements, dtype_bool)
   end function
@@ -57,7 +57,7 @@
   end subroutine
 
   type(moorings_block_t) function block_int8(array) result(block)
-    integer(c_int8_t), intent(in), pointer :: array(..)
+    integer(c_int8_t), intent(inout), pointer :: array(..)
     include "moorings_elements.inc"
     block%section = section_of(elements, dtype_int8)
   end function
@@ -91,7 +91,7 @@
   end subroutine
 
   type(moorings_block_t) function block_int16(array) result(block)
-    integer(c_int16_t), intent(in), pointer :: array(..)
+    integer(c_int16_t), intent(inout), pointer :: array(..)
     include "moorings_elements.inc"
     block%section = section_of(elements, dtype_int16)
   end function
@@ -125,7 +125,7 @@
   end subroutine
 
   type(moorings_block_t) function block_int32(array) result(block)
-    integer(c_int32_t), intent(in), pointer :: array(..)
+    integer(c_int32_t), intent(inout), pointer :: array(..)
     include "moorings_elements.inc"
     block%section = section_of(elements, dtype_int32)
   end function
@@ -159,7 +159,7 @@
   end subroutine
 
   type(moorings_block_t) function block_int64(array) result(block)
-    integer(c_int64_t), intent(in), pointer :: array(..)
+    integer(c_int64_t), intent(inout), pointer :: array(..)
     include "moorings_elements.inc"
     block%section = section_of(elements, dtype_int64)
   end function
@@ -193,7 +193,7 @@
   end subroutine
 
   type(moorings_block_t) function block_float32(array) result(block)
-    real(c_float), intent(in), pointer :: array(..)
+    real(c_float), intent(inout), pointer :: array(..)
     include "moorings_elements.inc"
     block%section = section_of(elements, dtype_float32)
   end function
@@ -227,7 +227,7 @@
   end subroutine
 
   type(moorings_block_t) function block_float64(array) result(block)
-    real(c_double), intent(in), pointer :: array(..)
+    real(c_double), intent(inout), pointer :: array(..)
     include "moorings_elements.inc"
     block%section = section_of(elements, dtype_float64)
   end function
@@ -261,7 +261,7 @@
   end subroutine
 
   type(moorings_block_t) function block_complex64(array) result(block)
-    complex(c_float_complex), intent(in), pointer :: array(..)
+    complex(c_float_complex), intent(inout), pointer :: array(..)
     include "moorings_elements.inc"
     block%section = section_of(elements, dtype_complex64)
   end function
@@ -295,7 +295,7 @@
   end subroutine
 
   type(moorings_block_t) function block_complex128(array) result(block)
-    complex(c_double_complex), intent(in), pointer :: array(..)
+    complex(c_double_complex), intent(inout), pointer :: array(..)
     include "moorings_elements.inc"
     block%section = section_of(elements, dtype_complex128)
   end function

@@ -64,9 +64,10 @@ interface moorings_run
     run_float32, run_float64, run_complex64, run_complex128
 end interface
 
-!> moorings_block(array)
+!> moorings_block(pointer)
 !>
-!> For moorings_run_blocks. It has no copy of the array or section, which must be a `target`.
+!> Where a pointer's array or section lies, for moorings_run_blocks. The pointer may then be used again.
+!> A mere target is not taken, since gfortran 12 would then give the wrong address for `cells%t`.
 interface moorings_block
   module procedure block_bool, block_int8, block_int16, block_int32, block_int64, &
     block_float32, block_float64, block_complex64, block_complex128

@@ -62,7 +62,7 @@ def test_a_later_join_displaces_the_earlier(workers, rank):
 @pytest.mark.parametrize("rank", [0, 1])
 def test_a_rank_that_dies_or_hangs_while_it_waits_is_replaced(cluster, workers, rank, fault):
     program = f"import moorings; moorings.Team.join(moorings.connect(), 'coupled', {rank}, 3)"
-    environment = os.environ | {"MOORINGS_ADDRESS": str(cluster.nodes[1].address)}
+    environment = os.environ | {"MOORINGS_NODE": str(cluster.nodes[1].address)}
     with subprocess.Popen([sys.executable, "-c", program], env=environment) as child:
         try:
             eventually(lambda: joiners(workers[0]))

@@ -55,10 +55,10 @@ class _Routes:
 
 
 class _OneBox(_Routes):
-    @property
-    def shape(self) -> tuple[int, ...] | None:
+    def __init__(self, native: _native.Plan, boxes: Any, fill_value: Any) -> None:
+        super().__init__(native, boxes, fill_value)
+        self.shape = self._shapes[0] if self._shapes else None
         """The shape of what this rank wants."""
-        return self._shapes[0] if self._shapes else None
 
     def _given(self, tile: Any, out: Any, step: Any, site: str) -> tuple[Any, ...]:
         return self._arrays(
@@ -67,10 +67,10 @@ class _OneBox(_Routes):
 
 
 class _Blocks(_Routes):
-    @property
-    def shapes(self) -> list[tuple[int, ...]]:
+    def __init__(self, native: _native.Plan, boxes: Any, fill_value: Any) -> None:
+        super().__init__(native, boxes, fill_value)
+        self.shapes = list(self._shapes)
         """The shape of each box that this rank wants."""
-        return list(self._shapes)
 
     def _given(self, tiles: Any, out: Any, step: Any, site: str) -> tuple[Any, ...]:
         outs = [] if out is None else _listed(out, "`out`", "arrays")

@@ -93,7 +93,6 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
             "this worker's earlier messages did not reach another host in time; try again, and \
              look for silent hosts with `moorings status`",
         ),
-        (_, Waiting::Saving { .. }) => return Unsaved::Overdue.into(),
         (_, Waiting::Fetching { .. } | Waiting::Part { .. }) => (
             Kind::Unavailable,
             "the value did not arrive in time; try again, and look for silent or full hosts with \
@@ -111,6 +110,15 @@ pub fn explain(reason: Reason, waiting: &Waiting) -> Failure {
         ),
     };
     Failure::new(kind, message)
+}
+
+pub fn unsaved(reason: Reason) -> Failure {
+    match reason {
+        Reason::NoBackup | Reason::BackupFull | Reason::Draining => {
+            explain(reason, &Waiting::Peers(None))
+        }
+        _ => Unsaved::Overdue.into(),
+    }
 }
 
 pub fn not_claimed(name: &str, why: NotClaimed) -> Failure {

@@ -44,6 +44,11 @@ pub enum Event {
     Serve(ValueId),
     /// Compare how fast this peer and others take bytes in, and call [`crate::Node::note_trial`].
     Trial(NodeId),
+    /// For [`crate::calls::progress::Progress::on_word`].
+    Progress {
+        from: NodeId,
+        word: Box<crate::calls::progress::Word>,
+    },
     /// The node's view now has this group too, as by [`crate::View::with_unrecorded`].
     Opened(std::sync::Arc<crate::Opening>),
 

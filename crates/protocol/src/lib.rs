@@ -30,7 +30,7 @@
 
 #![forbid(unsafe_code)]
 
-mod calls;
+pub mod calls;
 mod collections;
 mod context;
 mod deadline;

@@ -266,6 +266,8 @@ pub enum Flaw {
     IgnoreLaterGeneration,
     /// Applying a change to a name panics, as a bug there might.
     PanicOnNames,
+    /// A call gives up after a fixed time, though the work ahead of it is moving.
+    IgnoreProgress,
     /// The daemon reuses memory that a reader still has pinned.
     ReusePinned,
     /// The daemon never expels a silent worker.

@@ -110,6 +110,7 @@ impl Dispatcher {
             }
             Event::Withhold(value) => self.copies.withhold(value),
             Event::Serve(value) => self.copies.serve(value),
+            Event::Progress { from, word } => self.call_handler().on_progress(from, *word),
             Event::Trial(peer) => self.transport.try_receiver(peer),
             Event::Opened(opening) => {
                 let view = self.view.clone().map(|view| view.with_unrecorded([&opening]));

@@ -119,6 +119,7 @@ impl Dispatcher {
             transport::Event::Pulled { pull, blob } => {
                 self.vigil.note_end(self.now);
                 if let Some(value) = self.copies.value_of(pull) {
+                    self.call_handler().note_pull(value);
                     self.copies.on_pulled(value, blob, &mut self.host);
                 } else if let Some(call) = self.calls.caller_of(pull) {
                     self.call_handler().on_part_pulled(call, blob);

@@ -116,7 +116,7 @@ impl Dispatcher {
         Ok(Self {
             links: Links::new(transport.clone(), poller.clone()),
             workers: Workers::new(&config.settings, config.memory_bytes, poller)?,
-            calls: Calls::new(config.settings.expel_after),
+            calls: Calls::new(&config.settings),
             steering: Steering::new(transport.clone()),
             short_values: ShortValues::default(),
             dial_backs: DialBacks::new(transport.clone()),
@@ -318,12 +318,12 @@ impl Dispatcher {
         // Saved values come first, since one death would lose those that are being repaired.
         self.start_repairs();
         self.copies.admission.forget_puts_unless(|call| self.calls.is_open(call));
-        if self.calls.first_in_line().is_some() || self.copies.admission.has_line() {
+        if self.calls.puts.first_in_line().is_some() || self.copies.admission.has_line() {
             self.copies.note_arrivals(|| self.calls.arriving_bytes());
         }
         // Backups come before new puts, which would only want backups of their own.
         let unsaved_bytes =
-            if self.copies.admission.has_line() { self.calls.unsaved_bytes() } else { 0 };
+            if self.copies.admission.has_line() { self.calls.puts.unsaved_bytes() } else { 0 };
         for value in self.copies.admission.take_line() {
             self.step(Step::SeekRoom { value, unsaved_bytes });
         }
@@ -333,14 +333,13 @@ impl Dispatcher {
         let arriving = self.copies.fetching_bytes() + self.calls.arriving_bytes();
         for (_, call) in self.calls.deadlines(self.now) {
             self.step(Step::Advance(call));
-            let Some(deadline) = self.calls.deadline(call) else { continue };
-            let deadline = deadline + self.call_handler().respite(call);
+            let Some(deadline) = self.calls.review_deadline(call) else { continue };
             if self.call_handler().is_out_of_room(call, arriving) || deadline <= self.now {
                 self.step(Step::Abandon(call));
                 self.call_handler().warn_if_unstoppable(call);
             }
         }
-        if self.calls.first_in_line().is_some() {
+        if self.calls.puts.first_in_line().is_some() {
             self.host.node_mut().into_iter().for_each(Node::note_waiting_put);
         }
         self.warn_of_no_room();
@@ -352,7 +351,7 @@ impl Dispatcher {
     }
 
     fn warn_of_no_room(&mut self) {
-        if let Some((since, len)) = self.calls.first_in_line()
+        if let Some((since, len)) = self.calls.puts.first_in_line()
             && self.next_warning_of_no_room.max(since + WARN_OF_NO_ROOM_AFTER) <= self.now
         {
             self.next_warning_of_no_room = self.now + WARN_OF_NO_ROOM_EVERY;

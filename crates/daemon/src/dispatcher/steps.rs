@@ -88,6 +88,8 @@ impl Dispatcher {
             Step::Abandon(call) => self.call_handler().abandon(call),
             Step::SeekRoom { value, unsaved_bytes } => self.copies.seek(value, unsaved_bytes, host),
             Step::ReviewPulls => {
+                self.call_handler().review_progress();
+                let host = &mut self.host;
                 self.copies.review_repairs(now, host);
                 self.copies.review_link_pulls(now, host);
                 self.copies.report_backups(host);

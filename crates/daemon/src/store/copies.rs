@@ -257,9 +257,6 @@ impl Copies {
         self.stop_wanting(value);
         if let Some(node) = host.node_mut() {
             node.pulled(value);
-            if purpose == Some(Purpose::Repair) {
-                node.note_repair_progress();
-            }
         }
     }
 
@@ -366,6 +363,11 @@ impl Copies {
         pulls.any(|(_, pull)| pull.quiet_for() < STALLED_PULL)
     }
 
+    /// The values whose pulls have had bytes since this was last asked.
+    pub fn take_advances(&self) -> impl Iterator<Item = ValueId> {
+        self.pulls.iter().filter(|(_, pull)| pull.take_advance()).map(|(value, _)| *value)
+    }
+
     /// Stops the repairs that hold up others. Reports those that get little or nothing, or can be given no room.
     pub fn review_repairs(&mut self, now: Time, host: &mut Host) {
         let Usage { used, capacity, .. } = self.usage();
@@ -379,10 +381,6 @@ impl Copies {
             if pull.is_crawling() {
                 host.node_mut().into_iter().for_each(|node| node.crawls(value));
             }
-        }
-        let is_repair = |value| matches!(self.admission.wanted(value), Some((Purpose::Repair, _)));
-        if self.pulls.iter().any(|(value, pull)| is_repair(*value) && pull.take_advance()) {
-            host.node_mut().into_iter().for_each(Node::note_repair_progress);
         }
         let quiet_for = |value| self.pulls.get(&value).map_or(Duration::ZERO, Pull::quiet_for);
         for value in self.admission.take_stalled_repairs(quiet_for) {

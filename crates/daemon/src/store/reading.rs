@@ -28,13 +28,15 @@ struct Progress {
     /// Taken when it is full.
     room: Option<BlobMut>,
     filled: usize,
+    reported: usize,
     advanced_at: Time,
 }
 
 impl Reading {
     pub fn new(spilled: &Arc<Spilled>, part: Slab, room: BlobMut, now: Time) -> Arc<Self> {
         let due = now + PATIENCE + Duration::from_secs_f64(room.len() as f64 / SLOWEST_BYTES_PER_S);
-        let progress = Mutex::new(Progress { room: Some(room), filled: 0, advanced_at: now });
+        let progress =
+            Mutex::new(Progress { room: Some(room), filled: 0, reported: 0, advanced_at: now });
         let spilled = Arc::downgrade(spilled);
         Arc::new(Self { spilled, part, due, progress, blob: OnceLock::new() })
     }
@@ -59,7 +61,7 @@ impl Reading {
     }
 
     fn append(&self, chunk: &[u8]) {
-        let Progress { room, filled, advanced_at } = &mut *self.progress();
+        let Progress { room, filled, advanced_at, .. } = &mut *self.progress();
         let room = room.as_mut().expect("it is not yet full");
         room.as_mut_slice()[*filled..][..chunk.len()].copy_from_slice(chunk);
         (*filled, *advanced_at) = (*filled + chunk.len(), awake_time());
@@ -89,6 +91,12 @@ impl Reading {
 
     pub fn is_late(&self, now: Time) -> bool {
         self.due <= now
+    }
+
+    /// Whether it has had bytes since this was last asked.
+    pub fn take_advance(&self) -> bool {
+        let Progress { filled, reported, .. } = &mut *self.progress();
+        std::mem::replace(reported, *filled) < *filled
     }
 
     /// Since it began, or last got bytes.

@@ -58,13 +58,6 @@ impl Space {
         self.store.usage()
     }
 
-    /// Whether no overdraft could take a copy of this size, and it would fit if so many bytes went.
-    pub fn fits_only_without(&self, len: u64, bytes: impl FnOnce() -> u64) -> bool {
-        let Usage { used, capacity, .. } = self.usage();
-        let total = used.saturating_add(len);
-        total > self.store.most_resident() && total.saturating_sub(bytes()) <= capacity
-    }
-
     pub fn give_free_memory_back(&self) {
         self.store.empty_pool();
     }
@@ -92,6 +85,10 @@ impl admission::Space for Space {
             self.most_possible = (bytes, awake_time() + MEASURE_EVERY);
         }
         self.most_possible.0
+    }
+
+    fn most_resident(&self) -> u64 {
+        self.store.most_resident()
     }
 
     fn reserved_with(&mut self, len: u64) -> u64 {

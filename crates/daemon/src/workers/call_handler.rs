@@ -1,36 +1,26 @@
 //! Answers workers' calls: each exactly once, and none that can be stopped waits for ever.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc};
 
-use moorings_ipc::{
-    Call, Failure, LEAST_COLD_DRAFT_BYTES, LONG_BODY_SITE, MAX_INLINE_BODY, Notice, Outcome, Pin,
-};
+use moorings_ipc::{Call, Failure, LONG_BODY_SITE, Notice, Outcome};
 use moorings_protocol::{
-    self as protocol, Handle, Host, Misuse, Reason, Slab, Time, ValueId, View, WorkerId,
-    admission::{PutKind, PutRequest, State},
+    self as protocol, Handle, Host, Misuse, NodeId, Reason, Slab, Time, ValueId, View, WorkerId,
+    admission::State, calls::progress::Word,
 };
 use moorings_shm::Blob;
+use rustc_hash::FxHashSet;
 
 use crate::{
     failures, peers,
     store::copies::Copies,
     workers::{
         Workers,
-        calls::{CallKey, Calls, GivingWay, NextPut, ROOM_WAIT, UseOfRoom, Waiting},
+        calls::{CallKey, Calls, Waiting},
         names::Names,
+        put_calls::Bytes,
         session::PinUse,
     },
 };
-
-/// A new call for room first has the older ones tried, until this many have been refused.
-const MOST_REFUSALS: usize = 32;
-
-const RESPITE: Duration = Duration::from_secs(2);
-
-/// Of two hosts whose puts wait for each other's room, the one that joined later gives way. The other
-/// does if that has not helped, since a put may be unable to.
-const GIVE_WAY_AFTER: Duration = Duration::from_millis(100);
-const GIVE_WAY_ANYHOW_AFTER: Duration = Duration::from_secs(2);
 
 /// All that a call can need, borrowed for one step. The lender then acts on the protocol's events.
 pub struct CallHandler<'a> {
@@ -45,28 +35,7 @@ pub struct CallHandler<'a> {
 
 impl CallHandler<'_> {
     pub fn on_call(&mut self, key @ (worker, id): CallKey, call: Call) -> Result<(), Misuse> {
-        if matches!(
-            call,
-            Call::Allocate { .. }
-                | Call::AllocateBody { .. }
-                | Call::Create { .. }
-                | Call::AllocateAndPut { .. }
-                | Call::PutBytes { .. }
-        ) {
-            // Room may have come free this very moment, and those that wait have first choice.
-            // That can begin a put, so only afterwards is it known whether this call's id is free.
-            self.serve_line_for_room();
-        }
         let node = self.host.node_mut().filter(|_| !self.calls.is_open(key)).ok_or(Misuse)?;
-        let view = node.view().revision();
-        let kind = match call {
-            Call::AllocateBody { .. } => PutKind::Body,
-            Call::Create { len } if len >= LEAST_COLD_DRAFT_BYTES => PutKind::Draft,
-            _ => PutKind::Value,
-        };
-        let room = |len, purpose, then| Waiting::Room { len, since: self.now, then, purpose, kind };
-        let (for_put, room_by) =
-            (PinUse::Put { waited_for_room: Duration::ZERO }, self.now + ROOM_WAIT);
         let waiting = match call {
             Call::Resolve(address) => {
                 self.find_worker(key, address, true);
@@ -77,83 +46,23 @@ impl CallHandler<'_> {
                 return Ok(());
             }
             Call::Published(call) => return self.on_published_call(key, call),
-            Call::Allocate { len } => room(len, for_put, UseOfRoom::Lend),
-            Call::AllocateBody { len, to } => {
-                if let Some(receiver) = node.view().members.get(&to).map(|it| &it.profile)
-                    && len > receiver.store_bytes
-                {
-                    let failure = failures::too_long_for(receiver, len);
-                    self.answer(key, Err(failure));
-                    return Ok(());
-                }
-                room(len, for_put, UseOfRoom::Lend)
-            }
-            Call::Create { len } => room(len, PinUse::Array, UseOfRoom::Lend),
+            Call::Allocate { .. }
+            | Call::AllocateBody { .. }
+            | Call::Create { .. }
+            | Call::AllocateAndPut { .. }
+            | Call::PutBytes { .. } => return self.ask_for_room(key, call),
             Call::CreateWarm { len } => {
                 let blob = self.copies.admission.warm_room(len).map(|room| Arc::new(room.lend()));
                 let pin = blob.and_then(|blob| self.workers.pin(worker, blob, PinUse::Array));
                 self.answer(key, Ok(pin.map_or(Outcome::Nothing, Outcome::Pinned)));
                 return Ok(());
             }
-            Call::AllocateAndPut { len, put, site, to, tried_for } => {
-                let next = NextPut { id: put, site, to, can_give_way: tried_for.is_some() };
-                let since = self.now.saturating_sub(tried_for.unwrap_or_default().min(ROOM_WAIT));
-                Waiting::Room {
-                    len,
-                    since,
-                    then: UseOfRoom::LendAndPut(next),
-                    purpose: for_put,
-                    kind,
-                }
-            }
-            Call::PutBytes { ref bytes, .. } if bytes.len() > MAX_INLINE_BODY => {
-                return Err(Misuse);
-            }
-            Call::PutBytes { ref bytes, .. } => {
-                room(bytes.len() as u64, for_put, UseOfRoom::Fill(call))
-            }
-            Call::Put { pin, ref site, ref to } => {
-                let blob = self.workers.blob_to_save(worker, pin).ok_or(Misuse)?;
-                node.put_to(worker, id, blob.len(), to)?;
-                let room_by = room_by.saturating_sub(self.workers.waited_for_room(worker, pin));
-                Waiting::Saving {
-                    blob,
-                    site: site.as_str().into(),
-                    room_by,
-                    retry: Some((view, call)),
-                    giving_way: GivingWay::Never,
-                }
-            }
+            Call::Put { pin, site, to } => return self.put_pinned(key, pin, &site, to, false),
+            Call::Resave(handle) => return self.resave(key, handle, self.now),
             Call::Wrap { pin, to } => {
                 let blob = self.workers.blob_to_save(worker, pin).ok_or(Misuse)?;
                 node.wrap(worker, id, blob.len(), to)?;
                 Waiting::Body(blob)
-            }
-            Call::Resave(handle) if node.has_keepers(handle) => {
-                node.duplicate(worker, handle)?;
-                self.answer(key, Ok(Outcome::Handle(handle)));
-                return Ok(());
-            }
-            Call::Resave(handle) if !node.can_fetch_alone(handle) => {
-                node.call_lost(worker, handle)?;
-                self.answer(key, Err(failures::explain(Reason::ValueLost, &Waiting::Peers(None))));
-                return Ok(());
-            }
-            Call::Resave(handle) if self.copies.is_only_on_disk(handle.value) => {
-                self.answer(key, Err(failures::last_copy_spilled()));
-                return Ok(());
-            }
-            Call::Resave(handle) => {
-                let blob = self.copies.blob(handle.value).ok_or(Misuse)?;
-                node.resave(worker, id, handle)?;
-                let site = format!("{}-{}, put again", node.view().cluster, handle.value).into();
-                Waiting::Saving {
-                    blob,
-                    site,
-                    room_by,
-                    retry: Some((view, call)),
-                    giving_way: GivingWay::Never,
-                }
             }
             Call::Fetch { handle, .. } if !handle.has_value() => return Err(Misuse),
             Call::Fetch { handle, slab: None } if self.copies.is_only_on_disk(handle.value) => {
@@ -228,35 +137,20 @@ impl CallHandler<'_> {
     /// Takes a call as far as it can go, if it waits on this node rather than on the protocol.
     pub fn advance(&mut self, key: CallKey) {
         let view = self.view_revision();
-        // A put's time is for the cluster to save it in, and does not run while its worker has yet to write.
-        if let Some(Waiting::Saving { blob, .. }) = self.calls.waiting(key)
-            && self.workers.progress_with(key.0, blob).is_some()
-            && let Some(saving) = self.calls.close(key)
-        {
-            self.wait(key, saving);
+        if self.calls.puts.is_open(key) {
+            return self.advance_put(key);
         }
-        // Nor does a flush's, while it waits for a put.
+        // A flush's time does not run while it waits for a put.
         if let Some(Waiting::Peers(None)) = self.calls.waiting(key)
             && self.host.node().is_some_and(|node| node.is_flush_behind_a_put(key.0, key.1))
         {
             self.wait(key, Waiting::Peers(None));
         }
         match self.calls.waiting(key) {
-            Some(&mut Waiting::Room { len, since, purpose, kind, .. }) => {
-                self.find_room(PutRequest { call: key, len, since, kind }, purpose)
-            }
             Some(Waiting::Part { handle, part, .. }) => {
                 let (handle, part) = (*handle, part.clone());
                 self.fetch_part(key, handle, part)
             }
-            Some(Waiting::Saving { room_by, .. }) if *room_by <= self.now => {
-                self.host
-                    .node_mut()
-                    .into_iter()
-                    .for_each(|n| _ = n.abandon_if_refused(key.0, key.1));
-            }
-            Some(Waiting::Saving { giving_way: GivingWay::Possible, .. }) => self.give_way(key),
-            Some(Waiting::Saving { giving_way: GivingWay::Never, .. }) => self.end_deadlock(key),
             Some(Waiting::View { after, .. } | Waiting::Backup { after, .. }) if *after < view => {
                 self.call_again(key)
             }
@@ -269,12 +163,26 @@ impl CallHandler<'_> {
         }
     }
 
-    /// How long past its deadline the chores spare a call. A put that is held back outlasts the
-    /// earlier one that it waits for, so that it gets a try of its own.
-    pub fn respite(&mut self, key: CallKey) -> Duration {
-        match self.calls.waiting(key) {
-            Some(Waiting::Room { kind, .. }) if is_held_back(self.host, key.0, *kind) => RESPITE,
-            _ => Duration::ZERO,
+    /// For the chores. Tells the protocol whose bytes have moved.
+    pub fn review_progress(&mut self) {
+        let pulled = FxHashSet::from_iter(self.copies.take_advances());
+        pulled.iter().for_each(|value| self.note_pull(*value));
+        self.calls.note_fetches(&pulled, self.now);
+        self.host.node_mut().into_iter().for_each(|it| self.calls.progress.review(it, self.now));
+    }
+
+    pub fn note_pull(&mut self, value: ValueId) {
+        if let Some(node) = self.host.node_mut() {
+            self.calls.progress.note_pull(value, node, &self.copies.admission, self.now);
+        }
+    }
+
+    pub fn on_progress(&mut self, from: NodeId, word: Word) {
+        let (Some(node), admission) = (self.host.node_mut(), &mut self.copies.admission) else {
+            return;
+        };
+        for call in self.calls.progress.on_word(from, word, node, admission, self.now) {
+            self.calls.note_advance(call, self.now);
         }
     }
 
@@ -303,7 +211,7 @@ impl CallHandler<'_> {
 
     pub fn abandon(&mut self, key @ (worker, id): CallKey) {
         let failure = match self.calls.waiting(key) {
-            None => return,
+            None => return self.abandon_put(key),
             Some(Waiting::Change { name, change }) => {
                 failures::not_changed(name, self.names.publications.abandon(self.host, *change))
             }
@@ -311,21 +219,12 @@ impl CallHandler<'_> {
                 self.host.abandon_securing(worker, id);
                 failures::explain(Reason::Abandoned, &Waiting::Mail)
             }
-            Some(
-                Waiting::Saving { .. }
-                | Waiting::Body(_)
-                | Waiting::Fetching { .. }
-                | Waiting::Peers(_),
-            ) => {
+            Some(Waiting::Body(_) | Waiting::Fetching { .. } | Waiting::Peers(_)) => {
                 if let Some(node) = self.host.node_mut() {
                     node.abandon(worker, id);
                 }
                 return;
             }
-            Some(Waiting::Room { kind, .. }) if is_held_back(self.host, worker, *kind) => {
-                failures::behind_a_sent_put()
-            }
-            Some(&mut Waiting::Room { len, .. }) => self.store_full(len),
             Some(waiting) => failures::explain(Reason::Abandoned, waiting),
         };
         let failure = self.calls.lacked_room(key).map_or(failure, |len| self.store_full(len));
@@ -344,19 +243,14 @@ impl CallHandler<'_> {
     /// Ends the worker's membership, and leaves its session.
     pub fn remove_worker(&mut self, worker: WorkerId) {
         if self.workers.end_membership(worker) {
-            let mut puts_to_come = Vec::new();
             for (id, waiting) in self.calls.close_all_of(worker) {
                 if let Waiting::Change { change, .. } = waiting {
                     self.names.publications.abandon(self.host, change);
                 } else if let Waiting::Mail = waiting {
                     self.host.abandon_securing(worker, id);
-                } else if self.host.node().is_some_and(|node| node.is_put_awaited(worker, id))
-                    && waiting.is_put()
-                {
-                    puts_to_come.push(id);
-                    self.wait((worker, id), waiting);
                 }
             }
+            let puts_to_come = self.calls.puts.remove_worker(worker, self.host.node());
             self.names.release(worker, self.host);
             if let Some(node) = self.host.node_mut() {
                 node.dismiss_worker_before(worker, &puts_to_come);
@@ -365,19 +259,27 @@ impl CallHandler<'_> {
     }
 
     pub fn on_adopt(&mut self, key: CallKey, value: ValueId) {
-        let (blob, site) = match self.calls.waiting(key) {
-            Some(Waiting::Saving { blob, site, .. }) => (blob, site.clone()),
-            Some(Waiting::Body(blob)) => (blob, LONG_BODY_SITE.into()),
-            _ => return,
+        let (blob, site) = if let Some((_, Bytes { blob, site })) = self.calls.puts.saving(key) {
+            (blob.clone(), site.clone())
+        } else if let Some(Waiting::Body(blob)) = self.calls.waiting(key) {
+            (blob.clone(), LONG_BODY_SITE.into())
+        } else {
+            return;
         };
-        let written = self.workers.progress_with(key.0, blob);
-        self.copies.adopt(value, blob.clone(), written, site, self.now);
+        let written = self.workers.progress_with(key.0, &blob);
+        self.copies.adopt(value, blob, written, site, self.now);
     }
 
     pub fn on_done(&mut self, key: CallKey, result: Result<protocol::Outcome, Reason>) {
+        if self.calls.puts.is_open(key) {
+            return self.on_put_done(key, result);
+        }
         match result {
             Ok(protocol::Outcome::Nothing) => self.answer(key, Ok(Outcome::Nothing)),
-            Ok(protocol::Outcome::Handle(handle)) => self.answer(key, Ok(Outcome::Handle(handle))),
+            Ok(protocol::Outcome::Handle(body)) => {
+                self.calls.note_advance(key, self.now);
+                self.answer(key, Ok(Outcome::Handle(body)));
+            }
             Ok(protocol::Outcome::Fetched(value)) => self.on_fetched(key, value),
             Err(reason) => self.on_failed(key, reason),
         }
@@ -385,6 +287,7 @@ impl CallHandler<'_> {
 
     pub fn on_part_pulled(&mut self, key: CallKey, blob: Blob) {
         let (whole, blob) = (0..blob.len(), Arc::new(blob));
+        self.calls.note_advance(key, self.now);
         if let Some(Waiting::Part { handle, .. }) = self.calls.waiting(key) {
             self.copies.bring_back(handle.value, &blob, self.host);
         }
@@ -404,30 +307,24 @@ impl CallHandler<'_> {
     }
 
     pub fn wait(&mut self, key: CallKey, waiting: Waiting) {
-        self.calls.wait(key, waiting, self.now, self.copies.admission.wanted_bytes());
+        self.calls.wait(key, waiting, self.now);
     }
 
     fn wait_for_view(&mut self, key: CallKey, waiting: Waiting) {
-        let deadline = self.calls.deadline_across_views(key).copied();
+        let began = self.calls.began_across_views(key).copied();
         self.wait(key, waiting);
-        self.keep_deadline(key, deadline);
+        self.keep_deadline(key, began);
         self.host.catch_up();
     }
 
-    fn keep_deadline(&mut self, key: CallKey, earlier: Option<Time>) {
-        if let Some((deadline, earlier)) = self.calls.deadline_across_views(key).zip(earlier) {
-            *deadline = earlier;
+    fn keep_deadline(&mut self, key: CallKey, first_began: Option<Time>) {
+        if let Some((began, first)) = self.calls.began_across_views(key).zip(first_began) {
+            *began = first;
         }
     }
 
     fn call_again(&mut self, key: CallKey) {
-        if let Some(Waiting::Backup { call, blob: Some(blob), .. }) = self.calls.waiting(key)
-            && matches!(call, Call::Put { .. } | Call::PutBytes { .. })
-        {
-            let (blob, room_by) = (blob.clone(), self.now + ROOM_WAIT);
-            return self.save(key, blob, room_by);
-        }
-        let deadline = self.calls.deadline_across_views(key).copied();
+        let began = self.calls.began_across_views(key).copied();
         if let Some(
             Waiting::View { call, .. }
             | Waiting::Joiner { call, .. }
@@ -437,74 +334,17 @@ impl CallHandler<'_> {
         {
             self.answer(key, Err(failures::dropped_meanwhile()));
         }
-        self.keep_deadline(key, deadline);
+        self.keep_deadline(key, began);
     }
 
     pub fn answer(&mut self, key @ (worker, id): CallKey, answer: Result<Outcome, Failure>) {
-        match (self.calls.close(key), self.host.node_mut(), &answer) {
+        if let (Some(Waiting::Part { handle, .. }), Some(node)) =
+            (self.calls.close(key), self.host.node_mut())
+        {
             // The call made this handle for itself, so the worker holds it.
-            (Some(Waiting::Part { handle, .. }), Some(node), _) => {
-                _ = node.drop_handle(worker, handle)
-            }
-            (Some(Waiting::Room { then: UseOfRoom::Fill(_), .. }), Some(node), Err(_)) => {
-                node.give_up_on_room(worker, id)
-            }
-            // A put's pledge has stayed open for another try.
-            (
-                Some(Waiting::Backup { call: Call::Put { .. } | Call::PutBytes { .. }, .. }),
-                Some(node),
-                _,
-            ) => node.abandon(worker, id),
-            (
-                Some(Waiting::Room { then: UseOfRoom::LendAndPut(put), .. }),
-                _,
-                Ok(Outcome::Pinned(pin)),
-            ) => {
-                self.begin_put(worker, put, *pin);
-            }
-            (Some(Waiting::Room { then: UseOfRoom::LendAndPut(put), .. }), _, Err(failure)) => {
-                self.workers.notify(worker, &Notice::Done(put.id, Err(failure.clone())));
-            }
-            _ => {}
+            _ = node.drop_handle(worker, handle);
         }
         self.workers.notify(worker, &Notice::Done(id, answer));
-    }
-
-    fn begin_put(&mut self, worker: WorkerId, next: NextPut, pin: Pin) {
-        let NextPut { id, site, to, can_give_way } = next;
-        let begun = (self.workers.note_written(worker, pin.id, 0..0, None))
-            .and_then(|()| self.on_call((worker, id), Call::Put { pin: pin.id, site, to }));
-        if begun.is_err() {
-            self.workers.notify(worker, &Notice::Done(id, Err(failures::dropped_meanwhile())));
-        } else if can_give_way
-            && let Some(Waiting::Saving { giving_way, .. }) = self.calls.waiting((worker, id))
-        {
-            *giving_way = GivingWay::Possible;
-        }
-    }
-
-    /// Ends a put that waits for room on its backups, if another host's put waits for its room in turn.
-    fn give_way(&mut self, key @ (worker, id): CallKey) {
-        let Some(node) = self.host.node_mut() else { return };
-        let is_due = |(value, waited): (ValueId, Duration)| {
-            let goes_first = node.view().owner_of(value).is_some_and(|owner| owner < node.id());
-            goes_first || waited >= GIVE_WAY_ANYHOW_AFTER
-        };
-        if kept_out(self.copies, self.calls, self.now).any(is_due)
-            && node.abandon_if_refused(worker, id)
-            && let Some(Waiting::Saving { giving_way, .. }) = self.calls.waiting(key)
-        {
-            *giving_way = GivingWay::Done;
-        }
-    }
-
-    /// The same for a put whose only bytes are in the store. It fails, and only if the other can't give way either.
-    fn end_deadlock(&mut self, (worker, id): CallKey) {
-        let Some(node) = self.host.node_mut() else { return };
-        let mut backups = kept_out(self.copies, self.calls, self.now);
-        if backups.any(|(value, _)| node.must_fail_for(worker, id, value)) {
-            node.abandon_if_refused(worker, id);
-        }
     }
 
     fn on_failed(&mut self, key: CallKey, reason: Reason) {
@@ -514,9 +354,7 @@ impl CallHandler<'_> {
         let view = self.view_revision();
         let Some(waiting) = self.calls.waiting(key) else { return };
         let retry = match (reason, &mut *waiting) {
-            (Reason::BackupFull, Waiting::Saving { giving_way: GivingWay::Done, .. })
-            | (Reason::Down, Waiting::Body(_))
-            | (Reason::NoBackup, Waiting::Mail) => {
+            (Reason::Down, Waiting::Body(_)) | (Reason::NoBackup, Waiting::Mail) => {
                 return self.answer(key, Ok(Outcome::Nothing));
             }
             (Reason::Behind, Waiting::Peers(call)) => {
@@ -527,11 +365,7 @@ impl CallHandler<'_> {
                 call.take().map(|call| Waiting::View { after: view, call })
             }
             (Reason::NoBackup, Waiting::Peers(call)) => {
-                call.take().map(|call| Waiting::Backup { after: view, call, blob: None })
-            }
-            (Reason::NoBackup, Waiting::Saving { retry, blob, .. }) => {
-                let blob = Some(blob.clone());
-                retry.take().map(|(after, call)| Waiting::Backup { after, call, blob })
+                call.take().map(|call| Waiting::Backup { after: view, call })
             }
             _ => None,
         };
@@ -542,61 +376,7 @@ impl CallHandler<'_> {
         self.answer(key, Err(self.allow_for_doubt(reason, failure)));
     }
 
-    /// The chores try the rest of a long line. Doing so for each new call would take its square.
-    fn serve_line_for_room(&mut self) {
-        let (mut place, mut refusals) = (None, 0);
-        while refusals < MOST_REFUSALS
-            && let Some(next @ (_, key)) = self.calls.next_in_line(place)
-        {
-            self.advance(key);
-            (place, refusals) = (Some(next), refusals + usize::from(self.calls.is_open(key)));
-        }
-    }
-
-    fn find_room(&mut self, request: PutRequest, mut purpose: PinUse) {
-        let PutRequest { call: key, len, since, kind } = request;
-        if let PinUse::Put { waited_for_room } = &mut purpose {
-            *waited_for_room = self.now.saturating_sub(since);
-        }
-        if len > self.copies.usage().capacity {
-            return self.answer(key, Err(self.store_full(len)));
-        }
-        if is_held_back(self.host, key.0, kind) {
-            return;
-        }
-        self.copies.admission.forget_puts_unless(|call| self.calls.is_open(call));
-        let Some(mut room) = self.copies.admission.room_for_put(request, self.now) else { return };
-        if let Some(Waiting::Room { then: UseOfRoom::Fill(Call::PutBytes { bytes, .. }), .. }) =
-            self.calls.waiting(key)
-        {
-            // Any second try is made from the store.
-            room.as_mut_slice().copy_from_slice(&std::mem::replace(bytes, Vec::new().into()));
-            self.save(key, Arc::new(room.freeze()), since + ROOM_WAIT);
-        } else if let Some(pin) = self.workers.pin(key.0, Arc::new(room.lend()), purpose) {
-            self.answer(key, Ok(Outcome::Pinned(pin)));
-        }
-    }
-
-    /// Makes a put that was waiting, and whose bytes the node has. Its worker may have gone.
-    fn save(&mut self, key @ (worker, id): CallKey, blob: Arc<Blob>, room_by: Time) {
-        if let Some(
-            Waiting::Room { then: UseOfRoom::Fill(call), .. } | Waiting::Backup { call, .. },
-        ) = self.calls.close(key)
-            && let Call::Put { site, to, .. } | Call::PutBytes { site, to, .. } = &call
-            && let Some(node) = self.host.node_mut()
-            && node.put_to(worker, id, blob.len(), to).is_ok()
-        {
-            let (site, retry) = (site.as_str().into(), Some((node.view().revision(), call)));
-            self.wait(
-                key,
-                Waiting::Saving { blob, site, room_by, retry, giving_way: GivingWay::Never },
-            );
-        } else {
-            self.answer(key, Err(failures::dropped_meanwhile()));
-        }
-    }
-
-    fn store_full(&self, len: u64) -> Failure {
+    pub(super) fn store_full(&self, len: u64) -> Failure {
         failures::store_full(len, self.host, self.copies, self.workers)
     }
 
@@ -625,6 +405,7 @@ impl CallHandler<'_> {
         };
         if self.copies.is_only_on_disk(value) {
             if let Some(blob) = self.copies.read_back(value, &part, reading, self.now) {
+                self.calls.note_advance(key, self.now);
                 return self.lend(key, blob, 0..part.packed_bytes());
             }
             // Another keeper races a slow disk. If there is room for only one, they take turns.
@@ -670,24 +451,6 @@ impl CallHandler<'_> {
     fn view_revision(&self) -> u64 {
         self.view.map_or(0, |view| view.revision())
     }
-}
-
-/// The other hosts' puts that only this host's unsaved ones keep out, each with how long it has waited.
-fn kept_out(
-    copies: &Copies,
-    calls: &Calls,
-    now: Time,
-) -> impl Iterator<Item = (ValueId, Duration)> {
-    let backups = copies.admission.waiting_backups().take(MOST_REFUSALS);
-    backups.filter_map(move |(value, len, since)| {
-        let is_kept_out = since + GIVE_WAY_AFTER <= now
-            && copies.admission.space().fits_only_without(len, || calls.unsaved_bytes());
-        is_kept_out.then(|| (value, now - since))
-    })
-}
-
-fn is_held_back(host: &Host, worker: WorkerId, kind: PutKind) -> bool {
-    kind != PutKind::Body && host.node().is_some_and(|node| node.holds_back_puts_of(worker))
 }
 
 fn awaits_record(view: Option<&View>, call: &Option<Call>) -> bool {

@@ -1,43 +1,37 @@
-//! The calls that workers have open: what each waits for, and until when.
+//! The calls that workers have open, and what each waits for. The protocol has the puts, and says until when.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Bound,
     sync::Arc,
     time::Duration,
 };
 
 use moorings_ipc::Call;
 use moorings_protocol::{
-    CallId, Handle, NodeId, Slab, Time, WorkerId, admission::PutKind, published::ChangeId,
+    CallId, Handle, NodeId, Settings, Slab, Time, ValueId, WorkerId,
+    calls::{
+        progress::Progress,
+        put_calls::{BACKUP_WAIT, PutCalls, ROOM_WAIT},
+    },
+    published::ChangeId,
     table::ReadId,
 };
 use moorings_shm::Blob;
 use moorings_transport::{Pull, PullId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     store::reading::Reading,
-    workers::{names::LOG_WAIT, session::PinUse},
+    workers::{
+        names::LOG_WAIT,
+        put_calls::{Bytes, UseOfRoom},
+    },
 };
-
-/// Beyond the time to expel a silent host: enough to fail over, and for memory to come back.
-pub const TIME_TO_RECOVER: Duration = Duration::from_secs(15);
-
-/// Longer than any memory that has been let go can take to come back. It covers a put's wait for
-/// room here and its wait for room on a backup together.
-pub const ROOM_WAIT: Duration = Duration::from_secs(20);
-
-/// How long a call that has no backup waits to see if one has joined without this node's knowing.
-const BACKUP_WAIT: Duration = Duration::from_secs(2);
-
-/// A call is given time to move its bytes at this rate.
-const SLOWEST_BYTES_PER_S: u64 = 5 << 20;
 
 /// Of a disk or a keeper, when a fetch has room for the bytes of only one.
 const FIRST_TURN: Duration = Duration::from_secs(1);
 
-pub type CallKey = (WorkerId, CallId);
+pub use moorings_protocol::calls::CallKey;
 
 /// A `read` is absent once it has been answered.
 pub enum Waiting {
@@ -82,28 +76,10 @@ pub enum Waiting {
         call: Call,
         read: Option<ReadId>,
     },
-    /// A put or an open ticket, which this view has too few hosts for.
+    /// An open ticket, which this view has too few hosts for.
     Backup {
         after: u64,
         call: Call,
-        /// A put's bytes, since its worker may unpin them or go.
-        blob: Option<Arc<Blob>>,
-    },
-    Room {
-        len: u64,
-        since: Time,
-        then: UseOfRoom,
-        purpose: PinUse,
-        kind: PutKind,
-    },
-    Saving {
-        blob: Arc<Blob>,
-        site: Arc<str>,
-        /// From then on it waits no longer for a backup to have room.
-        room_by: Time,
-        /// The view that it began in, and the call to make again if that has no backup for it.
-        retry: Option<(u64, Call)>,
-        giving_way: GivingWay,
     },
     /// For the receiver's host to pull this long body.
     Body(Arc<Blob>),
@@ -132,22 +108,6 @@ pub enum Waiting {
 }
 
 impl Waiting {
-    /// Whether it is a put that needs nothing more of its worker's.
-    pub fn is_put(&self) -> bool {
-        match self {
-            Self::Backup { call, .. } => matches!(call, Call::Put { .. } | Call::PutBytes { .. }),
-            _ => matches!(self, Self::Saving { .. } | Self::Room { then: UseOfRoom::Fill(_), .. }),
-        }
-    }
-
-    fn unsaved_bytes(&self) -> u64 {
-        if let Self::Saving { blob, .. } = self { blob.len() } else { 0 }
-    }
-
-    fn part_bytes(&self) -> u64 {
-        if let Self::Part { part, .. } = self { part.packed_bytes() } else { 0 }
-    }
-
     /// Whether an event will let it go on, so that the chores need only look at it once it is due.
     fn sleeps(&self) -> bool {
         self.name().is_some()
@@ -183,54 +143,23 @@ impl Waiting {
     }
 }
 
-/// Whether a put gives its room to another host's, and is made again by its worker.
-#[derive(Clone, Copy)]
-pub enum GivingWay {
-    Never,
-    Possible,
-    Done,
-}
-
-pub enum UseOfRoom {
-    /// The worker is lent it.
-    Lend,
-    LendAndPut(NextPut),
-    /// The node writes the bytes of this [`Call::PutBytes`] there, and saves them.
-    Fill(Call),
-}
-
-/// The put that begins once an allocation has its room.
-pub struct NextPut {
-    pub id: CallId,
-    pub site: String,
-    pub to: Vec<NodeId>,
-    pub can_give_way: bool,
-}
-
 struct OpenCall {
     waiting: Waiting,
+    began: Time,
+    /// As of the last look. Progress may have put it off since.
     deadline: Time,
     /// Since when this host has had no room for what a fetch wants, and how many bytes that is.
     no_room: Option<(Time, u64)>,
 }
 
-/// One worker's.
-#[derive(Default)]
-struct OpenCalls {
-    by_id: FxHashMap<CallId, OpenCall>,
-    /// The bytes of those that are [`Waiting::Saving`].
-    unsaved_bytes: u64,
-}
-
 pub struct Calls {
-    expel_after: Duration,
-    by_worker: FxHashMap<WorkerId, OpenCalls>,
+    pub puts: PutCalls<UseOfRoom, Bytes>,
+    pub progress: Progress,
+    settings: Settings,
+    /// The rest.
+    by_worker: FxHashMap<WorkerId, FxHashMap<CallId, OpenCall>>,
     count: usize,
-    /// The bytes of those that are [`Waiting::Part`].
-    part_bytes: u64,
     pulls: FxHashMap<PullId, CallKey>,
-    /// The calls that wait for room, by when they began.
-    for_room: BTreeSet<(Time, CallKey)>,
     for_read: BTreeSet<(ReadId, CallKey)>,
     for_name: FxHashMap<String, BTreeSet<CallKey>>,
     for_change: BTreeMap<ChangeId, CallKey>,
@@ -239,16 +168,17 @@ pub struct Calls {
 }
 
 impl Calls {
-    pub fn new(expel_after: Duration) -> Self {
-        let (by_worker, pulls, for_room, for_read, for_name, for_change, asleep) =
+    pub fn new(settings: &Settings) -> Self {
+        let (puts, by_worker, count, pulls, for_read, for_name, for_change, asleep) =
             Default::default();
+        let (progress, settings) = (Progress::new(settings), settings.clone());
         Self {
-            expel_after,
+            puts,
+            progress,
+            settings,
             by_worker,
-            count: 0,
-            part_bytes: 0,
+            count,
             pulls,
-            for_room,
             for_read,
             for_name,
             for_change,
@@ -257,12 +187,12 @@ impl Calls {
     }
 
     pub fn count(&self) -> usize {
-        self.count
+        self.count + self.puts.count()
     }
 
     /// Whether any must be looked at again and again.
     pub fn need_chores(&self) -> bool {
-        self.count > self.asleep.len()
+        self.count() > self.asleep.len()
     }
 
     /// The first deadline of the rest.
@@ -270,79 +200,102 @@ impl Calls {
         self.asleep.first().map(|(deadline, _)| *deadline)
     }
 
-    pub fn is_open(&self, (worker, id): CallKey) -> bool {
-        self.by_worker.get(&worker).is_some_and(|calls| calls.by_id.contains_key(&id))
+    pub fn is_open(&self, key @ (worker, id): CallKey) -> bool {
+        self.by_worker.get(&worker).is_some_and(|calls| calls.contains_key(&id))
+            || self.puts.is_open(key)
     }
 
     pub fn waiting(&mut self, (worker, id): CallKey) -> Option<&mut Waiting> {
-        Some(&mut self.by_worker.get_mut(&worker)?.by_id.get_mut(&id)?.waiting)
+        Some(&mut self.by_worker.get_mut(&worker)?.get_mut(&id)?.waiting)
     }
 
-    /// Opens a call, or gives it something else to wait for and a new deadline. A fetch may be
-    /// queued behind all the `incoming_bytes` that are on their way to this host.
-    pub fn wait(
-        &mut self,
-        key @ (worker, id): CallKey,
-        mut waiting: Waiting,
-        now: Time,
-        incoming_bytes: u64,
-    ) {
+    /// Opens a call, or gives it something else to wait for and a new deadline.
+    pub fn wait(&mut self, key @ (worker, id): CallKey, mut waiting: Waiting, now: Time) {
         self.close(key);
-        match waiting {
-            Waiting::Room { since, .. } => _ = self.for_room.insert((since, key)),
-            Waiting::Change { change, .. } => _ = self.for_change.insert(change, key),
-            _ => {}
+        if let Waiting::Change { change, .. } = waiting {
+            self.for_change.insert(change, key);
         }
         self.for_read.extend(waiting.read().and_then(|read| Some(((*read)?, key))));
         if let Some(name) = waiting.name() {
             self.for_name.entry(name.clone()).or_default().insert(key);
         }
-        let calls = self.by_worker.entry(worker).or_default();
-        calls.unsaved_bytes += waiting.unsaved_bytes();
-        self.part_bytes += waiting.part_bytes();
-        let moving = |bytes| {
-            self.expel_after + TIME_TO_RECOVER + Duration::from_secs(bytes / SLOWEST_BYTES_PER_S)
-        };
-        let patience = match &waiting {
-            Waiting::Name { .. } | Waiting::Appearance { .. } => self.expel_after,
-            Waiting::Edition { .. } | Waiting::List { .. } | Waiting::Marks { .. } => LOG_WAIT,
-            Waiting::Room { since, then: UseOfRoom::LendAndPut(_), .. } => {
-                (*since + ROOM_WAIT).saturating_sub(now)
-            }
-            Waiting::Room { .. } => ROOM_WAIT,
-            // A put queues behind those that its worker has not waited for.
-            Waiting::Saving { .. } => moving(calls.unsaved_bytes),
-            Waiting::Part { .. } => moving(self.part_bytes + incoming_bytes),
-            Waiting::Fetching { handle, .. } => {
-                moving(handle.size + self.part_bytes + incoming_bytes)
-            }
-            Waiting::Body(blob) => moving(blob.len()),
-            Waiting::Backup { .. } => BACKUP_WAIT,
-            Waiting::Mail
-            | Waiting::View { .. }
-            | Waiting::Joiner { .. }
-            | Waiting::Peers(_)
-            | Waiting::Change { .. } => moving(0),
-        };
-        self.asleep.extend(waiting.sleeps().then_some((now + patience, key)));
-        calls.by_id.insert(id, OpenCall { waiting, deadline: now + patience, no_room: None });
+        let deadline = self.deadline_of(&waiting, now);
+        self.asleep.extend(waiting.sleeps().then_some((deadline, key)));
+        let call = OpenCall { waiting, began: now, deadline, no_room: None };
+        self.by_worker.entry(worker).or_default().insert(id, call);
         self.count += 1;
     }
 
-    pub fn deadline(&self, (worker, id): CallKey) -> Option<Time> {
-        Some(self.by_worker.get(&worker)?.by_id.get(&id)?.deadline)
+    fn deadline_of(&self, waiting: &Waiting, began: Time) -> Time {
+        match waiting {
+            Waiting::Name { .. } | Waiting::Appearance { .. } => began + self.settings.expel_after,
+            Waiting::Edition { .. } | Waiting::List { .. } | Waiting::Marks { .. } => {
+                began + LOG_WAIT
+            }
+            Waiting::Backup { .. } => began + BACKUP_WAIT,
+            Waiting::Part { .. } | Waiting::Fetching { .. } | Waiting::Body(_) => {
+                self.progress.deadline_for_bytes(began)
+            }
+            Waiting::Peers(Some(_)) | Waiting::View { .. } | Waiting::Change { .. } => {
+                self.progress.deadline_for_keepers(began)
+            }
+            Waiting::Mail | Waiting::Joiner { .. } | Waiting::Peers(None) => {
+                self.progress.deadline_for_answer(began)
+            }
+        }
     }
 
-    /// The deadline of a call that waits for other hosts, and is made again in each new view.
-    pub fn deadline_across_views(&mut self, (worker, id): CallKey) -> Option<&mut Time> {
-        let call = self.by_worker.get_mut(&worker)?.by_id.get_mut(&id)?;
+    /// Brings it up to date with any progress. A put has none here, since it gives up by itself.
+    pub fn review_deadline(&mut self, key @ (worker, id): CallKey) -> Option<Time> {
+        let call = self.by_worker.get(&worker)?.get(&id)?;
+        let deadline = self.deadline_of(&call.waiting, call.began);
+        let call = self.by_worker.get_mut(&worker)?.get_mut(&id)?;
+        let old = std::mem::replace(&mut call.deadline, deadline);
+        if old != deadline && self.asleep.remove(&(old, key)) {
+            self.asleep.insert((deadline, key));
+        }
+        Some(deadline)
+    }
+
+    /// When a call began that waits for other hosts, and is made again in each new view.
+    pub fn began_across_views(&mut self, (worker, id): CallKey) -> Option<&mut Time> {
+        let call = self.by_worker.get_mut(&worker)?.get_mut(&id)?;
         matches!(call.waiting, Waiting::View { .. } | Waiting::Joiner { .. } | Waiting::Peers(_))
-            .then_some(&mut call.deadline)
+            .then_some(&mut call.began)
+    }
+
+    /// Its own bytes have moved, or have all come.
+    pub fn note_advance(&mut self, key @ (worker, id): CallKey, now: Time) {
+        let call = self.by_worker.get(&worker).and_then(|calls| calls.get(&id));
+        if let Some(began) = call.map(|call| call.began).or_else(|| Some(self.puts.saving(key)?.0))
+        {
+            self.progress.note(began, now);
+        }
+    }
+
+    /// Does that for each fetch that has had bytes. These are the whole values that have.
+    pub fn note_fetches(&mut self, pulled: &FxHashSet<ValueId>, now: Time) {
+        if self.count == self.asleep.len() {
+            return;
+        }
+        for call in self.by_worker.values().flat_map(FxHashMap::values) {
+            let has_moved = match &call.waiting {
+                Waiting::Fetching { handle, .. } => pulled.contains(&handle.value),
+                Waiting::Part { pull, reading, .. } => {
+                    pull.as_ref().is_some_and(|(pull, _)| pull.take_advance())
+                        || reading.as_ref().is_some_and(|reading| reading.take_advance())
+                }
+                _ => false,
+            };
+            if has_moved {
+                self.progress.note(call.began, now);
+            }
+        }
     }
 
     /// Notes how many bytes a fetch has no room for, if any. Says whether it has waited long enough.
     pub fn note_no_room(&mut self, (worker, id): CallKey, len: Option<u64>, now: Time) -> bool {
-        let call = self.by_worker.get_mut(&worker).and_then(|calls| calls.by_id.get_mut(&id));
+        let call = self.by_worker.get_mut(&worker).and_then(|calls| calls.get_mut(&id));
         call.is_some_and(|call| {
             let since = call.no_room.map_or(now, |(since, _)| since);
             call.no_room = len.map(|len| (since, len));
@@ -351,19 +304,18 @@ impl Calls {
     }
 
     pub fn lacked_room(&self, (worker, id): CallKey) -> Option<u64> {
-        Some(self.by_worker.get(&worker)?.by_id.get(&id)?.no_room?.1)
+        Some(self.by_worker.get(&worker)?.get(&id)?.no_room?.1)
     }
 
     pub fn close(&mut self, key @ (worker, id): CallKey) -> Option<Waiting> {
         let calls = self.by_worker.get_mut(&worker)?;
-        let mut call = calls.by_id.remove(&id)?;
-        calls.unsaved_bytes -= call.waiting.unsaved_bytes();
+        let mut call = calls.remove(&id)?;
         self.forget(key, &mut call);
         Some(call.waiting)
     }
 
     pub fn close_all_of(&mut self, worker: WorkerId) -> Vec<(CallId, Waiting)> {
-        let calls = self.by_worker.remove(&worker).unwrap_or_default().by_id;
+        let calls = self.by_worker.remove(&worker).unwrap_or_default();
         let close = |(id, mut call): (CallId, OpenCall)| {
             self.forget((worker, id), &mut call);
             (id, call.waiting)
@@ -372,7 +324,7 @@ impl Calls {
     }
 
     pub fn close_all(&mut self) {
-        *self = Self::new(self.expel_after);
+        *self = Self::new(&self.settings);
     }
 
     /// Gives a call that waits for a part its pull.
@@ -403,35 +355,25 @@ impl Calls {
         }
     }
 
-    /// The bytes of the puts that wait for their backups.
-    pub fn unsaved_bytes(&self) -> u64 {
-        self.by_worker.values().map(|calls| calls.unsaved_bytes).sum()
-    }
-
     /// Every call that is awake or due, the soonest due first, so that those that have waited longest get
     /// room first.
     pub fn deadlines(&self, now: Time) -> Vec<(Time, CallKey)> {
         let mut deadlines =
             Vec::from_iter(self.asleep.iter().copied().take_while(|it| it.0 <= now));
-        for (&worker, calls) in self.by_worker.iter().filter(|_| self.need_chores()) {
-            let awake = calls.by_id.iter().filter(|(_, call)| !call.waiting.sleeps());
+        for (&worker, calls) in self.by_worker.iter().filter(|_| self.count > self.asleep.len()) {
+            let awake = calls.iter().filter(|(_, call)| !call.waiting.sleeps());
             deadlines.extend(awake.map(|(&id, call)| (call.deadline, (worker, id))));
+        }
+        if self.puts.count() > 0 {
+            deadlines.extend(self.puts.deadlines(&self.progress));
         }
         deadlines.sort_unstable();
         deadlines
     }
 
-    /// The call that is behind this place in the line for room, or else the first, with its own place.
-    pub fn next_in_line(&self, after: Option<(Time, CallKey)>) -> Option<(Time, CallKey)> {
-        self.for_room
-            .range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
-            .next()
-            .copied()
-    }
-
     /// The room that calls have taken for bytes which are still to come, from a keeper or the disk.
     pub fn arriving_bytes(&self) -> u64 {
-        let calls = self.by_worker.values().flat_map(|calls| calls.by_id.values());
+        let calls = self.by_worker.values().flat_map(|calls| calls.values());
         let room_of = |call: &OpenCall| match &call.waiting {
             Waiting::Part { part, pull, reading, .. } if pull.is_some() || reading.is_some() => {
                 part.packed_bytes()
@@ -439,15 +381,6 @@ impl Calls {
             _ => 0,
         };
         calls.map(room_of).sum()
-    }
-
-    /// When the first in that line began to wait, and for how many bytes.
-    pub fn first_in_line(&self) -> Option<(Time, u64)> {
-        let (since, (worker, id)) = self.for_room.first()?;
-        match self.by_worker[worker].by_id[id].waiting {
-            Waiting::Room { len, .. } => Some((*since, len)),
-            _ => unreachable!("only a call that waits for room is in line"),
-        }
     }
 
     /// The calls that wait for this name, of either kind.
@@ -476,7 +409,6 @@ impl Calls {
 
     fn forget(&mut self, key: CallKey, call: &mut OpenCall) {
         self.count -= 1;
-        self.part_bytes -= call.waiting.part_bytes();
         self.asleep.remove(&(call.deadline, key));
         if let Some(&mut Some(read)) = call.waiting.read() {
             self.for_read.remove(&(read, key));
@@ -491,37 +423,7 @@ impl Calls {
         match &call.waiting {
             Waiting::Change { change, .. } => _ = self.for_change.remove(change),
             Waiting::Part { pull: Some((pull, _)), .. } => _ = self.pulls.remove(&pull.id()),
-            Waiting::Room { since, .. } => _ = self.for_room.remove(&(*since, key)),
             _ => {}
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Adding up the worker's other puts for each new one would take minutes.
-    #[test]
-    fn it_keeps_up_with_one_workers_many_puts() {
-        const COUNT: u64 = 500_000;
-        let store = moorings_shm::Store::new(1 << 20).unwrap();
-        let blob = Arc::new(store.allocate(8, moorings_shm::Room::Saved).unwrap().freeze());
-        let (mut calls, began) = (Calls::new(Duration::ZERO), std::time::Instant::now());
-        let key = |n| (WorkerId { node: NodeId(1), index: 1 }, CallId(n));
-        for n in 0..COUNT {
-            let (blob, site) = (blob.clone(), "".into());
-            let saving = Waiting::Saving {
-                blob,
-                site,
-                room_by: Time::ZERO,
-                retry: None,
-                giving_way: GivingWay::Never,
-            };
-            calls.wait(key(n), saving, Time::ZERO, 0);
-            assert!(began.elapsed().as_secs() < 20, "the node would have lost its lease");
-        }
-        calls.close(key(0));
-        assert_eq!(calls.unsaved_bytes(), 8 * (COUNT - 1));
     }
 }

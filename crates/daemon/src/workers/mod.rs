@@ -5,6 +5,7 @@ pub mod calls;
 pub mod inherited_pins;
 pub mod name_calls;
 pub mod names;
+mod put_calls;
 pub mod session;
 mod shelves;
 pub mod waker;

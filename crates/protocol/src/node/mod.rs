@@ -9,6 +9,7 @@ mod description;
 mod fused;
 mod inspect;
 mod openings;
+mod progress;
 mod published;
 mod relay;
 mod room;
@@ -485,6 +486,7 @@ impl Node {
             Message::Hail => cx.tell(from, Message::Hailed),
             Message::Hailed => self.puts.on_hailed(cx, from),
             Message::Pulling => self.puts.on_pulling(cx, from),
+            Message::Progress(word) => cx.emit(Event::Progress { from, word }),
             Message::NoRoom(value) => self.on_refusal(from, value),
             Message::GiveWay(value) => self.puts.on_asked_to_give_way(value),
             Message::FoundRoom(value) => self.puts.on_found_room(from, value),

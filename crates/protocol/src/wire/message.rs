@@ -94,6 +94,8 @@ pub enum Message {
     FoundRoom(ValueId),
     /// Follower to owner, again and again: the pull of a put is going well.
     Pulling,
+    /// For the calls that wait for long: that bytes still move, or which repairs they wait for.
+    Progress(Box<crate::calls::progress::Word>),
     Free(ValueId),
     /// To a host that a put was aimed at, and that does not keep it: a worker there will want this.
     /// A long body is acknowledged at once, never evicted, and answered by `HasBody`.

@@ -47,10 +47,15 @@ impl Space for CountingSpace {
     }
 
     fn allocate(&mut self, len: u64, limit: Room) -> Option<Counted> {
-        self.budget().admits(len, limit).then(|| self.take(len, limit))
+        let is_possible = self.budget().used().saturating_add(len) <= self.most_possible;
+        (is_possible && self.budget().admits(len, limit)).then(|| self.take(len, limit))
     }
 
     fn most_possible(&mut self) -> u64 {
+        self.most_possible
+    }
+
+    fn most_resident(&self) -> u64 {
         self.most_possible
     }
 

@@ -53,6 +53,9 @@ pub trait Space {
     /// The most that the store could have in all, were it to take the memory that its host and job have free.
     fn most_possible(&mut self) -> u64;
 
+    /// The most that it may ever have, with any overdraft.
+    fn most_resident(&self) -> u64;
+
     /// How much of what was given as [`Room::Reserved`] has yet to come back, were so much added.
     fn reserved_with(&mut self, len: u64) -> u64;
 }

@@ -13,7 +13,7 @@ use super::{
     repairs::Start,
     reservation::{Asker, Request},
 };
-use crate::{Node, NodeId, Purpose, Room, Time, ValueId};
+use crate::{GroupId, Node, NodeId, Purpose, Room, Time, ValueId};
 
 const FETCH_STUCK_AFTER: Duration = Duration::from_secs(1);
 const SHARE_LEFT_FOR_FETCHES: u64 = 16;
@@ -191,6 +191,7 @@ impl<S: Space> Admission<S> {
         now: Time,
     ) -> Vec<(ValueId, S::Stretch, bool)> {
         let mut started = Vec::new();
+        self.repairs.review_wishes(node.view(), now);
         self.repairs.start_due(now, |value, sources, is_bundled| {
             let is_due = |wanted: &&mut Wanted| {
                 wanted.purpose == Purpose::Repair
@@ -213,6 +214,11 @@ impl<S: Space> Admission<S> {
             Start::Yes
         });
         started
+    }
+
+    /// A call waits for these groups. Say so again every second, for as long as it does.
+    pub fn prefer_repairs(&mut self, groups: &[GroupId], now: Time) {
+        self.repairs.prefer(groups, now);
     }
 
     /// Its bundle has failed, and its room has been dropped. Seek it again.
@@ -269,6 +275,15 @@ impl<S> Admission<S> {
     /// Why it is wanted, and its size.
     pub fn wanted(&self, value: ValueId) -> Option<(Purpose, u64)> {
         self.wanted.get(&value).map(|wanted| (wanted.purpose, wanted.size))
+    }
+
+    pub fn wanted_since(&self, value: ValueId) -> Option<Time> {
+        self.wanted.get(&value).map(|wanted| wanted.since)
+    }
+
+    /// Whether a call waits for the repair of this group, and this host has not been found too full for it.
+    pub fn is_worth_awaiting(&self, group: GroupId) -> bool {
+        self.repairs.is_worth_awaiting(group)
     }
 
     pub fn sources_of(&self, value: ValueId) -> &[NodeId] {

@@ -4,19 +4,20 @@
 //! same sources share a queue, so a silent host holds up only the repairs that need it. In a queue
 //! they go group by group, since only a whole one is of use, and a group that stalls goes to the back.
 //! So does a value within its group, since its source may be unable to read it, and able to read the rest.
+//! The groups that calls wait for go first.
 //!
 //! One that finds no room is tried again in every turn, so that it never has to be lucky. Groups that
 //! share out too little room would all leave together, for the same next host. So one is left to finish.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem::take,
     time::Duration,
 };
 
 use rustc_hash::FxHashMap;
 
-use crate::{GroupId, NodeId, Time, ValueId};
+use crate::{GroupId, NodeId, Time, ValueId, View};
 
 const RUNNING_PER_QUEUE: usize = 2;
 
@@ -41,8 +42,15 @@ const RIVALS_LEAVE_WITHIN: Duration = Duration::from_secs(2);
 /// has no more than the one that waits.
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 
+/// A call says every second that it still waits.
+const AWAITED_FOR: Duration = Duration::from_secs(3);
+
 #[derive(Default)]
 pub struct Repairs {
+    /// The groups that calls wait for, and until when.
+    awaited: BTreeMap<GroupId, Time>,
+    /// Those that it has been too full for. Full hosts take turns for ever, so their copying is no progress.
+    refused: BTreeSet<GroupId>,
     queues: FxHashMap<Vec<NodeId>, Queue>,
     bytes_without_room: u64,
     /// How long each that has given way to the rest of its group may next be quiet.
@@ -169,6 +177,27 @@ impl Repairs {
         queue.running.extract_if(.., |(_, running)| *running == value).count() > 0
     }
 
+    /// The smallest go first, which makes the waits shortest. One that has stalled keeps its place at the back.
+    pub fn prefer(&mut self, groups: &[GroupId], now: Time) {
+        self.awaited.extend(groups.iter().map(|group| (*group, now + AWAITED_FOR)));
+        for queue in self.queues.values_mut() {
+            queue.backlogs.sort_by_cached_key(|backlog| {
+                let bytes = || backlog.due.iter().map(|(size, _)| size).sum();
+                let is_awaited = self.awaited.contains_key(&backlog.group);
+                (backlog.patience, if is_awaited { bytes() } else { u64::MAX })
+            });
+        }
+    }
+
+    pub fn review_wishes(&mut self, view: &View, now: Time) {
+        self.awaited.retain(|_, until| now < *until);
+        self.refused.retain(|id| view.groups.get(id).is_some_and(|it| it.newcomer.is_some()));
+    }
+
+    pub fn is_worth_awaiting(&self, group: GroupId) -> bool {
+        self.awaited.contains_key(&group) && !self.refused.contains(&group)
+    }
+
     /// Offers `start` each one whose turn it is, with the sources that it was queued for, and whether
     /// it is to go in one bundle with the others that have those.
     pub fn start_due(
@@ -253,7 +282,10 @@ impl Repairs {
             false => None,
         };
         let others = self.short_of_room().filter(|backlog| Some(backlog.group) != self.favoured);
-        others.filter_map(|backlog| backlog.without_room.last()).map(|(_, value)| *value).collect()
+        let stuck = others.filter_map(|backlog| backlog.without_room.last());
+        let stuck = Vec::from_iter(stuck.map(|(_, value)| *value));
+        self.refused.extend(stuck.iter().map(|value| value.group()));
+        stuck
     }
 
     /// Of the groups that might fit if the others left, the one that lacks least.

@@ -225,6 +225,11 @@ impl TicketCalls {
         ends.filter(|question| view.owner_of(question.handles[0].value).is_some()).count()
     }
 
+    /// The group of each question that a call waits for.
+    pub fn awaited_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.questions.values().filter(|question| question.call.is_some()).map(Question::group)
+    }
+
     pub fn is_open(&self, key: CallKey) -> bool {
         self.calls.contains_key(&key)
     }

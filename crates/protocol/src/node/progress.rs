@@ -1,0 +1,34 @@
+//! What [`Progress`](crate::calls::progress::Progress) asks of a node.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Node;
+use crate::{
+    GroupId, Message, NodeId, ValueId,
+    calls::{CallKey, progress::Word},
+};
+
+impl Node {
+    pub(crate) fn tell_progress(&mut self, to: NodeId, word: Word) {
+        self.cx.tell(to, Message::Progress(word.into()));
+        self.route_signals();
+    }
+
+    /// The put that this value is an attempt of, or the wrap of this long body.
+    pub(crate) fn call_that_makes(&self, value: ValueId) -> Option<CallKey> {
+        let wrap = || self.wraps.iter().find(|(_, (body, _))| body.value == value).map(|it| *it.0);
+        let (index, call) = self.puts.put_of(value).or_else(wrap)?;
+        Some((self.cx.worker(index), call))
+    }
+
+    /// The groups that calls here have asked about, under the newcomer that each is being copied to.
+    pub(crate) fn awaited_repairs(&self) -> BTreeMap<NodeId, Vec<GroupId>> {
+        let mut repairs = BTreeMap::<_, Vec<_>>::new();
+        for id in BTreeSet::from_iter(self.ticket_calls.awaited_groups()) {
+            if let Some(newcomer) = self.view().groups.get(&id).and_then(|group| group.newcomer) {
+                repairs.entry(newcomer).or_default().push(id);
+            }
+        }
+        repairs
+    }
+}

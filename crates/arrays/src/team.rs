@@ -74,7 +74,6 @@ enum Answer {
 #[derive(Default)]
 struct Progress {
     put: Option<StartedPut>,
-    has_put_again: bool,
     /// From when it is saved until it is sent.
     tile: Option<Handle>,
     /// Why this rank has no question.
@@ -232,16 +231,13 @@ impl Progress {
 
     fn put(&mut self, line: &mut Line, tile: &Tile) -> Result<Handle> {
         let Tile { elements, order, meta, site, .. } = tile;
-        // What failed a put between two tries may have passed, and no other rank has heard of it.
+        // The tries of a call share one put, and its end is the call's, whenever that comes.
         let put = match self.put.take().map(StartedPut::try_finish) {
-            Some(Ok(saved)) if saved.is_ok() || self.has_put_again => return saved,
+            Some(Ok(saved)) => return saved,
             Some(Err(unfinished)) => unfinished,
-            failed => {
-                self.has_put_again |= failed.is_some();
-                Source::joined(std::slice::from_ref(elements), *order, |parts| {
-                    line.start_put(Value { meta, site, ..Value::new(parts) }).map(|(_, put)| put)
-                })?
-            }
+            None => Source::joined(std::slice::from_ref(elements), *order, |parts| {
+                line.start_put(Value { meta, site, ..Value::new(parts) }).map(|(_, put)| put)
+            })?,
         };
         let saved = self.put.insert(put).await_end(line.wait)?;
         self.put = None;

@@ -174,6 +174,14 @@ fn pulls_that_wait_for_room_get_it_in_the_end_and_give_it_all_back() {
 }
 
 #[test]
+fn puts_that_take_room_give_up_only_for_a_cause() {
+    let calls = Options { actions: 1_000, crowded: true, calls: true, ..Options::default() };
+    let options = |seed: u64| Options { fused: seed % 2 == 1, aimed: seed % 4 >= 2, ..calls };
+    let total = all_pass((0..200).map(|seed| (seed, options(seed))).collect());
+    assert!(total.puts_given_up > 20, "{total:?}");
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed_seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let trials = lines.filter_map(|line| line.split_once(':')).flat_map(|(how, seeds)| {

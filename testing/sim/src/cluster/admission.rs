@@ -29,7 +29,7 @@ pub struct Memory {
 }
 
 pub(super) struct Rooms {
-    admission: Admission<CountingSpace>,
+    pub admission: Admission<CountingSpace>,
     arriving: FxHashMap<ValueId, Counted>,
     /// The attempts of a put share its room.
     here: FxHashMap<ValueId, Rc<Counted>>,
@@ -51,12 +51,18 @@ impl Holdings for Here<'_> {
 }
 
 impl Rooms {
-    pub fn new(memory: Option<Memory>) -> Self {
+    pub fn new(memory: Option<Memory>, most_resident: Option<u64>) -> Self {
         let (arriving, here, unsaved, arrays, has_planned_to_seek) = Default::default();
         let memory = memory.unwrap_or(Memory { capacity: CAPACITY, most_possible: u64::MAX });
-        let space = CountingSpace::new(memory.capacity).within(memory.most_possible);
+        let space = CountingSpace::new(memory.capacity)
+            .within(memory.most_possible)
+            .limit_resident(most_resident.unwrap_or(u64::MAX));
         let admission = Admission::new(space, Disk::Absent, 0);
         Self { admission, arriving, here, unsaved, arrays, has_planned_to_seek }
+    }
+
+    pub fn hold(&mut self, call: (WorkerId, CallId), stretch: Counted) {
+        self.unsaved.insert(call, stretch.into());
     }
 
     pub fn adopt(&mut self, call: (WorkerId, CallId), value: ValueId) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use moorings_protocol::{CallId, LONG_PUT_BYTES, Node, NodeId, Purpose, Time, ValueId, WorkerId};
 
-use super::{Cluster, Happening, Input, Machine, Notice};
+use super::{Cluster, Happening, Input, Machine, Notice, flows::Flow};
 
 /// A puller's wait before it asks the next source.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -149,6 +149,10 @@ impl Cluster {
             true => self.read(server, request.value).map_or(Answer::Lacking, Answer::Bytes),
             false => Answer::None,
         };
+        if matches!(answer, Answer::Bytes(_)) && self.network.cap_bytes_per_s.is_some() {
+            let bytes_left = request.size as f64;
+            return self.begin_flow(Flow { request, answer, from: server, to: puller, bytes_left });
+        }
         let mut after = self.latency();
         if let Answer::Bytes(_) = answer {
             after += Duration::from_secs_f64(request.size as f64 / self.network.bytes_per_s);
@@ -161,6 +165,18 @@ impl Cluster {
             after += crate::seconds_between(&mut self.rng, 0.01, 3.0);
         }
         self.plan(puller, after, Input::Pull(request, answer));
+    }
+
+    pub(super) fn is_wanted(&self, request: Request) -> bool {
+        let process = self.machines[request.machine].process.as_ref();
+        process.and_then(|it| it.pulls.get(&request.value)).is_some_and(|it| it.id == request.pull)
+    }
+
+    /// Some of them have come.
+    pub(super) fn note_bytes(&mut self, Request { machine, value, .. }: Request) {
+        let now = self.now;
+        self.process(machine).pulls.entry(value).and_modify(|pull| pull.heard_until = now);
+        self.note_advance(machine, value);
     }
 
     pub(super) fn on_pull_answered(&mut self, request: Request, answer: Answer) {

@@ -5,6 +5,8 @@
 mod admission;
 mod agenda;
 mod bytes;
+mod calls;
+mod flows;
 mod log;
 mod network;
 mod word_of_damage;
@@ -18,13 +20,16 @@ use std::{
 use fastrand::Rng;
 use moorings_protocol::{
     CallId, Change, Event, Host, HostEvent, Mismatch, Node, NodeId, Outcome, Profile, Settings,
-    Silence, TicketId, Time, ValueId, View, WorkerId, table::FromLog,
+    Silence, TicketId, Time, ValueId, View, WorkerId,
+    calls::{CallKey, put_calls::Failure},
+    table::FromLog,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::oracle::{Verdict, ensure};
 pub use admission::Memory;
 pub use bytes::Tag;
+pub use calls::Put;
 pub use log::{Log, Voters};
 pub use network::{Mishaps, Network};
 
@@ -36,6 +41,13 @@ const REJOIN_BITS: u32 = 16;
 pub enum Notice {
     /// For a worker: a delivery, the end of a call, or back-pressure. A fetch comes with its bytes.
     ForWorker(Event, Option<Tag>),
+    /// A put has failed though its worker was still waiting. The end of its call comes next.
+    GaveUp {
+        worker: WorkerId,
+        call: CallId,
+        failure: Failure,
+        waited: Duration,
+    },
     /// One host's mail for another has been sent to a deputy, which may hold these handles from now on.
     Deposited {
         hosts: (NodeId, NodeId),
@@ -124,6 +136,10 @@ pub struct Cluster {
     pub has_admission: bool,
     /// How often that has had a pull wait.
     pub waits_for_room: u64,
+    /// Whether they also do a daemon's chores for calls, which [`Self::put`] needs.
+    pub has_calls: bool,
+    /// How often a put has given its room to another host's.
+    pub given_way: u64,
     /// Whether a node is told of a repair that gets no bytes.
     pub reports_stalls: bool,
     /// How often a driver has said that it has no room. Unlike the daemon, it does at every try.
@@ -137,6 +153,7 @@ pub struct Cluster {
     pub trace: bool,
     /// The store of the process at each place.
     stores: Vec<Option<u64>>,
+    flows: Vec<flows::Flow>,
     rng: Rng,
     agenda: agenda::Agenda<Happening>,
 }
@@ -148,6 +165,8 @@ pub struct Machine {
     pub rack: Option<String>,
     /// For a cluster that has admission.
     pub memory: Option<Memory>,
+    /// Its store refuses to go beyond this, even by an overdraft.
+    pub most_resident: Option<u64>,
     pub paused_until: Time,
     pub cut_from_log_until: Time,
     pub full_until: Time,
@@ -183,6 +202,7 @@ pub struct Process {
     pulls: FxHashMap<ValueId, bytes::Pull>,
     peers: FxHashMap<NodeId, network::Peer>,
     rooms: Option<admission::Rooms>,
+    calls: calls::Calls,
 }
 
 #[derive(Default)]
@@ -196,6 +216,7 @@ enum Happening {
     Input { machine: usize, life: u32, input: Input },
     Control(log::Visit),
     PullArrives(bytes::Request),
+    Flow,
 }
 
 enum Input {
@@ -208,6 +229,8 @@ enum Input {
     Pull(bytes::Request, bytes::Answer),
     LookAtPull(ValueId, u64),
     SeekRoom,
+    Chores,
+    PutAgain(CallKey),
 }
 
 impl Cluster {
@@ -223,6 +246,9 @@ impl Cluster {
             has_disks: false,
             has_admission: false,
             waits_for_room: 0,
+            has_calls: false,
+            given_way: 0,
+            flows: Vec::new(),
             reports_stalls: false,
             refusals: 0,
             refusals_heard: FxHashMap::default(),
@@ -261,6 +287,7 @@ impl Cluster {
             Happening::Boot(place) if self.arbiters().contains(&place) => self.boot_arbiter(place),
             Happening::Boot(machine) => self.boot(machine),
             Happening::Control(visit) => self.visit_control(visit),
+            Happening::Flow => self.advance_flows(),
             Happening::PullArrives(request) => self.answer_pull(request),
             Happening::Input { machine, life, .. } if self.machines[machine].life != life => {}
             Happening::Input { machine, .. } if self.machines[machine].paused_until > at => {
@@ -409,7 +436,7 @@ impl Cluster {
     pub fn remove_worker(&mut self, machine: usize, worker: WorkerId) {
         let process = self.process(machine);
         process.hearts.remove(&worker);
-        process.host.node_mut().into_iter().for_each(|node| node.remove_worker(worker));
+        self.dismiss(machine, worker);
         self.settle(machine);
         let process = self.process(machine);
         let is_sent = |call| process.host.node().is_some_and(|it| it.is_put_awaited(worker, call));
@@ -452,7 +479,7 @@ impl Cluster {
             seat: self.machines[machine].reboots << 16 | machine as u64,
             store_bytes: u64::MAX,
         };
-        let memory = self.machines[machine].memory;
+        let Machine { memory, most_resident, .. } = self.machines[machine];
         let capacity = memory.map_or(self.settings.capacity, |it| it.capacity);
         let host = Host::new(Settings { capacity, ..self.settings.clone() }, profile.clone());
         self.start_control(machine, profile);
@@ -473,7 +500,8 @@ impl Cluster {
             drafts: FxHashMap::default(),
             pulls: FxHashMap::default(),
             peers: FxHashMap::default(),
-            rooms: self.has_admission.then(|| admission::Rooms::new(memory)),
+            rooms: self.has_admission.then(|| admission::Rooms::new(memory, most_resident)),
+            calls: calls::Calls::new(&self.settings),
         });
         self.plan(machine, Duration::ZERO, Input::Tick);
         self.plan(machine, self.settings.beat(), Input::Beat);
@@ -503,6 +531,8 @@ impl Cluster {
                 host.on_log(from_log.pop_front().expect("each is planned once"));
             }
             Input::Pull(request, answer) => self.on_pull_answered(request, answer),
+            Input::Chores => self.do_chores(machine),
+            Input::PutAgain(key) => self.ask_for_room(machine, key),
             Input::SeekRoom => self.seek_room_again(machine),
             Input::LookAtPull(value, pull) => self.look_at_pull(machine, value, pull),
         }
@@ -534,6 +564,9 @@ impl Cluster {
         self.take_events(machine);
         self.tick(machine);
         self.make_room(machine);
+        if self.has_calls {
+            self.plan_chores(machine);
+        }
         while let Some(peer) = self.process(machine).host.poll_transmit() {
             self.write(machine, peer);
         }
@@ -573,6 +606,7 @@ impl Cluster {
                     process.rooms.iter_mut().for_each(admission::Rooms::stop_pulling);
                     process.peers.clear();
                     let ended = process.node.take().map(Notice::Ended);
+                    self.process(machine).calls = calls::Calls::new(&self.settings);
                     self.notices.extend(ended);
                 }
                 HostEvent::Seek(_, members) => self.seek(machine, members),
@@ -614,25 +648,32 @@ impl Cluster {
                     self.notices.pop_back();
                 }
             }
-            Event::Done { worker, call, ref result } => {
-                let process = self.process(machine);
-                process.drafts.remove(&(worker, call));
-                process.rooms.iter_mut().for_each(|rooms| rooms.end_call((worker, call)));
-                // No put is made again here, so a message must wait no longer for one that has failed.
-                if let Some(node) =
-                    process.host.node_mut().filter(|it| it.is_put_awaited(worker, call))
-                {
-                    node.abandon(worker, call);
-                }
-                let bytes = match result {
-                    Ok(Outcome::Fetched(value)) => process.store.get(value).copied(),
-                    _ => None,
-                };
-                self.notices.push_back(Notice::ForWorker(event, bytes));
+            Event::Done { worker, call, result }
+                if self.process(machine).calls.has((worker, call)) =>
+            {
+                self.on_put_done(machine, (worker, call), result);
             }
+            Event::Done { .. } => self.end_call(machine, event),
+            Event::Progress { from, word } => self.on_progress(machine, from, *word),
             Event::Opened(opening) => self.note_opening(opening),
             Event::Gone(_) => {}
             event => self.notices.push_back(Notice::ForWorker(event, None)),
         }
+    }
+
+    fn end_call(&mut self, machine: usize, done: Event) {
+        let Event::Done { worker, call, ref result } = done else { return };
+        let process = self.process(machine);
+        process.drafts.remove(&(worker, call));
+        process.rooms.iter_mut().for_each(|rooms| rooms.end_call((worker, call)));
+        // No put is made again here, so a message must wait no longer for one that has failed.
+        if let Some(node) = process.host.node_mut().filter(|it| it.is_put_awaited(worker, call)) {
+            node.abandon(worker, call);
+        }
+        let bytes = match result {
+            Ok(Outcome::Fetched(value)) => process.store.get(value).copied(),
+            _ => None,
+        };
+        self.notices.push_back(Notice::ForWorker(done, bytes));
     }
 }

@@ -15,6 +15,8 @@ pub struct Network {
     /// One way. Each segment takes between half of this and all of it.
     pub latency: Duration,
     pub bytes_per_s: f64,
+    /// What all the pulls of one machine share, each way. Without it, each has the whole rate.
+    pub cap_bytes_per_s: Option<f64>,
     pub mishaps: Mishaps,
     pub mishaps_until: Time,
     /// By the machines that bytes would go from and to.
@@ -40,6 +42,7 @@ impl Default for Network {
         Self {
             latency: Duration::from_micros(300),
             bytes_per_s: 2.5e9,
+            cap_bytes_per_s: None,
             mishaps: Mishaps::default(),
             mishaps_until: Time::ZERO,
             cut_until: FxHashMap::default(),

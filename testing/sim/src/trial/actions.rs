@@ -6,7 +6,7 @@ use moorings_protocol::{
 
 use super::{ClientFlaw, Trial, client::Unpacking};
 use crate::{
-    cluster::Tag,
+    cluster::{Put, Tag},
     log_uniform,
     oracle::{Goal, TicketState, Verdict, ensure},
     seconds_between,
@@ -114,7 +114,10 @@ impl Trial {
 
     pub(super) fn abandon(&mut self, (id, machine): Actor, call: CallId) -> Verdict {
         self.worker(id).calls.entry(call).and_modify(|state| state.abandoned = true);
-        self.cluster.call(machine, |node| node.abandon(id, call));
+        match self.cluster.has_calls {
+            true => self.cluster.abandon(machine, (id, call)),
+            false => self.cluster.call(machine, |node| node.abandon(id, call)),
+        }
         self.judge()
     }
 
@@ -283,6 +286,11 @@ impl Trial {
         self.hold_nests(actor, Unpacking::default())?;
         let consumers = self.aim(actor.1, size);
         let Some(to) = is_fused.then(|| self.any_receiver(actor)).flatten() else {
+            if self.cluster.has_calls {
+                let put = Put { size, consumers, is_blocking: self.rng.bool() };
+                self.cluster.put(actor.1, (actor.0, call), put);
+                return self.judge();
+            }
             return self.call(actor, |node| node.put_to(actor.0, call, size, &consumers));
         };
         let (id, number) = (actor.0, self.next_serial());
@@ -290,9 +298,18 @@ impl Trial {
         self.oracle.note_fused((id, call), to, number);
         self.oracle.note_posted(self.cluster.now, (id, to.0), number);
         let pledge = Handle { value: ValueId::pledge(call), size, is_body: false };
+        let (consumers, has_calls) =
+            ([&[to.0.node], &consumers[..]].concat(), self.cluster.has_calls);
+        if has_calls {
+            self.call_without_judging(actor, |node| node.pledge(id, call))?;
+            let put = Put { size, consumers: consumers.clone(), is_blocking: false };
+            self.cluster.put(actor.1, (id, call), put);
+        }
         self.call(actor, |node| {
-            node.pledge(id, call)?;
-            node.put_to(id, call, size, &[&[to.0.node], &consumers[..]].concat())?;
+            if !has_calls {
+                node.pledge(id, call)?;
+                node.put_to(id, call, size, &consumers)?;
+            }
             node.send(id, to.0, vec![pledge], number.to_le_bytes().to_vec())?;
             node.drop_handle(id, pledge)
         })

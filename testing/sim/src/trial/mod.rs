@@ -15,6 +15,7 @@ mod room;
 mod shape;
 mod slow;
 mod steady;
+mod waits;
 
 use std::{collections::BTreeSet, fmt, panic, time::Duration};
 
@@ -74,6 +75,11 @@ pub struct Options {
     /// Give room as a daemon does, by the protocol's `admission`, and fill stores with arrays.
     #[arg(long, conflicts_with_all = ["steady", "tight", "damage", "slow"])]
     pub crowded: bool,
+    // Gains puts that wait and give up, and a judge of that. Off, since older seeds would run differently.
+    // Turn it on after a change to a call's waits. See journal/one-machine-for-a-call.md.
+    /// Make puts as a daemon does too, so that they take room, and give up by themselves.
+    #[arg(long, requires = "crowded")]
+    pub calls: bool,
     /// Damage copies, as a disk might. A host with a disk has no fixed room.
     #[arg(long, conflicts_with_all = ["steady", "tight"])]
     pub damage: bool,
@@ -144,6 +150,7 @@ impl Default for Options {
             aimed: false,
             tight: false,
             crowded: false,
+            calls: false,
             damage: false,
             laggards: false,
             voters: false,
@@ -180,6 +187,7 @@ pub struct Report {
     /// Groups that owners opened without the log.
     pub own_groups: u64,
     pub waits_for_room: u64,
+    pub puts_given_up: u64,
     /// The longest that a group needed a steadily silent host, if it could do without.
     pub slowest_repair: Duration,
     /// Those that took an operator.
@@ -204,6 +212,7 @@ impl std::ops::AddAssign for Report {
         self.aimed_groups += other.aimed_groups;
         self.own_groups += other.own_groups;
         self.waits_for_room += other.waits_for_room;
+        self.puts_given_up += other.puts_given_up;
         self.slowest_repair = self.slowest_repair.max(other.slowest_repair);
         self.recoveries += other.recoveries;
         self.freezes += other.freezes;
@@ -320,6 +329,7 @@ impl Trial {
         let mut cluster = Cluster::new(rng.u64(..), shape.machines, shape.settings.clone(), voters);
         cluster.has_disks = options.damage || options.slow;
         cluster.has_admission = options.crowded;
+        cluster.has_calls = options.calls;
         cluster.reports_stalls = options.slow;
         #[cfg(debug_assertions)]
         {
@@ -583,6 +593,10 @@ impl Trial {
             }
             if let Notice::ForWorker(Event::Deliver { receiver, .. }, _) = notice {
                 receivers.push(receiver);
+            }
+            if let Notice::GaveUp { worker, call, failure, waited } = notice {
+                self.judge_giving_up((worker, call), failure, waited)?;
+                continue;
             }
             self.spend_ticket(&notice)?;
             unpackings.extend(self.unpacking_for(&notice));

@@ -8,6 +8,7 @@ use crate::{Budget, Room};
 pub struct CountingSpace {
     counts: Counts,
     most_possible: u64,
+    most_resident: u64,
 }
 
 /// A budget, and how much of that is [`Room::Reserved`].
@@ -21,12 +22,21 @@ pub struct Counted {
 
 impl CountingSpace {
     pub fn new(capacity: u64) -> Self {
-        Self { counts: Rc::new((Budget::new(capacity), 0).into()), most_possible: u64::MAX }
+        Self {
+            counts: Rc::new((Budget::new(capacity), 0).into()),
+            most_possible: u64::MAX,
+            most_resident: u64::MAX,
+        }
     }
 
     /// On a host that has only so much memory for it.
     pub fn within(self, most_possible: u64) -> Self {
         Self { most_possible, ..self }
+    }
+
+    /// It refuses to go beyond this, whatever the overdraft, as a store of the default size does.
+    pub fn limit_resident(self, most_resident: u64) -> Self {
+        Self { most_resident, ..self }
     }
 
     /// Whether or not the limit admits it.
@@ -47,7 +57,7 @@ impl Space for CountingSpace {
     }
 
     fn allocate(&mut self, len: u64, limit: Room) -> Option<Counted> {
-        let is_possible = self.budget().used().saturating_add(len) <= self.most_possible;
+        let is_possible = self.budget().used().saturating_add(len) <= self.most_resident;
         (is_possible && self.budget().admits(len, limit)).then(|| self.take(len, limit))
     }
 
@@ -56,7 +66,7 @@ impl Space for CountingSpace {
     }
 
     fn most_resident(&self) -> u64 {
-        self.most_possible
+        self.most_resident
     }
 
     fn reserved_with(&mut self, len: u64) -> u64 {

@@ -1,0 +1,198 @@
+//! Capped links and stores of a fixed size. Only a fault, or a want of room, may fail a call.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use moorings_protocol::{
+    CallId, Event, Handle, Outcome, Reason, Settings, Ticket, TicketId, TicketKind, Time, WorkerId,
+    calls::put_calls::Failure,
+};
+use moorings_sim::cluster::{Cluster, Memory, Notice, Put, Tag, Voters};
+use rayon::prelude::*;
+
+const MB: u64 = 1 << 20;
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+struct Scene {
+    cluster: Cluster,
+    workers: Vec<WorkerId>,
+    calls: u64,
+    open: usize,
+    /// Each with the machine of its holder.
+    saved: Vec<(Handle, usize)>,
+    failures: Vec<(Failure, Duration)>,
+}
+
+impl Scene {
+    /// No store can be overdrawn by over a quarter.
+    fn new(seed: u64, hosts: usize, capacity: u64, settings: Settings) -> Self {
+        let mut cluster = Cluster::new(seed, hosts, settings, Voters::Arbiters(1));
+        (cluster.has_admission, cluster.has_calls) = (true, true);
+        let most_possible = capacity + capacity / 4;
+        for machine in 0..hosts {
+            cluster.machines[machine].memory = Some(Memory { capacity, most_possible });
+            cluster.machines[machine].most_resident = Some(most_possible);
+            cluster.boot_at(machine, Time::ZERO);
+        }
+        while cluster.step(Time::from_secs(5)) {}
+        let workers = (0..hosts).map(|machine| cluster.add_worker(machine)).collect();
+        Self { cluster, workers, calls: 0, open: 0, saved: Vec::new(), failures: Vec::new() }
+    }
+
+    fn begin(&mut self) -> CallId {
+        (self.calls, self.open) = (self.calls + 1, self.open + 1);
+        CallId(self.calls)
+    }
+
+    fn put(&mut self, machine: usize, size: u64, aim: Option<usize>, is_blocking: bool) {
+        let (worker, call) = (self.workers[machine], self.begin());
+        let consumers = Vec::from_iter(aim.map(|to| self.workers[to].node));
+        self.cluster.write_draft(machine, worker, call, Tag(call.0));
+        self.cluster.put(machine, (worker, call), Put { size, consumers, is_blocking });
+    }
+
+    fn wait(&mut self, time: Duration) {
+        let until = self.cluster.now + time;
+        while self.cluster.step(until) {}
+        for notice in self.cluster.notices.drain(..) {
+            match notice {
+                Notice::GaveUp { failure, waited, .. } => self.failures.push((failure, waited)),
+                Notice::ForWorker(Event::Done { worker, result, .. }, _) => {
+                    self.open -= 1;
+                    if let Ok(Outcome::Handle(handle)) = result {
+                        self.saved.push((handle, self.cluster.log.machine_of(worker.node)));
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Gives how long that took.
+    fn finish(&mut self) -> Duration {
+        let began = self.cluster.now;
+        while self.open > 0 {
+            assert!(self.cluster.now < began + Duration::from_secs(3600), "a call never ends");
+            self.wait(LOOK_EVERY);
+        }
+        self.cluster.now - began
+    }
+}
+
+/// Some hosts each make many puts at once, which take a minute or more to move. All have room.
+fn burst(seed: u64, settings: Settings) -> Scene {
+    let mut rng = Rng::with_seed(seed);
+    let (hosts, count, largest) = (rng.usize(2..=8), rng.u64(1..=32), MB << rng.u32(..=7));
+    let mut scene = Scene::new(seed, hosts, 1 << 40, settings);
+    scene.cluster.network.cap_bytes_per_s = Some((count * largest / rng.u64(60..150)) as f64);
+    let root = rng.bool().then_some(0);
+    for machine in 0..rng.usize(1..=hosts) {
+        for _ in 0..count {
+            scene.put(machine, rng.u64(largest / 2..=largest), root, rng.bool());
+        }
+    }
+    scene.finish();
+    scene
+}
+
+/// Bugs 5102 and 5103.
+#[test]
+fn no_put_fails_while_its_bytes_move() {
+    (0..64).into_par_iter().for_each(|seed| {
+        assert_eq!(burst(seed, Settings::default()).failures, [], "seed {seed}");
+    });
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn some_would_if_progress_did_not_count() {
+    let flaw = Some(moorings_protocol::Flaw::IgnoreProgress);
+    let settings = Settings { flaw, ..Settings::default() };
+    assert!((0..64).any(|seed| !burst(seed, settings.clone()).failures.is_empty()));
+}
+
+#[test]
+fn a_put_gives_up_45_s_after_its_last_byte() {
+    let mut scene = Scene::new(1, 2, 1 << 40, Settings::default());
+    scene.cluster.network.cap_bytes_per_s = Some(MB as f64);
+    scene.put(0, 1000 * MB, None, true);
+    scene.wait(Duration::from_secs(100));
+    scene.cluster.network.cap_bytes_per_s = Some(0.0);
+    assert!((44..=47).contains(&scene.finish().as_secs()));
+    assert_eq!(scene.failures[0].0, Failure::Unsaved(Reason::Abandoned));
+}
+
+/// A program drops each value as soon as it is saved, so room always comes. But a put waits only 20 s for it.
+#[test]
+fn in_small_stores_only_a_wait_for_room_fails_a_put() {
+    let given_way = (0..64).into_par_iter().map(|seed| {
+        let mut rng = Rng::with_seed(seed);
+        let (hosts, capacity) = (rng.usize(2..=5), 100 * MB);
+        let mut scene = Scene::new(seed, hosts, capacity, Settings::default());
+        scene.cluster.network.cap_bytes_per_s = Some((MB << rng.u32(2..10)) as f64);
+        for _ in 0..rng.usize(2..12) {
+            scene.put(rng.usize(..hosts), rng.u64(MB..capacity), None, true);
+        }
+        while scene.open > 0 {
+            scene.wait(LOOK_EVERY);
+            for (handle, machine) in std::mem::take(&mut scene.saved) {
+                let worker = scene.workers[machine];
+                scene.cluster.call(machine, |node| node.drop_handle(worker, handle)).unwrap();
+            }
+            assert!(scene.cluster.now.as_secs() < 600, "seed {seed}: a put never ends");
+        }
+        for (failure, waited) in &scene.failures {
+            let is_for_room =
+                matches!(failure, Failure::NoRoom(_) | Failure::Unsaved(Reason::BackupFull));
+            assert!(is_for_room && waited.as_secs() >= 20, "seed {seed}: {:?}", scene.failures);
+        }
+        scene.wait(Duration::from_secs(15));
+        assert!((0..hosts).all(|machine| scene.cluster.used_bytes(machine) == 0), "seed {seed}");
+        scene.cluster.given_way
+    });
+    assert!(given_way.sum::<u64>() > 0);
+}
+
+#[test]
+fn of_two_puts_that_keep_each_other_out_one_gives_way_or_fails_at_once() {
+    for is_blocking in [true, false] {
+        let mut scene = Scene::new(1, 2, 100 * MB, Settings::default());
+        (0..2).for_each(|machine| scene.put(machine, 80 * MB, None, is_blocking));
+        scene.wait(Duration::from_secs(3));
+        assert_eq!((scene.saved.len(), scene.failures.len()), (1, usize::from(!is_blocking)));
+    }
+}
+
+/// Bug 5104. The whole repair takes minutes, and one group's longer than a call would wait with no progress.
+#[test]
+fn a_ticket_waits_for_the_repair_of_its_own_group_and_no_other() {
+    let mut scene = Scene::new(1, 3, 16_000 * MB, Settings::default());
+    for _ in 0..200 {
+        scene.put(0, 20 * MB, None, true);
+        scene.finish();
+        scene.wait(LOOK_EVERY);
+    }
+    let (view, lost) = (scene.cluster.log.view.clone(), scene.workers[1].node);
+    let mut short = Vec::from_iter(scene.saved.iter().map(|(handle, ..)| *handle));
+    short.retain(|handle| view.group_of(handle.value).unwrap().keepers.contains(&lost));
+    let bytes_of = |of: &Handle| -> u64 {
+        short.iter().filter(|it| it.value.group() == of.value.group()).map(|it| it.size).sum()
+    };
+    let (rate, all_bytes) = (5 * MB, short.iter().map(|it| it.size).sum::<u64>());
+    let handle =
+        *short.iter().max_by_key(|it| (bytes_of(it) > 250 * MB, it.value.group())).unwrap();
+    assert!((250 * MB..=all_bytes / 2).contains(&bytes_of(&handle)), "{}", bytes_of(&handle));
+    scene.cluster.network.cap_bytes_per_s = Some(rate as f64);
+    scene.cluster.crash(1);
+
+    let (maker, call, began) = (scene.workers[0], scene.begin(), scene.cluster.now);
+    let id = TicketId { maker, serial: 1 };
+    let ticket = Ticket { id, kind: TicketKind::Open, handles: vec![handle] };
+    scene.cluster.call(0, |node| node.make_ticket(maker, call, ticket, 1, None)).unwrap();
+    while scene.open > 0 {
+        assert!(scene.cluster.deadline_for_keepers(0, began) > scene.cluster.now);
+        scene.wait(LOOK_EVERY);
+    }
+    let waited = (scene.cluster.now - began).as_secs();
+    assert!((46..bytes_of(&handle) / rate + 20).contains(&waited), "{waited} s");
+}

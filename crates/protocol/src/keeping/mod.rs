@@ -284,8 +284,9 @@ impl Keeper {
                 self.review_load(cx);
                 cx.want_view();
             }
-            (Role::Owner(_), Message::Move { from, to, .. })
-                if cx.view().groups[&group].newcomer.is_none() =>
+            (Role::Owner(owner), Message::Move { from, to, .. })
+                if cx.view().groups[&group].newcomer.is_none()
+                    && moves::is_mostly_saved(owner, &replica.values) =>
             {
                 replica.moving = Some(Move { from, to, asked_at: cx.now() });
                 cx.want_view();

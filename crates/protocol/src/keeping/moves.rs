@@ -12,7 +12,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use super::{Keeper, Role, offers::OFFER_LASTS};
+use super::{Keeper, Role, offers::OFFER_LASTS, owner::Owner, values::Values};
 use crate::{
     Group, GroupId, Health, Message, NodeId, Occupancy, Offer, Time, context::Context,
     placement::choosing::scramble,
@@ -123,6 +123,13 @@ impl Occupancy {
     pub(super) fn can_take(&self, bytes: u64, below_share: u64) -> bool {
         bytes <= self.keepable_bytes && self.share_with(bytes) < below_share
     }
+}
+
+/// A move starts a group's puts again, in another. If it were made for their bytes, that one would be moved
+/// in turn, and a slow put would never end.
+pub(super) fn is_mostly_saved(owner: &Owner, values: &Values) -> bool {
+    let unsaved = owner.unsaved().filter_map(|value| Some(values.get(&value)?.size));
+    unsaved.fold(0, u64::saturating_add) <= values.bytes() / 2
 }
 
 impl Keeper {

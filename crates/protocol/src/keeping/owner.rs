@@ -302,6 +302,10 @@ impl Owner {
         self.puts.len()
     }
 
+    pub fn unsaved(&self) -> impl Iterator<Item = ValueId> {
+        self.puts.keys().copied()
+    }
+
     /// Who has yet to confirm this put.
     pub fn awaited_for(&self, value: ValueId) -> &[NodeId] {
         self.puts.get(&value).map_or(&[], Vec::as_slice)

@@ -1,6 +1,6 @@
 //! Puts that were sent before they ended. Each one's message is due with whatever it ends with.
 
-use moorings_protocol::{CallId, Handle, Outcome, Reason, Unsaved, ValueId, WorkerId};
+use moorings_protocol::{CallId, Handle, Outcome, Reason, Time, Unsaved, ValueId, WorkerId};
 
 use super::{Goal, Oracle, Verdict, ensure, messages::Part};
 use crate::cluster::Cluster;
@@ -19,6 +19,16 @@ impl Oracle {
         let goal = self.workers[&put.0].calls[&put.1].goal.clone();
         self.sent_puts.insert(put, SentPut { to, number, goal, attempts: Vec::new() });
         self.note_sent(put.0, to, number, Default::default());
+    }
+
+    /// The put has failed by itself, and that has been found to have a cause.
+    pub fn note_given_up(&mut self, now: Time, put @ (worker, id): (WorkerId, CallId)) {
+        if let Some(call) = self.workers.get_mut(&worker).and_then(|it| it.calls.get_mut(&id)) {
+            call.abandoned = true;
+        } else if let Some(SentPut { to, number, .. }) = self.sent_puts.remove(&put) {
+            self.note_outcome(now, (worker, to.0), number);
+            self.void_letters.insert(number);
+        }
     }
 
     pub(super) fn end_fused(

@@ -17,24 +17,27 @@ impl Trial {
         failure: Failure,
         waited: Duration,
     ) -> Verdict {
-        let Some(state) = self.oracle.workers.get_mut(&worker) else { return Ok(()) };
-        let Some(call) = state.calls.get_mut(&id) else { return Ok(()) };
-        let was_full = self.cluster.machines[state.machine].full_until > call.began;
-        let has_met_a_fault = self.calm_at.max(self.oracle.last_expulsion) > call.began;
+        let (machine, began) =
+            (self.cluster.log.machine_of(worker.node), self.cluster.now - waited);
+        let was_full = self.cluster.machines[machine].full_until > began;
+        let has_met_a_fault = self.calm_at.max(self.oracle.last_expulsion) > began;
         let is_explained = match failure {
             Failure::NoRoom(_) | Failure::BehindSentPut => {
                 waited >= FOR_ROOM && (was_full || failure == Failure::BehindSentPut)
             }
             Failure::Unsaved(Reason::BackupFull) => waited >= FOR_ROOM,
-            Failure::Unsaved(Reason::Abandoned) => {
-                has_met_a_fault && waited >= self.cluster.settings.expel_after + BEYOND_EXPULSION
+            Failure::Unsaved(Reason::Abandoned)
+                if waited >= self.cluster.settings.expel_after + BEYOND_EXPULSION =>
+            {
+                has_met_a_fault
             }
             // The oracle judges these, as it does in any trial.
             Failure::Unsaved(_) => return Ok(()),
-            Failure::Refused => false,
+            // Nobody waits for it any more: its worker has gone, and so has its receiver.
+            Failure::Refused => !self.oracle.workers.contains_key(&worker),
         };
-        ensure!(is_explained, Cause, "{worker} got {failure:?} after {waited:?} for {call:?}");
-        call.abandoned = true;
+        ensure!(is_explained, Cause, "{worker} got {failure:?} after {waited:?} for {id:?}");
+        self.oracle.note_given_up(self.cluster.now, (worker, id));
         self.report.puts_given_up += 1;
         Ok(())
     }

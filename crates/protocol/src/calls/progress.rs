@@ -90,7 +90,7 @@ impl Progress {
     pub fn note(&mut self, began: Time, now: Time) {
         self.moves.truncate(self.moves.partition_point(|(second, _)| *second < began.as_secs()));
         self.moves.push_back((began.as_secs(), now));
-        if self.moves[0].1 + self.patience < now {
+        while self.moves[0].1 + self.patience < now {
             self.moves.pop_front();
         }
     }

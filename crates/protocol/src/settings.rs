@@ -190,6 +190,8 @@ pub enum Flaw {
     TakeBackLost,
     /// An owner frees a value without telling those that expect it.
     NoUnexpect,
+    /// Guesses put any number of bytes on one host.
+    GuessBeyondShare,
     /// A host goes on expecting a value from a node that has been expelled.
     ExpectFromExpelled,
     /// A worker's handles stay held after it has gone.

@@ -193,6 +193,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::AskOpened(group),
         Message::Hail,
         Message::Hailed,
+        Message::Fetching(value(n)),
         Message::Short(Short::Wanted { value: value(n), token: n }),
         Message::Short(Short::Given { value: value(n), token: n, bytes: b"tide"[..].into() }),
     ];

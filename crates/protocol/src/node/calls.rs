@@ -44,6 +44,7 @@ impl Node {
         }
         self.mail.remove_worker(cx, index);
         self.puts.abandon_all_of(cx, index, |key| self.pledges.is_awaited(key));
+        self.puts.guesses.remove_worker(index);
         self.copies.abandon_all_of(cx, index);
         self.ticket_calls.remove_worker(cx, index);
         self.held_tickets.end_all_of(cx, index);
@@ -196,6 +197,9 @@ impl Node {
         self.acquire(handle, Holder::Worker(worker.index), HoldKind::Transit);
         self.copies.fetch(&mut self.cx, key, handle);
         self.route_signals();
+        if self.copies.is_open(key) {
+            self.puts.guesses.report(&mut self.cx, handle);
+        }
         Ok(())
     }
 

@@ -485,6 +485,7 @@ impl Node {
             }
             Message::Hail => cx.tell(from, Message::Hailed),
             Message::Hailed => self.puts.on_hailed(cx, from),
+            Message::Fetching(value) => self.puts.on_fetching(cx, from, value),
             Message::Pulling => self.puts.on_pulling(cx, from),
             Message::Progress(word) => cx.emit(Event::Progress { from, word }),
             Message::NoRoom(value) => self.on_refusal(from, value),
@@ -579,7 +580,12 @@ impl Node {
             Signal::StartOver(value) => self.copies.start_over(cx, value),
             Signal::Unheld(value) => self.unexpect(value),
             Signal::CallLost(value) => self.copies.call_lost(cx, value),
-            Signal::Keep(handle, purpose) => self.copies.keep(cx, handle, purpose),
+            Signal::Keep(handle, purpose) => {
+                if purpose == crate::Purpose::Backup {
+                    self.puts.guesses.take_in(cx, handle);
+                }
+                self.copies.keep(cx, handle, purpose)
+            }
             Signal::Unkeep(value) => {
                 self.puts.on_unkept(cx, value);
                 self.copies.unkeep(cx, value);

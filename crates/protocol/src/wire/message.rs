@@ -224,6 +224,9 @@ pub enum Message {
     Overdraw(GroupId),
     /// To the owner: this backup gets no room until a put of the sender's own is saved, which can't give way.
     GiveWay(ValueId),
+
+    /// To a value's owner, from a host that has to pull it for a fetch. It is only a hint for later puts.
+    Fetching(ValueId),
 }
 
 /// How full a host is.

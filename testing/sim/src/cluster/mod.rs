@@ -477,7 +477,7 @@ impl Cluster {
             token: id << REJOIN_BITS,
             store,
             seat: self.machines[machine].reboots << 16 | machine as u64,
-            store_bytes: u64::MAX,
+            store_bytes: self.settings.store_bytes,
         };
         let Machine { memory, most_resident, .. } = self.machines[machine];
         let capacity = memory.map_or(self.settings.capacity, |it| it.capacity);

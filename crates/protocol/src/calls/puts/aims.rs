@@ -30,6 +30,8 @@ pub(super) struct Aims {
     aimed_groups: usize,
     /// Consumers for which there was no group.
     missed: BTreeSet<NodeId>,
+    /// Those that got a group by [guesses](super::guesses), or are to get one.
+    learned: BTreeSet<NodeId>,
     expecting: Table<ValueId, Vec<NodeId>>,
 }
 
@@ -39,6 +41,19 @@ impl Aims {
         self.backups = open.iter().flat_map(|group| group.keepers.iter().copied()).collect();
         self.aimed_groups = open.iter().filter(|group| group.aim.is_some()).count();
         self.missed.retain(|node| cx.view().is_staying(*node) && !self.backups.contains(node));
+        self.learned.retain(|node| cx.view().is_staying(*node));
+    }
+
+    /// Asks for a group with a host that steadily fetches plain puts. Says whether there is one, or will be.
+    pub fn learn(&mut self, cx: &mut Context, consumer: NodeId) -> bool {
+        if self.deserves_a_group(cx, consumer)
+            && self.aimed_groups + self.missed.len() < most_groups(cx)
+            && self.missed.insert(consumer)
+        {
+            self.learned.insert(consumer);
+            cx.want_view();
+        }
+        self.backups.contains(&consumer) || self.missed.contains(&consumer)
     }
 
     /// The value has just been put in a group, which may or may not have a consumer among its keepers.
@@ -71,7 +86,8 @@ impl Aims {
             return Vec::new();
         }
         let members = &cx.view().members;
-        let wants_all = self.aimed_groups + self.missed.len() > MOST_ONE_BY_ONE
+        let wants_all = self.aimed_groups + self.missed.len()
+            > MOST_ONE_BY_ONE + self.learned.len()
             && members.len() <= most_groups(cx);
         let placement = Placement::of_member(cx, &health.unheard);
         (members.keys().filter(|node| wants_all || self.missed.contains(node)))

@@ -10,6 +10,8 @@
 
 mod aims;
 mod backups;
+mod guesses;
+mod habits;
 mod sizes;
 
 use std::{
@@ -23,6 +25,7 @@ pub use self::backups::LONG_PUT_BYTES;
 use self::{
     aims::Aims,
     backups::{Backups, patience},
+    guesses::Guesses,
     sizes::{Sizes, are_twins, most_twins},
 };
 use crate::{
@@ -46,6 +49,7 @@ pub(crate) struct Puts {
     open_groups: Vec<GroupId>,
     backups: Backups,
     aims: Aims,
+    pub guesses: Guesses,
     sizes: Sizes,
     last_serial: u64,
     company: Company,
@@ -77,6 +81,8 @@ struct Put {
     size: u64,
     /// The other members that it is aimed at.
     consumers: Vec<NodeId>,
+    /// The host that is likely to fetch it, if it is not aimed.
+    guess: Option<NodeId>,
     /// The attempt that they were told of, which is the first.
     announced: Option<ValueId>,
     attempts: Vec<ValueId>,
@@ -135,8 +141,9 @@ impl Puts {
     pub fn begin(&mut self, cx: &mut Context, key: CallKey, size: u64, consumers: &[NodeId]) {
         let others =
             consumers.iter().copied().filter(|node| *node != cx.me() && cx.is_member(*node));
+        let guess = self.guesses.begin(cx, (key, size), !consumers.is_empty(), &self.sizes);
         let consumers = others.collect::<BTreeSet<_>>().into_iter().collect();
-        self.puts.insert(key, Put { size, consumers, ..Put::default() });
+        self.puts.insert(key, Put { size, consumers, guess, ..Put::default() });
         self.attempt(cx, key);
     }
 
@@ -421,6 +428,7 @@ impl Puts {
         self.open_groups = view.open_groups_of(cx.me()).map(|(id, _)| id).collect();
         self.sizes.install(&self.open_groups);
         self.aims.install(cx);
+        self.guesses.install(cx);
         let is_own = |value: &ValueId| view.group_of(*value).is_some_and(|group| group.is_open);
         self.attempts.retain(|value, _| is_own(value));
         for key in self.keys_where(|key, _| !self.aside.contains(&key)) {
@@ -572,7 +580,7 @@ impl Puts {
 
     fn choose_group(&mut self, cx: &Context, key @ (worker, _): CallKey) -> Option<GroupId> {
         let put = &self.puts[&key];
-        let is_free = put.consumers.is_empty() && put.announced.is_none();
+        let is_free = put.consumers.is_empty() && put.guess.is_none() && put.announced.is_none();
         if self.company == Company::Absent || !is_free || put.size > MOST_BYTES_IN_COMPANY {
             return self.best_group(cx, put);
         }
@@ -597,7 +605,10 @@ impl Puts {
                 group.followers().map(|backup| self.backups.burden(backup, put.size)).max();
             let misses = put.announced.is_none()
                 && !put.consumers.iter().any(|consumer| group.keepers.contains(consumer));
-            (self.faults(cx, group), misses, group.aim.is_some(), shunned_for, burden)
+            let is_guessed = put.announced.is_none()
+                && shunned_for == Some(Duration::ZERO)
+                && put.guess.is_some_and(|host| group.keepers.contains(&host));
+            (self.faults(cx, group), misses, !is_guessed, group.aim.is_some(), shunned_for, burden)
         };
         let groups = self.open_groups.iter().filter(is_untried).map(|id| (*id, &view.groups[id]));
         groups
@@ -648,6 +659,7 @@ impl Puts {
         let holder = Holder::Worker(key.0);
         let handle = saved.map(|value| Handle { value, size: put.size, is_body: false });
         if let Ok(handle) = handle {
+            self.guesses.note_saved(cx, key, handle);
             cx.signal(Signal::Acquire(smallvec![handle], holder, HoldKind::Handle));
             if put.announced != Some(handle.value) {
                 let consumers = put.consumers.into_iter().filter(|node| cx.is_member(*node));

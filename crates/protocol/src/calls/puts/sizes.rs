@@ -60,6 +60,13 @@ impl Sizes {
         }
     }
 
+    /// In all the open groups that have this keeper.
+    pub fn kept_by(&self, cx: &Context, keeper: NodeId) -> u64 {
+        let is_kept = |id| cx.view().groups.get(id).is_some_and(|it| it.keepers.contains(&keeper));
+        let kept = self.groups.iter().filter(|(id, _)| is_kept(*id));
+        kept.map(|(_, bytes)| *bytes).fold(0, u64::saturating_add)
+    }
+
     /// How far beyond the limit such a put would take the group.
     pub fn excess(&self, cx: &Context, group: GroupId, size: u64) -> u64 {
         self.limit(cx).map_or(0, |limit| self.of(group).saturating_add(size).saturating_sub(limit))

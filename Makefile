@@ -7,7 +7,7 @@
 # install  the C library and the Fortran modules, under PREFIX (default ~/.local)
 # dist   a manylinux wheel and a source archive, in DIST (default dist)
 # site   the documents as a site, in build/site; a broken link fails it
-# compare  compare-sizes (beside Ray, MPI and a socket), then compare-load (beside Ray and Dask);
+# compare  compare-sizes (beside Ray, MPI, ADIOS2 and a socket), then compare-load (beside Ray and Dask);
 #          COMPARE=--help lists the flags of each
 
 PYTHON ?= python3
@@ -84,7 +84,7 @@ audit: build .venv/requirements-test.txt
 
 compare: compare-sizes compare-load
 
-compare-sizes: build .tools/peers/requirements.txt
+compare-sizes: build .tools/peers/requirements.txt .tools/adios2/bin/python
 	.tools/peers/bin/python bench/compare/by_size.py $(COMPARE)
 
 compare-load: build .tools/peers/requirements.txt
@@ -167,6 +167,10 @@ test-package:
 .tools/mpich/bin/mpirun:
 	-micromamba create --quiet --yes --prefix "$(CURDIR)/.tools/mpich" \
 		--override-channels --channel conda-forge mpich
+
+.tools/adios2/bin/python:
+	-micromamba create --quiet --yes --prefix "$(CURDIR)/.tools/adios2" \
+		--override-channels --channel conda-forge 'adios2=*=nompi*' numpy
 
 .tools/libraries/requirements.txt: pyproject.toml | $(BIN)/python
 	-scripts/install-libraries

@@ -1,4 +1,4 @@
-"""Runs one exchange at a time, from 1 MB to 2 GB, on Moorings, Ray, MPI and a socket, in turn.
+"""Runs one exchange at a time, from 1 MB to 2 GB, on Moorings, Ray, MPI, SST and a socket, in turn.
 
 `make compare-sizes` runs this in the peers' own environment. bench/README.md describes the work.
 """
@@ -13,9 +13,9 @@ from importlib.metadata import version
 from pathlib import Path
 
 from draw import draw_sizes
-from launch import HOSTS, ROOT, network, run_pair
+from launch import ADIOS2_PYTHON, HOSTS, ROOT, network, run_pair
 
-SYSTEMS = ("moorings", "aimed", "ray", "mpi", "sockets")
+SYSTEMS = ("moorings", "aimed", "ray", "mpi", "sst", "sockets")
 KINDS = {
     "back to back": "back to back",
     "rested": "after 6 s of rest",
@@ -23,7 +23,7 @@ KINDS = {
 }
 DIFFERENCES = (
     "Only Moorings keeps a backup and protects the bytes on the wire, as it does by default. "
-    "MPI and the socket reuse one buffer."
+    "MPI, SST and the socket reuse one buffer."
 )
 
 
@@ -33,6 +33,7 @@ def run(options: argparse.Namespace, prefix: list[str], system: str, size_mb: in
     work["store_bytes"] = options.store_mb << 20
     work |= {"back_to_back": min(max(2048 // size_mb, 5), 201), "rested": options.rests}
     python = options.moorings_python if system in ("moorings", "aimed") else sys.executable
+    python = ADIOS2_PYTHON if system == "sst" else python
     load = os.getloadavg()[0]
     work, waits = run_pair(prefix, python, system, **work)
     medians = (f"{kind} {statistics.median(waits[kind]):9.2f}" for kind in KINDS)
@@ -43,6 +44,8 @@ def run(options: argparse.Namespace, prefix: list[str], system: str, size_mb: in
 def compare(options: argparse.Namespace) -> dict:
     if "mpi" in options.systems and not shutil.which("mpirun"):
         sys.exit("MPI needs Open MPI's mpirun: install it, or leave mpi out of --systems")
+    if "sst" in options.systems and not ADIOS2_PYTHON.exists():
+        sys.exit("SST needs ADIOS2 from conda-forge: install micromamba, or leave sst out of --systems")
     prefix, conditions = network()
     print(f"{conditions} {DIFFERENCES}\nEach run's median waits, in ms:")
     turns = [(s, size) for size in options.sizes for s in options.systems] * options.repeats

@@ -13,6 +13,7 @@ NAMES = {
     "aimed": "Moorings, aimed",
     "ray": "Ray",
     "mpi": "MPI",
+    "sst": "ADIOS2 SST",
     "sockets": "One socket",
 }
 

@@ -11,6 +11,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 HOSTS = 8
+ADIOS2_PYTHON = ROOT / ".tools/adios2/bin/python"
 CONGESTION_CONTROL = Path("/proc/sys/net/ipv4/tcp_congestion_control")
 # Neither Ray nor MPI can be told which to use, but a network namespace has its own default.
 WITH_RENO = ["unshare", "--map-root-user", "--net", "sh", "-c"]

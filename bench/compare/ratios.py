@@ -3,7 +3,7 @@
     .venv/bin/python bench/compare/ratios.py --pythons ../before/.venv/bin/python .venv/bin/python
 
 That runs two builds in turn. The work is that of by_size.py, back to back, and every byte is
-compared. The rows for Ray and MPI need the environment that `make compare-sizes` makes.
+compared. The rows for Ray, MPI and SST need the environments that `make compare-sizes` makes.
 `polling` is the fused exchange with `--poll`. For a build that has neither: `--rows plain aimed`.
 """
 
@@ -12,10 +12,10 @@ import sys
 from collections import defaultdict
 from statistics import median
 
-from launch import ROOT, network, run_pair
+from launch import ADIOS2_PYTHON, ROOT, network, run_pair
 
 OURS = {"plain": "moorings", "aimed": "aimed", "fused": "fused", "polling": "polling"}
-PEERS = ("ray", "mpi")
+PEERS = ("ray", "mpi", "sst")
 UNITS = {"KB": 10, "MB": 20, "GB": 30}
 SOCKET = "one socket"
 
@@ -32,7 +32,7 @@ def rows_of(options: argparse.Namespace) -> dict[str, tuple[str, str]]:
     rows = {SOCKET: (options.pythons[-1], "sockets")}
     for row in options.rows:
         if row in PEERS:
-            rows[row] = (options.peers_python, row)
+            rows[row] = (ADIOS2_PYTHON if row == "sst" else options.peers_python, row)
             continue
         for number, python in enumerate(options.pythons, 1):
             rows[f"{row} {number}" if len(options.pythons) > 1 else row] = (python, OURS[row])

@@ -227,3 +227,19 @@ def test_they_are_right_or_unseen_and_leave_nothing(start, connect, fate):
     exchange_all_ways([connect(node) for node in survivors])
     await_empty(workers[backup])
     await_pools_only(*survivors)
+
+
+def test_plain_puts_learn_which_neighbour_fetches_each_value_of_a_step(start, workers_of):
+    cluster = start(HOSTS)
+    maker, *neighbours = workers_of(cluster)
+    arrays = [noise(size) for size in (MB, 8000, 30000, 16000, 8000)]
+
+    def is_the_backup(array, neighbour):
+        with maker.put(array) as handle:
+            maker.send(neighbour, handle)
+            with neighbour.recv(timeout=10).body as theirs:
+                assert np.array_equal(theirs.fetch(), array)
+            return keepers(handle, cluster)[1].address == neighbour.address
+
+    eventually(lambda: all(list(map(is_the_backup, arrays, neighbours))), 30)
+    await_empty(maker)

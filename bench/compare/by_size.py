@@ -45,7 +45,9 @@ def compare(options: argparse.Namespace) -> dict:
     if "mpi" in options.systems and not shutil.which("mpirun"):
         sys.exit("MPI needs Open MPI's mpirun: install it, or leave mpi out of --systems")
     if "sst" in options.systems and not ADIOS2_PYTHON.exists():
-        sys.exit("SST needs ADIOS2 from conda-forge: install micromamba, or leave sst out of --systems")
+        sys.exit(
+            "SST needs ADIOS2 from conda-forge: install micromamba, or leave sst out of --systems"
+        )
     prefix, conditions = network()
     print(f"{conditions} {DIFFERENCES}\nEach run's median waits, in ms:")
     turns = [(s, size) for size in options.sizes for s in options.systems] * options.repeats

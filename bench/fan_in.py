@@ -20,9 +20,9 @@ from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
-from moorings_bench.payload import GB, MB, OFFSET_RANGE, Payload
 
 import moorings
+from moorings_bench.payload import GB, MB, OFFSET_RANGE, Payload
 
 TIMEOUT_S = 120
 WARM_UP_S = 2.0

@@ -150,6 +150,7 @@ pub fn not_changed(name: &str, failure: published::Failure) -> Failure {
                  the work to that one"
             ));
         }
+        published::Failure::IsStream => return is_stream(name),
         published::Failure::InDoubt => return in_doubt(),
         published::Failure::NotSaved(reason) => return explain(reason, &Waiting::Peers(None)),
         published::Failure::Abandoned => "was left as it was",
@@ -160,6 +161,20 @@ pub fn not_changed(name: &str, failure: published::Failure) -> Failure {
          for silent hosts with `moorings status`"
     );
     Failure::new(Kind::Unavailable, message)
+}
+
+pub fn is_stream(name: &str) -> Failure {
+    refused(format!(
+        "{name:?} is a stream, and not a published object; open a reader or a writer, unpublish it \
+         first, or use another name"
+    ))
+}
+
+pub fn stream_in_save(name: &str) -> Failure {
+    refused(format!(
+        "nothing was saved, since {name:?} is a stream, and a save can't hold one; save a prefix \
+         that leaves it out, or unpublish it first"
+    ))
 }
 
 pub fn peer_gone(peer: WorkerId) -> Failure {

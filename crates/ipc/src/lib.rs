@@ -295,6 +295,8 @@ pub enum Call {
     CreateWarm { len: u64 },
     /// Gives `Nodes`: the members that keep this value, the owner first.
     Keepers(ValueId),
+    /// Gives `Stream`. A name that [`check_published_name`] refuses is garbage.
+    Stream(Box<moorings_types::streams::Call>),
 }
 
 /// A name that [`check_published_name`] refuses is garbage.
@@ -311,7 +313,8 @@ pub enum PublishedCall {
     /// Gives `Names`.
     List { prefix: String },
     /// Gives `Editions`, all from one index of the log. `outrun_for` is as in `LookUp`.
-    Editions { prefix: String, outrun_for: Duration },
+    /// A save `refuses_streams`, since it would leave them out.
+    Editions { prefix: String, outrun_for: Duration, refuses_streams: bool },
     /// A publish, as by `Change` with every handle required. The worker makes `count` of these, and
     /// they take effect together or not at all. That is only while `by`, if given, has its name.
     OneOfSet { name: String, handles: Vec<Handle>, count: usize, by: Option<WorkerId> },
@@ -376,6 +379,7 @@ pub enum Outcome {
     Nodes(Vec<NodeId>),
     Editions(Vec<(String, (TicketId, Handle))>),
     Marks(Vec<(String, u64)>),
+    Stream(Box<moorings_types::streams::Reply>),
 }
 
 /// The worker that had a name when the table was read.

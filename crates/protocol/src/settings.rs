@@ -266,6 +266,16 @@ pub enum Flaw {
     FollowAnyFork,
     /// A recovery counts as whole although its node has heard of a later generation.
     IgnoreLaterGeneration,
+    /// A stream's item ends when the first of its cursors has done it.
+    EndItemAtFirstDone,
+    /// An item that a reader gives back, or dies with, is not lent again.
+    ForgetLoans,
+    /// A reader's state takes the place of one that it has not seen.
+    OverwriteState,
+    /// A team's writer leaves the last team's open.
+    NoTeamFence,
+    /// A writer's death ends its readers' loops as if it had closed.
+    DeathEndsStream,
     /// Applying a change to a name panics, as a bug there might.
     PanicOnNames,
     /// A call gives up after a fixed time, though the work ahead of it is moving.

@@ -9,6 +9,7 @@ mod encoding;
 mod ids;
 mod room;
 mod slab;
+pub mod streams;
 mod sum;
 mod table;
 mod unsaved;

@@ -130,7 +130,7 @@ impl Published {
         let has_handles = matches!(wish, Wish::Publish | Wish::PublishByName);
         let handles = if has_handles { GROUPS.map(handle).to_vec() } else { Vec::new() };
         let by = named_worker(node, Some(wish)).inspect(|worker| self.claim(*worker, *worker));
-        let proposal = Proposal { handles, required: 0, by };
+        let proposal = Proposal { handles, required: 0, by, stream: None };
         let transaction = Transaction::new(NAME.into(), id, proposal, &self.settings);
         self.runners.push(Runner { node, transaction, wish: Some(wish), groups_done: 0 });
     }

@@ -133,6 +133,7 @@ impl Session {
             | Outcome::Worker(_)
             | Outcome::Nodes(_)
             | Outcome::Editions(_)
+            | Outcome::Stream(_)
             | Outcome::Marks(_) => {}
             Outcome::WasPublished(_) | Outcome::Published(_) | Outcome::Names(_) => {}
             Outcome::Handle(handle) => self.drop_all(&[handle]),

@@ -51,6 +51,7 @@ impl Dispatcher {
             }
             self.names.answer_claim(worker, outcome);
         }
+        self.call_handler().pass_on_stream_replies();
         while let Some((change, verdict)) = self.names.publications.poll_verdict() {
             match self.calls.caller_of_change(change) {
                 Some((call, name)) => {

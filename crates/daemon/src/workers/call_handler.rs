@@ -45,6 +45,7 @@ impl CallHandler<'_> {
                 self.find_worker(key, address, false);
                 return Ok(());
             }
+            Call::Stream(call) => return self.on_stream_call(key, *call),
             Call::Published(call) => return self.on_published_call(key, call),
             Call::Allocate { .. }
             | Call::AllocateBody { .. }
@@ -211,7 +212,10 @@ impl CallHandler<'_> {
 
     pub fn abandon(&mut self, key @ (worker, id): CallKey) {
         let failure = match self.calls.waiting(key) {
-            None => return self.abandon_put(key),
+            None => {
+                self.abandon_stream_call(key);
+                return self.abandon_put(key);
+            }
             Some(Waiting::Change { name, change }) => {
                 failures::not_changed(name, self.names.publications.abandon(self.host, *change))
             }

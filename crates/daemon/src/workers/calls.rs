@@ -51,6 +51,7 @@ pub enum Waiting {
     List {
         prefix: String,
         with_editions: bool,
+        refuses_streams: bool,
         read: Option<ReadId>,
     },
     Marks {

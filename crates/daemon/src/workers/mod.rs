@@ -9,6 +9,7 @@ mod put_calls;
 pub mod session;
 mod shelves;
 pub mod waker;
+mod stream_calls;
 pub mod watches;
 mod writing;
 

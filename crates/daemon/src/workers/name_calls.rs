@@ -61,13 +61,13 @@ impl CallHandler<'_> {
                     self.answer(key, failures::answer_to_change(&name, verdict));
                     return Ok(());
                 }
-                let proposal = Proposal { handles, required, by: is_named.then_some(worker) };
+                let proposal = Proposal { handles, required, by: is_named.then_some(worker), stream: None };
                 let change = self.names.publications.change(self.host, name.clone(), proposal);
                 Waiting::Change { name, change: change.ok_or(Misuse)? }
             }
             PublishedCall::OneOfSet { name, handles, count, by } => {
                 self.host.node().ok_or(Misuse)?.check_publishable(key.0, &handles)?;
-                let proposal = Proposal { required: handles.len(), handles, by };
+                let proposal = Proposal { required: handles.len(), handles, by, stream: None };
                 let change = self
                     .names
                     .publications
@@ -81,11 +81,12 @@ impl CallHandler<'_> {
                 Waiting::Edition { name, since: self.now, read: Some(self.read()) }
             }
             PublishedCall::List { prefix } => {
-                Waiting::List { prefix, with_editions: false, read: Some(self.read()) }
+                let read = Some(self.read());
+Waiting::List { prefix, with_editions: false, refuses_streams: false, read }
             }
-            PublishedCall::Editions { prefix, outrun_for } => {
+            PublishedCall::Editions { prefix, outrun_for, refuses_streams } => {
                 self.names.publications.note_outrun(self.host, EVERY_NAME, outrun_for, self.now);
-                Waiting::List { prefix, with_editions: true, read: Some(self.read()) }
+                Waiting::List { prefix, with_editions: true, refuses_streams, read: Some(self.read()) }
             }
             PublishedCall::Marks { starts, raises } => {
                 let table = self.host.table().ok_or(Misuse)?;
@@ -104,6 +105,7 @@ impl CallHandler<'_> {
     /// Answers one of these calls, if the table now allows that.
     pub fn consult_table(&mut self, key: CallKey) {
         let Some(table) = self.host.table() else { return };
+        let streams = table.published.streams();
         let answer = match self.calls.waiting(key) {
             Some(Waiting::Name { name, read: None, is_patient }) => {
                 let (name, is_patient) = (name.clone(), *is_patient);
@@ -117,6 +119,9 @@ impl CallHandler<'_> {
                 | Waiting::List { read: None, .. }
                 | Waiting::Marks { read: None, .. },
             ) if table.is_in_doubt => Err(failures::in_doubt()),
+            Some(Waiting::Edition { name, read: None, .. }) if streams.get(name).is_some() => {
+                Err(failures::is_stream(name))
+            }
             Some(Waiting::Edition { name, since, read: None }) => {
                 let edition = table.published.edition(name).map(|it| (it.ticket.id, it.body));
                 if edition.is_some() {
@@ -125,15 +130,21 @@ impl CallHandler<'_> {
                 }
                 Ok(Outcome::Published(edition))
             }
-            Some(Waiting::List { prefix, with_editions: true, read: None }) => {
+            Some(Waiting::List { prefix, with_editions: true, refuses_streams, read: None }) => {
                 let editions = table.published.editions(prefix);
-                Ok(Outcome::Editions(
-                    editions.map(|(name, it)| (name.into(), (it.ticket.id, it.body))).collect(),
-                ))
+                let editions = editions.map(|(name, it)| (name.into(), (it.ticket.id, it.body)));
+                match streams.starting(prefix).next().filter(|_| *refuses_streams) {
+                    Some((name, _)) => Err(failures::stream_in_save(name)),
+                    None => Ok(Outcome::Editions(editions.collect())),
+                }
             }
-            Some(Waiting::List { prefix, read: None, .. }) => Ok(Outcome::Names(
-                table.published.editions(prefix).map(|(name, _)| name.into()).collect(),
-            )),
+            Some(Waiting::List { prefix, read: None, .. }) => {
+                let objects = table.published.editions(prefix).map(|(name, _)| name);
+                let names = objects.chain(streams.starting(prefix).map(|(name, _)| name));
+                let mut names = Vec::from_iter(names.map(String::from));
+                names.sort();
+                Ok(Outcome::Names(names))
+            }
             Some(Waiting::Marks { starts, read: None }) => {
                 Ok(Outcome::Marks(starts.iter().flat_map(|it| table.published.marks(it)).collect()))
             }

@@ -6,7 +6,7 @@ use moorings_ipc::{Failure, Outcome};
 use moorings_protocol::{
     Host, HostEvent, Settings, Time, WorkerId,
     naming::{Claims, Directory, NotClaimed},
-    published::{ChangeId, Proposal, Publications, Verdict},
+    published::{ChangeId, Proposal, Publications, Streaming, Verdict},
 };
 use moorings_shm::{awake_time, boottime};
 use rustc_hash::FxHashMap;
@@ -20,6 +20,7 @@ pub struct Names {
     pub claims: Claims,
     pub directory: Directory,
     pub publications: Publications,
+    pub streaming: Streaming,
     pub watches: Watches,
     /// The workers whose claims are under way, each with its name.
     connecting: FxHashMap<WorkerId, (String, mpsc::Sender<Result<u64, Failure>>)>,
@@ -50,6 +51,7 @@ impl Names {
             claims: Claims::default(),
             directory: Directory::default(),
             publications: Publications::new(settings),
+            streaming: Streaming::default(),
             watches: Watches::default(),
             connecting: FxHashMap::default(),
             removals: Vec::new(),
@@ -72,6 +74,7 @@ impl Names {
     pub fn release(&mut self, worker: WorkerId, host: &mut Host) {
         self.watches.forget_watcher(worker);
         self.connecting.remove(&worker);
+        self.streaming.release(host, &mut self.publications, worker);
         self.claims.release(host, worker);
     }
 
@@ -105,6 +108,7 @@ impl Names {
         self.claims.on_event(host, event, now);
         self.directory.on_event(host, event);
         self.publications.on_event(host, event, now);
+        self.streaming.on_event(host, event);
     }
 
     pub fn tend(&mut self, host: &mut Host, now: Time) {

@@ -38,6 +38,9 @@ impl Freeze {
         let lost = old.published.editions("");
         let lost = lost.filter(|(name, edition)| new.published.edition(name) != Some(edition));
         self.of_lost_names.extend(lost.flat_map(|(_, edition)| &edition.ticket.groups));
+        let kept = BTreeSet::from_iter(new.published.streams().tickets().map(|ticket| ticket.id));
+        let lost = old.published.streams().tickets().filter(|ticket| !kept.contains(&ticket.id));
+        self.of_lost_names.extend(lost.flat_map(|ticket| &ticket.groups));
     }
 
     pub fn note_death(&mut self, table: &Table) {

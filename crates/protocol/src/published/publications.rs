@@ -16,8 +16,9 @@ use super::{
     progress::Progress,
 };
 use crate::{
-    CallId, Event, GroupId, Host, HostEvent, NODE_ITSELF, NodeId, Settings, TicketId, Time,
+    CallId, Event, GroupId, Handle, Host, HostEvent, NODE_ITSELF, NodeId, Settings, TicketId, Time,
     WorkerId,
+    streams::Answer,
     table::{
         self, OpId, ReadId,
         published::{Effect, Op, OpResult},
@@ -56,6 +57,8 @@ pub struct Publications {
     lately_discarded: BTreeSet<TicketId>,
     next_sweep: Time,
     verdicts: VecDeque<(ChangeId, Verdict)>,
+    /// The same for the changes to streams.
+    answers: VecDeque<(ChangeId, Result<Answer, Failure>)>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -86,6 +89,7 @@ impl Publications {
             lately_discarded: BTreeSet::new(),
             next_sweep: Time::ZERO,
             verdicts: VecDeque::new(),
+            answers: VecDeque::new(),
         }
     }
 
@@ -97,12 +101,26 @@ impl Publications {
         name: String,
         proposal: Proposal,
     ) -> Option<ChangeId> {
-        // The worker counts its own tickets, so this one is made in the node's name.
+        let transaction = Transaction::new(name, self.next_ticket(host)?, proposal, &self.settings);
+        Some(self.begin(host, transaction))
+    }
+
+    /// Gives an answer once this value's keepers have applied all that this host has.
+    pub(super) fn confirm(&mut self, host: &mut Host, handle: Handle) -> Option<ChangeId> {
+        let (id, index) = (self.next_ticket(host)?, host.table()?.index);
+        Some(self.begin(host, Transaction::confirming(id, handle, index, &self.settings)))
+    }
+
+    /// The worker counts its own tickets, so this one is made in the node's name.
+    fn next_ticket(&self, host: &Host) -> Option<TicketId> {
         let maker = WorkerId { node: host.node()?.id(), index: NODE_ITSELF };
-        let id = TicketId { maker, serial: self.last_job + 1 };
-        let number = self.add(Transaction::new(name, id, proposal, &self.settings), true);
+        Some(TicketId { maker, serial: self.last_job + 1 })
+    }
+
+    fn begin(&mut self, host: &mut Host, transaction: Transaction) -> ChangeId {
+        let number = self.add(transaction, true);
         self.act(number, host);
-        Some(ChangeId(number))
+        ChangeId(number)
     }
 
     /// Makes a publish that has just begun one of the worker's set of `count`, which are committed in
@@ -192,6 +210,11 @@ impl Publications {
                 self.asked_to_linger.remove(name);
                 self.lingering.ask(name, time, now);
             }
+            HostEvent::Effect(table::Effect::Published(Effect::Discarded(id, by)))
+                if host.node().is_some_and(|node| node.id() == by) =>
+            {
+                self.end(id, host, now);
+            }
             HostEvent::Snapshot => self.asked_to_linger.clear(),
             HostEvent::View(ref view) => {
                 self.progress.on_view(view);
@@ -229,6 +252,10 @@ impl Publications {
 
     pub fn poll_verdict(&mut self) -> Option<(ChangeId, Verdict)> {
         self.verdicts.pop_front()
+    }
+
+    pub(super) fn poll_answer(&mut self) -> Option<(ChangeId, Result<Answer, Failure>)> {
+        self.answers.pop_front()
     }
 
     /// Whether every transaction has ended.
@@ -314,7 +341,10 @@ impl Publications {
         let Some(job) = self.jobs.get_mut(&number) else { return };
         job.transaction.on_reply(reply);
         if let Some(verdict) = job.transaction.verdict().filter(|_| take(&mut job.has_caller)) {
-            self.verdicts.push_back((ChangeId(number), verdict));
+            match job.transaction.answer() {
+                Some(answer) => self.answers.push_back((ChangeId(number), answer)),
+                None => self.verdicts.push_back((ChangeId(number), verdict)),
+            }
         }
         self.act(number, host);
     }

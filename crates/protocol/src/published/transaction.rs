@@ -14,7 +14,11 @@ use std::collections::BTreeSet;
 use super::PublishedTicket;
 use crate::{
     Flaw, GroupId, Handle, Reason, Settings, TicketId, WorkerId,
-    table::published::{Op, OpResult},
+    streams::{Answer, Request},
+    table::{
+        published::{Op, OpResult},
+        streams::Party,
+    },
 };
 
 /// Whether the name meant anything before, or why it may not have changed.
@@ -27,6 +31,7 @@ pub struct Transaction {
     proposal: Proposal,
     stage: Stage,
     verdict: Option<Verdict>,
+    answer: Option<Answer>,
     settings: Settings,
 }
 
@@ -38,6 +43,8 @@ pub struct Proposal {
     pub required: usize,
     /// The worker that asks, if it connected with a name.
     pub by: Option<WorkerId>,
+    /// The ticket goes to a stream with this request, and not under the name.
+    pub stream: Option<(Party, Request)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -81,6 +88,7 @@ pub enum Failure {
     /// Another worker has taken this one's name.
     Fenced,
     InDoubt,
+    IsStream,
     NotSaved(Reason),
     /// It was abandoned after its change had been sent.
     Unknown,
@@ -111,13 +119,27 @@ impl Transaction {
         let groups = proposal.handles.iter().map(|handle| handle.value.group()).collect();
         let stage = if proposal.handles.is_empty() { Stage::Read } else { Stage::Intend };
         let (ticket, settings) = (PublishedTicket { id, groups }, settings.clone());
-        Self { name, ticket, proposal, stage, verdict: None, settings }
+        Self { name, ticket, proposal, stage, verdict: None, answer: None, settings }
     }
 
     /// Ends a ticket that the table has as a discard at this index. Any number of nodes may do so.
     pub fn ending(name: String, ticket: PublishedTicket, index: u64, settings: &Settings) -> Self {
         let (proposal, stage) = (Proposal::default(), Stage::AwaitDiscard(index));
-        Self { name, ticket, proposal, stage, verdict: None, settings: settings.clone() }
+        Self { name, ticket, proposal, stage, verdict: None, answer: None, settings: settings.clone() }
+    }
+
+    /// Only waits until this value's keepers have applied that entry, as the last step of an append does.
+    pub fn confirming(id: TicketId, handle: Handle, index: u64, settings: &Settings) -> Self {
+        let proposal = Proposal { handles: vec![handle], ..Proposal::default() };
+        let stage = Stage::AwaitCommit { index, was_published: false };
+        Self { stage, answer: Some(Answer::Done), ..Self::new(String::new(), id, proposal, settings) }
+    }
+
+    /// What to tell a stream's party in place of the verdict, if this is for one.
+    pub fn answer(&self) -> Option<Result<Answer, Failure>> {
+        let is_confirming = self.name.is_empty() && self.answer.is_some();
+        let verdict = self.verdict.filter(|_| self.proposal.stream.is_some() || is_confirming)?;
+        Some(verdict.and_then(|_| self.answer.ok_or(Failure::Unknown)))
     }
 
     pub fn name(&self) -> &str {
@@ -148,7 +170,7 @@ impl Transaction {
 
     /// What to do next, or nothing once all is done.
     pub fn action(&self) -> Option<Action> {
-        let (Proposal { handles, required, by }, id) = (&self.proposal, self.ticket.id);
+        let (Proposal { handles, required, by, stream }, id) = (&self.proposal, self.ticket.id);
         let (name, ticket) = (|| self.name.clone(), || self.ticket.clone());
         Some(match self.stage {
             Stage::Read => Action::Read,
@@ -166,10 +188,13 @@ impl Transaction {
                 let (handles, required) = (handles.clone(), *required);
                 Action::Keepers(KeepersTask::Save { id, handles, required })
             }
-            Stage::Commit => {
-                let by = by.filter(|_| !self.settings.has(Flaw::NoFence));
-                Action::Submit(Op::Commit { intent: id, body: handles[0], by })
-            }
+            Stage::Commit => Action::Submit(match stream.clone() {
+                Some((party, request)) => Op::Stream { party, request, intent: Some(id) },
+                None => {
+                    let by = by.filter(|_| !self.settings.has(Flaw::NoFence));
+                    Op::Commit { intent: id, body: handles[0], by }
+                }
+            }),
             Stage::AwaitCommit { index, .. } => {
                 let index = if self.settings.has(Flaw::NoConfirmation) { 0 } else { index };
                 Action::Await {
@@ -202,6 +227,19 @@ impl Transaction {
             (Stage::Commit | Stage::Remove, Reply::Applied(OpResult::Changed(old), _)) => {
                 self.decide(Ok(old.is_some()), Stage::Done)
             }
+            (Stage::Remove, Reply::Applied(OpResult::Stream { .. }, _)) => {
+                self.decide(Ok(true), Stage::Done)
+            }
+            (Stage::Commit, Reply::Applied(OpResult::Stream { answer, has_taken }, index)) => {
+                self.answer = Some(answer);
+                match answer {
+                    _ if !has_taken => self.decide(Ok(false), Stage::End),
+                    Answer::Appended(_) | Answer::Done if goes_on => {
+                        Stage::AwaitCommit { index, was_published: false }
+                    }
+                    _ => self.decide(Ok(false), Stage::Done),
+                }
+            }
             (Stage::AwaitCommit { was_published, .. }, _) => {
                 self.decide(Ok(was_published), Stage::Done)
             }
@@ -217,6 +255,7 @@ impl Transaction {
         let failure = match reply {
             Reply::Applied(OpResult::Fenced, _) => Failure::Fenced,
             Reply::Applied(OpResult::InDoubt, _) => Failure::InDoubt,
+            Reply::Applied(OpResult::IsStream, _) => Failure::IsStream,
             Reply::Failed(reason) => Failure::NotSaved(reason),
             _ => Failure::Abandoned,
         };

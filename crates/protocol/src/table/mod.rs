@@ -14,6 +14,7 @@ mod proposer;
 pub mod published;
 pub mod roster;
 mod sequencer;
+pub mod streams;
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -119,7 +120,7 @@ impl Table {
             liveness: Liveness::default(),
             roster: roster::Roster::default(),
             names: names::Names::default(),
-            published: published::Published::default(),
+            published: published::Published::new(settings),
             is_in_doubt: false,
             has_uncounted_loss: false,
             lost_views: Vec::new(),
@@ -150,6 +151,7 @@ impl Table {
                 self.liveness.restart_silences();
                 if *loss == Loss::MayBeHeard {
                     (self.is_in_doubt, self.has_uncounted_loss) = (true, true);
+                    self.published.on_doubt(&mut effects);
                 }
                 if *loss != Loss::Nothing {
                     let view = self.view.skipping_ids(*skips);
@@ -223,7 +225,16 @@ impl Table {
             return;
         }
         let apply = |op: &Op| match op {
-            Op::Name(op) => OpResult::Name(self.names.apply(batch.node, op, effects)),
+            Op::Name(op) => {
+                let before = effects.len();
+                let result = self.names.apply(batch.node, op, effects);
+                if let Some(&Effect::Name(names::Effect { from: Some(loser), .. })) =
+                    effects.get(before)
+                {
+                    self.published.on_gone(loser, batch.node, effects);
+                }
+                OpResult::Name(result)
+            }
             Op::Published(op) => {
                 let Self { published, names, is_in_doubt, .. } = self;
                 OpResult::Published(published.apply(batch.node, op, names, *is_in_doubt, effects))
@@ -243,7 +254,7 @@ impl Table {
         for &node in old.members.keys().filter(|node| !self.view.members.contains_key(node)) {
             self.receipts.remove(&node);
             self.names.on_expelled(node, effects);
-            self.published.on_expelled(node);
+            self.published.on_expelled(node, effects);
         }
     }
 }

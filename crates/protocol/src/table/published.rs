@@ -1,9 +1,9 @@
-//! Published names.
+//! Published names. Each means an object or a [stream](super::streams).
 //!
 //! Invariants:
 //!
-//! - Every published ticket that a keeper may have is here: as an intent, an edition or a discard. So
-//!   nothing leaks, whoever dies.
+//! - Every published ticket that a keeper may have is here: as an intent, an edition, one of a stream's, or a
+//!   discard. So nothing leaks, whoever dies.
 //! - A ticket goes from intent to edition to discard, or from intent to discard, and never back. No
 //!   edition is ended. So the current one is whole, however late anybody acts on what it read.
 
@@ -15,8 +15,14 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::names::Names;
-use crate::{GroupId, Handle, NodeId, TicketId, WorkerId};
+use super::{
+    names::Names,
+    streams::{self, Aftermath, Party, Streams},
+};
+use crate::{
+    Flaw, GroupId, Handle, NodeId, Settings, TicketId, WorkerId,
+    streams::{Answer, Refusal, Request},
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Published {
@@ -27,6 +33,9 @@ pub struct Published {
     discards: BTreeMap<TicketId, (String, PublishedTicket)>,
     /// What the cluster remembers of the saves that its names came from. Only clients know their meaning.
     marks: BTreeMap<String, u64>,
+    streams: Streams,
+    #[serde(skip)]
+    flaw: Option<Flaw>,
 }
 
 /// Enough to end a ticket, and short however many values it holds.
@@ -74,6 +83,14 @@ pub enum Op {
     },
     /// Raises each mark to at least its number.
     Mark(Vec<(String, u64)>),
+    /// For a worker of the proposer's. The intent is the ticket of the request's object.
+    Stream {
+        party: Party,
+        request: Request,
+        intent: Option<TicketId>,
+    },
+    /// This worker of the proposer's has gone, and may have had streams open.
+    Gone(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -85,6 +102,13 @@ pub enum OpResult {
     Fenced,
     InDoubt,
     Stale,
+    /// The name is a stream's.
+    IsStream,
+    /// Unless the stream has taken the intent, that is still for its node to end.
+    Stream {
+        answer: Answer,
+        has_taken: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -92,9 +116,21 @@ pub enum Effect {
     /// The name meant nothing before.
     Appeared(String),
     Linger(String, Duration),
+    /// It may have been waiting, and no longer is.
+    Answered(Party),
+    /// A stream has let go of this ticket, by an operation of this node's.
+    Discarded(TicketId, NodeId),
 }
 
 impl Published {
+    pub(super) fn new(settings: &Settings) -> Self {
+        Self { flaw: streams::FLAWS.into_iter().find(|flaw| settings.has(*flaw)), ..Self::default() }
+    }
+
+    pub fn streams(&self) -> &Streams {
+        &self.streams
+    }
+
     pub fn edition(&self, name: &str) -> Option<&Edition> {
         self.editions.get(name)
     }
@@ -163,6 +199,25 @@ impl Published {
                 self.intents.insert(ticket.id, (name.clone(), ticket.clone()));
                 OpResult::Noted
             }
+            Op::Commit { intent, .. } if self.is_for_a_stream(*intent) => OpResult::IsStream,
+            Op::CommitAll { intents, .. } if intents.iter().any(|it| self.is_for_a_stream(it.0)) => {
+                OpResult::IsStream
+            }
+            Op::Stream { party, .. } if party.worker.node != node => OpResult::Stale,
+            Op::Stream { party, request, intent } => {
+                match self.objection_to(*party, request, names, is_in_doubt) {
+                    Some(why) => OpResult::Stream { answer: Answer::Refused(why), has_taken: false },
+                    None => self.ask_stream(*party, request, *intent, effects),
+                }
+            }
+            Op::Gone(index) => {
+                self.on_gone(WorkerId { node, index: *index }, node, effects);
+                OpResult::Noted
+            }
+            Op::Remove { name, .. } if self.streams.get(name).is_some() => {
+                self.change_streams(Some(node), effects, |it, after| it.remove(name, after));
+                OpResult::Stream { answer: Answer::Done, has_taken: false }
+            }
             Op::Commit { intent, body, .. } => self.commit(*intent, *body, effects),
             Op::CommitAll { intents, .. } => {
                 let is_its = |id: &TicketId| id.maker.node == node && self.intents.contains_key(id);
@@ -197,12 +252,91 @@ impl Published {
         }
     }
 
-    pub(super) fn on_expelled(&mut self, node: NodeId) {
+    /// `by` is the node whose operation has shown that.
+    pub(super) fn on_gone(&mut self, worker: WorkerId, by: NodeId, effects: &mut Vec<super::Effect>) {
+        self.change_streams(Some(by), effects, |streams, after| streams.on_gone(worker, after));
+    }
+
+    pub(super) fn on_doubt(&mut self, effects: &mut Vec<super::Effect>) {
+        self.change_streams(None, effects, Streams::on_doubt);
+    }
+
+    pub(super) fn on_expelled(&mut self, node: NodeId, effects: &mut Vec<super::Effect>) {
+        self.change_streams(None, effects, |streams, after| streams.on_expelled(node, after));
         let first = TicketId { maker: WorkerId { node, index: 0 }, serial: 0 };
         let last = TicketId { maker: WorkerId { node, index: u32::MAX }, serial: u64::MAX };
         while let Some((&id, _)) = self.intents.range(first..=last).next() {
             self.discards.extend(self.intents.remove_entry(&id));
         }
+    }
+
+    fn is_for_a_stream(&self, intent: TicketId) -> bool {
+        self.intents.get(&intent).is_some_and(|(name, _)| self.streams.get(name).is_some())
+    }
+
+    /// One that does not depend on the stream.
+    fn objection_to(
+        &self,
+        party: Party,
+        request: &Request,
+        names: &Names,
+        is_in_doubt: bool,
+    ) -> Option<Refusal> {
+        match request {
+            Request::Withdraw
+            | Request::Unread(_)
+            | Request::GiveBack(_)
+            | Request::Close
+            | Request::Abort => None,
+            _ if is_in_doubt => Some(Refusal::InDoubt),
+            Request::OpenWriter { name, is_named, .. }
+            | Request::OpenReader { name, is_named, .. }
+            | Request::RemoveCursor { name, is_named, .. } => {
+                if *is_named && names.name_of(party.worker).is_none() {
+                    return Some(Refusal::Fenced);
+                }
+                self.editions.contains_key(name).then_some(Refusal::NotAStream)
+            }
+            Request::Append { .. } | Request::Read { .. } | Request::Done { .. } => None,
+        }
+    }
+
+    fn ask_stream(
+        &mut self,
+        party: Party,
+        request: &Request,
+        intent: Option<TicketId>,
+        effects: &mut Vec<super::Effect>,
+    ) -> OpResult {
+        let node = party.worker.node;
+        let own = intent.filter(|id| id.maker.node == node).and_then(|id| self.intents.remove(&id));
+        if intent.is_some() && own.is_none() {
+            return OpResult::Stale;
+        }
+        let (name, mut ticket) = own.unzip();
+        let answer = self.change_streams(Some(node), effects, |streams, after| {
+            streams.apply(party, request, &mut ticket, after)
+        });
+        let has_taken = intent.is_some() && ticket.is_none();
+        self.intents.extend(intent.zip(name.zip(ticket)));
+        OpResult::Stream { answer, has_taken }
+    }
+
+    /// The node that has asked for it ends what it discards. With none, the sweep does.
+    fn change_streams<T>(
+        &mut self,
+        by: Option<NodeId>,
+        effects: &mut Vec<super::Effect>,
+        change: impl FnOnce(&mut Streams, &mut Aftermath) -> T,
+    ) -> T {
+        let mut after = Aftermath { flaw: self.flaw, ..Aftermath::default() };
+        let outcome = change(&mut self.streams, &mut after);
+        let discarded = by.iter().flat_map(|by| after.discards.iter().map(|it| (it.1.id, *by)));
+        let news = after.answered.into_iter().map(Effect::Answered);
+        let news = news.chain(discarded.map(|(id, by)| Effect::Discarded(id, by)));
+        effects.extend(news.map(super::Effect::Published));
+        self.discards.extend(after.discards.into_iter().map(|discard| (discard.1.id, discard)));
+        outcome
     }
 
     fn commit(&mut self, id: TicketId, body: Handle, effects: &mut Vec<super::Effect>) -> OpResult {

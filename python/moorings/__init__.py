@@ -15,6 +15,7 @@ from ._global_array import GlobalArray
 from ._native import VERSION as __version__
 from ._native import Handle, Message
 from ._plans import BlockPlan, Plan
+from ._streams import Item, Reader, Writer
 from ._teams import Team
 from ._worker import Draft, Worker, WorkerInfo, connect, current_worker
 from .errors import (
@@ -68,6 +69,7 @@ __all__ = [
     "Handle",
     "HandleDropped",
     "HandleExpired",
+    "Item",
     "LocalCluster",
     "LocalNode",
     "Message",
@@ -75,6 +77,7 @@ __all__ = [
     "NotSaved",
     "PeerGone",
     "Plan",
+    "Reader",
     "Refused",
     "StoreFull",
     "Team",
@@ -84,6 +87,7 @@ __all__ = [
     "ValueLost",
     "Worker",
     "WorkerInfo",
+    "Writer",
     "__version__",
     "connect",
     "current_worker",

@@ -41,6 +41,7 @@ mod select;
 mod send;
 mod session;
 mod started_put;
+mod stowed;
 mod task;
 mod ticket;
 mod wait;

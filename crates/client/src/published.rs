@@ -160,9 +160,11 @@ impl Worker {
         &self,
         prefix: &str,
         outrun_for: Duration,
+        refuses_streams: bool,
         wait: Wait,
     ) -> Result<Vec<(String, Edition)>> {
-        match self.ask(PublishedCall::Editions { prefix: prefix.into(), outrun_for }, wait)? {
+        let call = PublishedCall::Editions { prefix: prefix.into(), outrun_for, refuses_streams };
+        match self.ask(call, wait)? {
             Outcome::Editions(editions) => Ok(editions),
             _ => Err(nonsense("the node's list of names")),
         }

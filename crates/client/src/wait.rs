@@ -111,6 +111,12 @@ impl<'a> Wait<'a> {
         Self { deadline: Self::at_most(timeout).deadline, ..self }
     }
 
+    /// With that deadline, if it is the later.
+    pub fn for_at_least(self, time: Duration) -> Self {
+        let deadlines = self.deadline.zip(Self::at_most(time).deadline);
+        Self { deadline: deadlines.map(|(own, least)| own.max(least)), ..self }
+    }
+
     /// With that deadline, if it is the sooner.
     pub fn cut_to(self, timeout: Duration) -> Self {
         let deadlines = [self.deadline, Self::at_most(timeout).deadline];

@@ -12,6 +12,8 @@ pub struct Remains {
     pub cluster: ClusterId,
     /// Each published name and its body, in order, by the furthest table of this node's history.
     pub names: Vec<(String, Handle)>,
+    /// The names of that table's streams, which no save can hold.
+    pub streams: Vec<String>,
     pub frozen: Option<Frozen>,
 }
 

@@ -86,7 +86,7 @@ impl Mark {
     }
 
     pub fn began_with_these_names(employer: &Worker) -> Result<Self> {
-        let editions = employer.editions("", Duration::ZERO, UNTIL_CLOSED)?;
+        let editions = employer.editions("", Duration::ZERO, false, UNTIL_CLOSED)?;
         let bytes = postcard::to_stdvec(&editions).expect("they are plain data");
         Ok(Self::BeganWith(fingerprint(&bytes)))
     }

@@ -262,7 +262,7 @@ fn hold_names(
     let (began, mut outrun_for) = (awake_time(), Duration::ZERO);
     let mut known = FxHashMap::<TicketId, Result<HeldEdition>>::default();
     loop {
-        let editions = employer.editions(prefix, outrun_for, UNTIL_CLOSED)?;
+        let editions = employer.editions(prefix, outrun_for, true, UNTIL_CLOSED)?;
         if editions.len() > MOST_NAMES && !is_checkpoint {
             return Err(refused(format!(
                 "a save can have {MOST_NAMES} names, and not {}; save a prefix at a time, or publish more under each name",

@@ -5,6 +5,7 @@
 //! | `ranks`, `heading` | a team as this worker's inbox knows it, and which call a message is of | `arrays` |
 //! | `pieces` | fetching many slabs at once, each to a place of the caller's | `arrays` |
 //! | `filling` | a put whose bytes the caller writes, while its backup follows | `saves` |
+//! | `stowed`, beside this folder | calls about streams, and the objects in those | `streams` |
 //! | `unheld` | reading a published object with no worker to hold its handles | `saves` |
 
 mod filling;
@@ -26,6 +27,7 @@ pub use crate::{
     error::{nonsense, refused},
     published::{Edition, HeldEdition, is_about_the_edition, unreadable},
     session::teams::Ending,
+    stowed::{Contents, Stowed, StreamCall},
     task::{POLL_INTERVAL, is_running as is_in_task, sleep, without_pausing},
 };
 

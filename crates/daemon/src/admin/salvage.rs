@@ -67,6 +67,8 @@ struct Extract {
     addresses: BTreeSet<String>,
     /// The table's index, and its names.
     names: Option<(u64, Vec<(String, Handle)>)>,
+    /// The names of the streams at that index.
+    streams: Vec<String>,
 }
 
 impl Extract {
@@ -82,13 +84,14 @@ impl Extract {
         Self {
             addresses: known.map(|it| &it.address).chain(others).cloned().collect(),
             names: after.is_none_or(|it| it.leads_to(table)).then(|| (*index, names_in(table))),
+            streams: table.published.streams().starting("").map(|it| it.0.into()).collect(),
         }
     }
 
     fn merge(&mut self, other: Self) {
         self.addresses.extend(other.addresses);
         if other.names.as_ref().map(|it| it.0) > self.names.as_ref().map(|it| it.0) {
-            self.names = other.names;
+            (self.names, self.streams) = (other.names, other.streams);
         }
     }
 }
@@ -205,7 +208,7 @@ fn survey<'a>(
         earlier_names.retain(|it| names.binary_search(it).is_err());
         Frozen { last_copies, earlier_names }
     });
-    Ok((Remains { cluster: position.cluster, names, frozen }, stores))
+    Ok((Remains { cluster: position.cluster, names, streams: found.streams, frozen }, stores))
 }
 
 struct Stores<'a> {

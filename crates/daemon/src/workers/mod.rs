@@ -8,8 +8,8 @@ pub mod names;
 mod put_calls;
 pub mod session;
 mod shelves;
-pub mod waker;
 mod stream_calls;
+pub mod waker;
 pub mod watches;
 mod writing;
 

@@ -61,7 +61,8 @@ impl CallHandler<'_> {
                     self.answer(key, failures::answer_to_change(&name, verdict));
                     return Ok(());
                 }
-                let proposal = Proposal { handles, required, by: is_named.then_some(worker), stream: None };
+                let proposal =
+                    Proposal { handles, required, by: is_named.then_some(worker), stream: None };
                 let change = self.names.publications.change(self.host, name.clone(), proposal);
                 Waiting::Change { name, change: change.ok_or(Misuse)? }
             }
@@ -82,11 +83,16 @@ impl CallHandler<'_> {
             }
             PublishedCall::List { prefix } => {
                 let read = Some(self.read());
-Waiting::List { prefix, with_editions: false, refuses_streams: false, read }
+                Waiting::List { prefix, with_editions: false, refuses_streams: false, read }
             }
             PublishedCall::Editions { prefix, outrun_for, refuses_streams } => {
                 self.names.publications.note_outrun(self.host, EVERY_NAME, outrun_for, self.now);
-                Waiting::List { prefix, with_editions: true, refuses_streams, read: Some(self.read()) }
+                Waiting::List {
+                    prefix,
+                    with_editions: true,
+                    refuses_streams,
+                    read: Some(self.read()),
+                }
             }
             PublishedCall::Marks { starts, raises } => {
                 let table = self.host.table().ok_or(Misuse)?;

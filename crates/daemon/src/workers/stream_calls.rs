@@ -2,10 +2,7 @@
 //! [`Calls`](crate::workers::calls::Calls).
 
 use moorings_ipc::{Failure, FailureKind, Notice, Outcome, check_published_name};
-use moorings_protocol::{
-    Misuse, published,
-    streams::Call,
-};
+use moorings_protocol::{Misuse, published, streams::Call};
 
 use crate::{
     failures,
@@ -46,5 +43,8 @@ fn explain(failure: published::Failure) -> Failure {
     };
     // A caller could take `Unavailable` for a timeout, after which the request would go on.
     let Failure { kind, message } = failures::explain(reason, &Waiting::Peers(None));
-    Failure::new(if kind == FailureKind::Unavailable { FailureKind::NotSaved } else { kind }, message)
+    Failure::new(
+        if kind == FailureKind::Unavailable { FailureKind::NotSaved } else { kind },
+        message,
+    )
 }

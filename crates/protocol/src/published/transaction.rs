@@ -125,14 +125,26 @@ impl Transaction {
     /// Ends a ticket that the table has as a discard at this index. Any number of nodes may do so.
     pub fn ending(name: String, ticket: PublishedTicket, index: u64, settings: &Settings) -> Self {
         let (proposal, stage) = (Proposal::default(), Stage::AwaitDiscard(index));
-        Self { name, ticket, proposal, stage, verdict: None, answer: None, settings: settings.clone() }
+        Self {
+            name,
+            ticket,
+            proposal,
+            stage,
+            verdict: None,
+            answer: None,
+            settings: settings.clone(),
+        }
     }
 
     /// Only waits until this value's keepers have applied that entry, as the last step of an append does.
     pub fn confirming(id: TicketId, handle: Handle, index: u64, settings: &Settings) -> Self {
         let proposal = Proposal { handles: vec![handle], ..Proposal::default() };
         let stage = Stage::AwaitCommit { index, was_published: false };
-        Self { stage, answer: Some(Answer::Done), ..Self::new(String::new(), id, proposal, settings) }
+        Self {
+            stage,
+            answer: Some(Answer::Done),
+            ..Self::new(String::new(), id, proposal, settings)
+        }
     }
 
     /// What to tell a stream's party in place of the verdict, if this is for one.

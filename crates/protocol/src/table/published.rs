@@ -124,7 +124,10 @@ pub enum Effect {
 
 impl Published {
     pub(super) fn new(settings: &Settings) -> Self {
-        Self { flaw: streams::FLAWS.into_iter().find(|flaw| settings.has(*flaw)), ..Self::default() }
+        Self {
+            flaw: streams::FLAWS.into_iter().find(|flaw| settings.has(*flaw)),
+            ..Self::default()
+        }
     }
 
     pub fn streams(&self) -> &Streams {
@@ -200,13 +203,17 @@ impl Published {
                 OpResult::Noted
             }
             Op::Commit { intent, .. } if self.is_for_a_stream(*intent) => OpResult::IsStream,
-            Op::CommitAll { intents, .. } if intents.iter().any(|it| self.is_for_a_stream(it.0)) => {
+            Op::CommitAll { intents, .. }
+                if intents.iter().any(|it| self.is_for_a_stream(it.0)) =>
+            {
                 OpResult::IsStream
             }
             Op::Stream { party, .. } if party.worker.node != node => OpResult::Stale,
             Op::Stream { party, request, intent } => {
                 match self.objection_to(*party, request, names, is_in_doubt) {
-                    Some(why) => OpResult::Stream { answer: Answer::Refused(why), has_taken: false },
+                    Some(why) => {
+                        OpResult::Stream { answer: Answer::Refused(why), has_taken: false }
+                    }
                     None => self.ask_stream(*party, request, *intent, effects),
                 }
             }
@@ -253,7 +260,12 @@ impl Published {
     }
 
     /// `by` is the node whose operation has shown that.
-    pub(super) fn on_gone(&mut self, worker: WorkerId, by: NodeId, effects: &mut Vec<super::Effect>) {
+    pub(super) fn on_gone(
+        &mut self,
+        worker: WorkerId,
+        by: NodeId,
+        effects: &mut Vec<super::Effect>,
+    ) {
         self.change_streams(Some(by), effects, |streams, after| streams.on_gone(worker, after));
     }
 

@@ -11,7 +11,8 @@ impl Hosts {
     /// With no body, it unpublishes.
     pub fn change(&mut self, index: usize, name: &str, body: Option<Handle>) -> Option<ChangeId> {
         let Station { host, publications, .. } = &mut self.all[index];
-        let proposal = Proposal { handles: body.into_iter().collect(), required: 1, by: None };
+        let proposal =
+            Proposal { handles: body.into_iter().collect(), required: 1, by: None, stream: None };
         publications.change(host, name.into(), proposal)
     }
 

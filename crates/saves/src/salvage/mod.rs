@@ -63,9 +63,10 @@ pub struct LastCopies {
 pub fn salvage(address: Option<&Path>, directory: &Path) -> Result<Salvaged> {
     let directory = for_every_host(directory)?;
     check_is_empty(&directory)?;
-    let (source, Remains { cluster, names, frozen }) = Source::open(socket_at(address)?)?;
+    let (source, Remains { cluster, names, streams, frozen }) = Source::open(socket_at(address)?)?;
     let mut salvage = Salvage { directory, cluster, source, saved_ids: FxHashSet::default() };
-    let (saved, incomplete) = salvage.save(names, IfBusy::Refuse, Unfinished::commit)?;
+    let (saved, mut incomplete) = salvage.save(names, IfBusy::Refuse, Unfinished::commit)?;
+    incomplete.extend(streams.into_iter().map(left_out));
     let last_copies = frozen.map(|it| salvage.write_last_copies(it)).transpose()?;
     let has_last_copies = last_copies.as_ref().is_some_and(|it| it.unreadable.is_empty());
     let Ending { silent, is_salvaged } = salvage.source.end(has_last_copies)?;
@@ -76,12 +77,17 @@ pub fn salvage(address: Option<&Path>, directory: &Path) -> Result<Salvaged> {
 /// In place of a job's last save. It goes beside the job's saves, and none loads until somebody has chosen.
 pub fn salvage_checkpoint(address: Option<&Path>, directory: &Path) -> Result<Salvaged> {
     let directory = for_every_host(directory)?;
-    let (source, Remains { cluster, names, .. }) = Source::open(socket_at(address)?)?;
+    let (source, Remains { cluster, names, streams, .. }) = Source::open(socket_at(address)?)?;
     let mut salvage = Salvage { directory, cluster, source, saved_ids: FxHashSet::default() };
-    let (saved, incomplete) =
+    let (saved, mut incomplete) =
         salvage.save(names, IfBusy::Wait, |it| it.leave_as_salvage(cluster))?;
+    incomplete.extend(streams.into_iter().map(left_out));
     let Ending { silent, .. } = salvage.source.end(false)?;
     Ok(Salvaged { saved, incomplete, last_copies: None, silent })
+}
+
+fn left_out(stream: String) -> (String, Error) {
+    (stream, refused("it is a stream, and a save can't hold one"))
 }
 
 struct Salvage {

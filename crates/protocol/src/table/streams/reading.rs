@@ -107,7 +107,8 @@ impl Stream {
         change: &mut Change,
     ) -> Result<Answer, Refusal> {
         let reader = self.readers.get_mut(&party).ok_or(Refusal::OutOfTurn)?;
-        let Some(cursor) = reader.cursor.as_ref().and_then(|name| self.cursors.get_mut(name)) else {
+        let Some(cursor) = reader.cursor.as_ref().and_then(|name| self.cursors.get_mut(name))
+        else {
             return self.give_back(party, loan, change);
         };
         let &(place, _) = reader.loans.get(&loan).ok_or(Refusal::NotLent)?;
@@ -224,6 +225,12 @@ impl Reader {
     fn borrow(&mut self, place: u64, item: &Item, history: History) -> Answer {
         self.loans.insert(self.read, (place, history));
         let (Item { number, step, .. }, History { attempts, missed }) = (item, history);
-        Answer::Lent(Loan { read: self.read, number: *number, step: *step, attempt: attempts, missed })
+        Answer::Lent(Loan {
+            read: self.read,
+            number: *number,
+            step: *step,
+            attempt: attempts,
+            missed,
+        })
     }
 }

@@ -57,7 +57,8 @@ impl Stream {
             let last_team = self.writers.iter().find(|(_, it)| it.is_team).map(|(party, _)| *party);
             last_team.into_iter().for_each(|last| self.close_writer(last, true, change));
         }
-        let writer = Writer { ends: end, resumes: resume, is_team, last: None, answer: Answer::Done };
+        let writer =
+            Writer { ends: end, resumes: resume, is_team, last: None, answer: Answer::Done };
         self.writers.insert(party, writer);
         (self.bound, self.ending) = (Some((keep, when_full)), Ending::NotYet);
         self.openings = self.openings.saturating_add(1);
@@ -80,7 +81,11 @@ impl Stream {
         Ok(writer.answer)
     }
 
-    pub(super) fn withdraw(&mut self, party: Party, change: &mut Change) -> Result<Answer, Refusal> {
+    pub(super) fn withdraw(
+        &mut self,
+        party: Party,
+        change: &mut Change,
+    ) -> Result<Answer, Refusal> {
         if let Some(place) = self.offers.iter().position(|offer| offer.writer == party) {
             self.offers.remove(place).into_iter().for_each(|offer| change.discard(offer.kept));
             self.answer_writer(party, Answer::Withdrawn, change);

@@ -1,0 +1,223 @@
+//! Writers, readers and items of streams, for `moorings/_streams.py`.
+//!
+//! Each call that can wait takes `is_async`, and then gives a [`Call`] in place of its result.
+
+use std::sync::Arc;
+
+use moorings_client::{self as client, ErrorKind, Wait};
+use moorings_streams::{self as streams, Contents, STEP_MARK, Terms, WhenFull};
+use pyo3::{IntoPyObjectExt, prelude::*};
+
+use crate::{
+    body::{self, unbind},
+    call::Call,
+    errors::{BadMessage, blocking, raise},
+    hand_over::with_own_in_task,
+    worker::Worker,
+};
+
+/// A timeout, and `is_async`.
+type How = (Option<f64>, bool);
+
+/// `finish` makes Python's result. A result that it is not given is dropped.
+fn run<A: Sync + 'static, T: Send + 'static, R: for<'py> IntoPyObject<'py>>(
+    py: Python,
+    worker: &client::Worker,
+    (timeout, is_async): How,
+    arguments: A,
+    call: impl FnOnce(&A, Wait) -> client::Result<T> + Send + 'static,
+    finish: impl FnOnce(T) -> R + 'static,
+) -> PyResult<Py<PyAny>> {
+    if is_async {
+        let finish = |_: Python, _: &A, value| Ok(finish(value));
+        return Call::new(Some(worker), timeout, arguments, call, finish)?.into_py_any(py);
+    }
+    py.check_signals()?;
+    let value = blocking(py, timeout, |wait| call(&arguments, wait))?;
+    py.check_signals()?;
+    finish(value).into_py_any(py)
+}
+
+#[pyfunction]
+pub fn open_writer(
+    worker: &Bound<Worker>,
+    name: String,
+    terms: (u32, bool, Vec<String>, bool, bool),
+    how: How,
+) -> PyResult<Py<PyAny>> {
+    let (keep, drops, cursors, end, resume) = terms;
+    let when_full = if drops { WhenFull::Drop } else { WhenFull::Wait };
+    let terms = Terms { keep, when_full, cursors, end, resume, is_team: false };
+    let (py, worker) = (worker.py(), &worker.get().worker);
+    let open = move |worker: &_, wait: Wait| streams::Writer::open(worker, &name, &terms, wait);
+    run(py, worker, how, worker.clone(), open, |writer| StreamWriter(Arc::new(writer)))
+}
+
+#[pyfunction]
+pub fn open_reader(
+    worker: &Bound<Worker>,
+    name: String,
+    cursor: Option<String>,
+    hold: u32,
+    how: How,
+) -> PyResult<Py<PyAny>> {
+    let (py, worker) = (worker.py(), &worker.get().worker);
+    let open = move |worker: &_, wait: Wait| {
+        streams::Reader::open(worker, &name, cursor.as_deref(), hold, wait)
+    };
+    run(py, worker, how, worker.clone(), open, |reader| StreamReader(Arc::new(reader)))
+}
+
+#[pyfunction]
+pub fn remove_cursor(
+    worker: &Bound<Worker>,
+    name: String,
+    cursor: String,
+    how: How,
+) -> PyResult<Py<PyAny>> {
+    let (py, worker) = (worker.py(), &worker.get().worker);
+    let remove = move |worker: &_, wait: Wait| streams::remove_cursor(worker, &name, &cursor, wait);
+    run(py, worker, how, worker.clone(), remove, |was_there| was_there)
+}
+
+#[pyclass(frozen, module = "moorings._native")]
+pub struct StreamWriter(Arc<streams::Writer>);
+
+#[pymethods]
+impl StreamWriter {
+    #[getter]
+    fn last_step(&self) -> Option<i64> {
+        self.0.last_step()
+    }
+
+    fn append(&self, obj: &Bound<PyAny>, step: Option<i64>, how: How) -> PyResult<Py<PyAny>> {
+        let ((bytes, handles), writer) = (body::encode(obj)?, self.0.clone());
+        let append = move |handles: &Vec<_>, wait: Wait| {
+            with_own_in_task(writer.worker(), handles, wait, |handles| {
+                writer.append(&bytes, handles, step, wait)
+            })
+        };
+        run(obj.py(), self.0.worker(), how, unbind(handles), append, |number| number)
+    }
+
+    fn flush(&self, py: Python, how: How) -> PyResult<Py<PyAny>> {
+        run(py, self.0.worker(), how, self.0.clone(), |it, wait| it.flush(wait), |()| None::<bool>)
+    }
+
+    fn close(&self, py: Python, how: How) -> PyResult<Py<PyAny>> {
+        run(py, self.0.worker(), how, self.0.clone(), |it, wait| it.close(wait), |()| None::<bool>)
+    }
+
+    fn abort(&self) {
+        self.0.abort();
+    }
+}
+
+#[pyclass(frozen, module = "moorings._native")]
+pub struct StreamReader(Arc<streams::Reader>);
+
+#[pymethods]
+impl StreamReader {
+    fn state(&self, py: Python) -> PyResult<Py<PyAny>> {
+        self.0.state().map_or(Ok(py.None()), |state| decode(py, &state))
+    }
+
+    /// The body is loaded too, as far as that can be done, since a property can't wait.
+    fn read(&self, py: Python, how: How) -> PyResult<Py<PyAny>> {
+        let read = |reader: &Arc<streams::Reader>, wait: Wait| {
+            let Some(item) = reader.read(wait)? else { return Ok(None) };
+            let unseen = Unseen(Some(item.clone()));
+            match load(&item, wait.for_at_least(std::time::Duration::from_secs(1))) {
+                Err(error) if error.kind == ErrorKind::Interrupted => Err(error),
+                contents => Ok(Some((unseen, StreamItem { item, contents }))),
+            }
+        };
+        run(py, self.0.worker(), how, self.0.clone(), read, |read| {
+            read.map(|(mut unseen, item)| {
+                unseen.0 = None;
+                item
+            })
+        })
+    }
+
+    fn close(&self, py: Python, how: How) -> PyResult<Py<PyAny>> {
+        run(py, self.0.worker(), how, self.0.clone(), |it, wait| it.close(wait), |()| None::<bool>)
+    }
+
+    fn abort(&self) {
+        self.0.abort();
+    }
+}
+
+/// A loan that the program has yet to be given.
+struct Unseen(Option<streams::Item>);
+
+impl Drop for Unseen {
+    fn drop(&mut self) {
+        self.0.iter().for_each(streams::Item::unread);
+    }
+}
+
+#[pyclass(frozen, module = "moorings._native")]
+pub struct StreamItem {
+    item: streams::Item,
+    contents: client::Result<Arc<Contents>>,
+}
+
+#[pymethods]
+impl StreamItem {
+    /// Its number, step, attempt and missed.
+    fn facts(&self) -> (u64, Option<i64>, u32, u64) {
+        (self.item.number(), self.item.step(), self.item.attempt(), self.item.missed())
+    }
+
+    /// One that `read` could not load is tried again, unless that would hold up an event loop.
+    fn body(&self, py: Python, is_async: bool) -> PyResult<Py<PyAny>> {
+        let contents = match &self.contents {
+            Err(_) if !is_async => blocking(py, None, |wait| load(&self.item, wait))?,
+            contents => contents.clone().map_err(raise)?,
+        };
+        if is_step(&contents) { step_body(py, &self.item, contents) } else { decode(py, &contents) }
+    }
+
+    /// `state` is in a tuple, since `None` can be stored too.
+    fn done(&self, py: Python, state: Option<(Bound<PyAny>,)>, how: How) -> PyResult<Py<PyAny>> {
+        let (bytes, handles) = state.map(|(it,)| body::encode(&it)).transpose()?.unzip();
+        let item = self.item.clone();
+        let done = move |handles: &Vec<_>, wait: Wait| {
+            with_own_in_task(item.worker(), handles, wait, |handles| {
+                item.done(bytes.as_deref().map(|bytes| (bytes, handles)), wait)
+            })
+        };
+        let handles = unbind(handles.unwrap_or_default());
+        run(py, self.item.worker(), how, handles, done, |()| None::<bool>)
+    }
+
+    fn give_back(&self) {
+        self.item.give_back();
+    }
+
+    fn is_open(&self) -> bool {
+        self.item.is_open()
+    }
+}
+
+fn is_step(contents: &Contents) -> bool {
+    contents.payload().first() == Some(&STEP_MARK)
+}
+
+/// A step's tiles are held only when they are read.
+fn load(item: &streams::Item, wait: Wait) -> client::Result<Arc<Contents>> {
+    let contents = item.contents(wait)?;
+    Ok(Arc::new(if is_step(&contents) { contents } else { contents.held(wait)? }))
+}
+
+/// Its values are held already.
+fn decode(py: Python, contents: &Contents) -> PyResult<Py<PyAny>> {
+    let mut handles = contents.hold_all(Wait::FOREVER).map_err(raise)?;
+    Ok(body::decode(py, contents.payload(), &mut handles)?.object.unbind())
+}
+
+fn step_body(_py: Python, _item: &streams::Item, _contents: Arc<Contents>) -> PyResult<Py<PyAny>> {
+    Err(BadMessage::new_err("this item is a team's step, which this version can't read"))
+}

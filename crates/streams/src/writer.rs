@@ -1,0 +1,300 @@
+//! Appending.
+//!
+//! Invariants:
+//!
+//! - A writer's items go to the table one at a time, in the order of the calls.
+//! - An append that fails has added nothing, unless its time ran out for something other than room, it was
+//!   interrupted, or the writer has been closed. In the first two cases it stays in line here, and later calls finish it.
+
+use std::{collections::VecDeque, sync::Mutex};
+
+use moorings_client::{
+    Error, ErrorKind, Handle, Result, Wait, Worker,
+    layers::{Stowed, StreamCall, refused},
+};
+use moorings_types::{
+    self as types,
+    streams::{Answer, Call, MAX_CURSORS, Reply, Request, Terms},
+};
+
+use crate::{
+    party::{LOG, Party, for_cluster, too_many_cursors},
+    turn::{Turns, lock},
+};
+
+const EARLIER: &str = "an earlier append";
+
+/// Dropping it counts as its death, unless it has been closed.
+pub struct Writer {
+    /// The items that are not yet confirmed, oldest first. The one that a call is working on is in `first`.
+    line: Mutex<Line>,
+    first: Turns<Option<Append>>,
+    party: Party,
+    last_step: Option<i64>,
+}
+
+#[derive(Default)]
+struct Line {
+    appends: VecDeque<Append>,
+    last_id: u64,
+    /// The appends whose callers are waiting, with the outcome if another call has finished it.
+    callers: Vec<(u64, Option<Result<Option<u64>>>)>,
+}
+
+struct Append {
+    id: u64,
+    /// Before `stowed`, so that its call is abandoned before its values are let go.
+    stage: Stage,
+    stowed: Stowed,
+    step: Option<i64>,
+    /// Its keepers confirm it.
+    first_value: Option<types::Handle>,
+}
+
+enum Stage {
+    Unsent,
+    Sent(StreamCall),
+    /// For room, with the cursor that held it up.
+    Waiting(StreamCall, Option<String>),
+    Withdrawing(StreamCall),
+    Confirming(StreamCall, u64),
+}
+
+/// Why an append is not finished.
+enum Pause {
+    ForRoom(Option<String>),
+    Other(Error),
+}
+
+impl From<Error> for Pause {
+    fn from(error: Error) -> Self {
+        Self::Other(error)
+    }
+}
+
+impl Writer {
+    /// Makes the stream and the cursors if need be.
+    pub fn open(worker: &Worker, name: &str, terms: &Terms, wait: Wait) -> Result<Self> {
+        if terms.keep == 0 {
+            return Err(refused("a stream must keep at least one item; give keep=1 or more"));
+        }
+        if terms.cursors.len() > MAX_CURSORS {
+            return Err(refused(too_many_cursors(name)));
+        }
+        let (name, terms, is_named) = (name.into(), terms.clone(), worker.name().is_some());
+        let (party, reply) =
+            Party::open(worker, Request::OpenWriter { name, terms, is_named }, wait)?;
+        let Answer::Opened { last_step } = reply.answer else {
+            return Err(party.explain(reply.answer));
+        };
+        Ok(Self { line: Mutex::default(), first: Turns::new(None), party, last_step })
+    }
+
+    pub fn worker(&self) -> &Worker {
+        &self.party.worker
+    }
+
+    /// The stream's highest when this was opened.
+    pub fn last_step(&self) -> Option<i64> {
+        self.last_step
+    }
+
+    /// Gives the item's number once it is confirmed, or nothing for a step that `resume` skips.
+    ///
+    /// A `Timeout` for room has added nothing. After any other, or an interruption, the append goes on,
+    /// and [`Self::flush`] confirms it.
+    pub fn append(
+        &self,
+        payload: &[u8],
+        handles: &[&Handle],
+        step: Option<i64>,
+        wait: Wait,
+    ) -> Result<Option<u64>> {
+        self.party.check()?;
+        let stowed = Stowed::new(self.worker(), payload, handles)?;
+        let mut line = lock(&self.line);
+        line.last_id += 1;
+        let id = line.last_id;
+        line.appends.push_back(Append {
+            id,
+            stage: Stage::Unsent,
+            stowed,
+            step,
+            first_value: None,
+        });
+        line.callers.push((id, None));
+        drop(line);
+        let finished = self.finish_up_to(id, true, wait);
+
+        let mut line = lock(&self.line);
+        let outcome = line.callers.extract_if(.., |it| it.0 == id).next().and_then(|it| it.1);
+        let (error, goes_on) = match (outcome, finished) {
+            (Some(outcome), _) => return outcome,
+            (None, Ok(Ok(()))) => return Err(self.party.check().expect_err("only that ends one")),
+            (None, Ok(Err(earlier))) => (earlier, false),
+            (None, Err(Pause::ForRoom(cursor))) => (self.no_room(cursor), false),
+            (None, Err(Pause::Other(error))) => (error, true),
+        };
+        // If another thread has begun on it, it is too late to take it back.
+        let place = line.appends.iter().position(|it| it.id == id).filter(|_| !goes_on);
+        let unsent = place.and_then(|place| line.appends.remove(place));
+        drop(line);
+        Err(match error.kind {
+            ErrorKind::Timeout if unsent.is_some() => added_nothing(error),
+            ErrorKind::Timeout | ErrorKind::Unavailable if unsent.is_none() => {
+                let message =
+                    format!("{error}. The append goes on: call `flush`, and don't repeat it");
+                Error::new(ErrorKind::Timeout, message)
+            }
+            _ => error,
+        })
+    }
+
+    /// Returns once all that was appended is confirmed.
+    pub fn flush(&self, wait: Wait) -> Result<()> {
+        self.party.check()?;
+        let last = lock(&self.line).last_id;
+        self.finish_up_to(last, false, wait).unwrap_or_else(|pause| match pause {
+            Pause::ForRoom(cursor) => Err(self.no_room(cursor)),
+            Pause::Other(error) => Err(error),
+        })
+    }
+
+    /// Flushes first, and stays open if that fails. It can be repeated.
+    pub fn close(&self, wait: Wait) -> Result<()> {
+        if !self.party.is_closed() {
+            self.flush(wait)?;
+        } else if self.worker().check().is_err() {
+            return Ok(());
+        }
+        self.party.close(wait)
+    }
+
+    /// Closes it as a death would, without waiting. What is not confirmed may be lost.
+    pub fn abort(&self) {
+        self.party.abort();
+        let unsent = std::mem::take(&mut lock(&self.line).appends);
+        drop((self.first.try_take().map(|mut first| first.take()), unsent));
+    }
+
+    /// The inner error is that of an append whose own caller has gone.
+    fn finish_up_to(&self, last: u64, is_own: bool, wait: Wait) -> Result<Result<()>, Pause> {
+        let mut first = self.first.take(EARLIER, for_cluster(wait))?;
+        loop {
+            if first.is_none() {
+                *first = lock(&self.line).appends.pop_front();
+            }
+            let Some(append) = first.as_mut().filter(|it| it.id <= last) else { return Ok(Ok(())) };
+            let outcome = self.advance(append, is_own && append.id == last, wait)?;
+            let id = append.id;
+            *first = None;
+            let mut line = lock(&self.line);
+            match (line.callers.iter_mut().find(|it| it.0 == id), outcome) {
+                (Some((_, slot)), outcome) => *slot = Some(outcome),
+                (None, Err(Error { kind, message })) => {
+                    let message = format!("{EARLIER} failed, so this call did nothing: {message}");
+                    return Ok(Err(Error::new(kind, message)));
+                }
+                (None, Ok(_)) => {}
+            }
+            if id == last {
+                return Ok(Ok(()));
+            }
+        }
+    }
+
+    /// Takes an append to its end, unless it must pause. Only its own call takes it back for want of room.
+    fn advance(
+        &self,
+        append: &mut Append,
+        is_own: bool,
+        wait: Wait,
+    ) -> Result<Result<Option<u64>>, Pause> {
+        loop {
+            let was_late = !matches!(append.stage, Stage::Sent(_));
+            let reply = match &mut append.stage {
+                Stage::Unsent => match self.send(append, wait) {
+                    Ok(()) => continue,
+                    Err(error) if has_waited_in_vain(&error, wait) => return Err(error.into()),
+                    Err(error) => Err(error),
+                },
+                Stage::Sent(call) => call.reply("an item to be saved", for_cluster(wait))?,
+                Stage::Withdrawing(call) => call.reply(LOG, for_cluster(wait))?,
+                Stage::Waiting(call, cursor) => match call.reply("room", wait) {
+                    Err(error) if error.kind == ErrorKind::Timeout && is_own => {
+                        append.stage =
+                            Stage::Withdrawing(self.party.ask(Request::Withdraw, vec![])?);
+                        continue;
+                    }
+                    Err(error) if error.kind == ErrorKind::Timeout => {
+                        return Err(Pause::ForRoom(cursor.clone()));
+                    }
+                    reply => reply?,
+                },
+                Stage::Confirming(call, number) => {
+                    let reply = call.reply("an item to be confirmed", for_cluster(wait))?;
+                    return Ok(reply.map(|_| Some(*number)));
+                }
+            };
+            append.stage = Stage::Unsent;
+            let Reply { answer, cursor, .. } = match reply {
+                Ok(reply) => reply,
+                // This host may have the last bytes of such a value.
+                Err(error) if error.kind == ErrorKind::ValueLost => {
+                    match append.stowed.mend(for_cluster(wait)) {
+                        Ok(true) => continue,
+                        Err(other) if has_waited_in_vain(&other, wait) => return Err(other.into()),
+                        _ => return Ok(Err(error)),
+                    }
+                }
+                Err(error) => return Ok(Err(error)),
+            };
+            append.stage = match (answer, append.first_value) {
+                (Answer::Waiting, _) => Stage::Waiting(self.party.await_answer()?, cursor),
+                (Answer::Appended(number), Some(value)) if was_late => Stage::Confirming(
+                    StreamCall::start(self.worker(), Call::Confirm(value))?,
+                    number,
+                ),
+                (Answer::Appended(number) | Answer::Repeated(number), _) => {
+                    return Ok(Ok(Some(number)));
+                }
+                (Answer::Skipped, _) => return Ok(Ok(None)),
+                (Answer::Withdrawn, _) if is_own => {
+                    return Ok(Err(added_nothing(self.no_room(cursor))));
+                }
+                // Its caller could not wait to hear this, and was told that it goes on.
+                (Answer::Withdrawn, _) if !self.party.is_closed() => Stage::Unsent,
+                (other, _) => return Ok(self.party.check().and(Err(self.party.explain(other)))),
+            };
+        }
+    }
+
+    fn send(&self, append: &mut Append, wait: Wait) -> Result<()> {
+        let (object, handles) = append.stowed.pack(&self.party.name, true, for_cluster(wait))?;
+        append.first_value = handles.first().copied();
+        let request = Request::Append { object, step: append.step };
+        append.stage = Stage::Sent(self.party.ask(request, handles)?);
+        Ok(())
+    }
+
+    fn no_room(&self, cursor: Option<String>) -> Error {
+        let name = &self.party.name;
+        let message = match cursor {
+            Some(cursor) => format!(
+                "timed out waiting for room in {name:?}, whose cursor {cursor:?} has yet to do its \
+                 oldest item; start a reader of that cursor, or remove it with `remove_cursor`"
+            ),
+            None => format!("timed out waiting for room in {name:?}; try again"),
+        };
+        Error::new(ErrorKind::Timeout, message)
+    }
+}
+
+fn added_nothing(error: Error) -> Error {
+    Error::new(error.kind, format!("nothing was added: {error}"))
+}
+
+fn has_waited_in_vain(error: &Error, wait: Wait) -> bool {
+    matches!(error.kind, ErrorKind::Timeout | ErrorKind::Interrupted)
+        || error.kind == ErrorKind::Unavailable && wait.has_run_out()
+}

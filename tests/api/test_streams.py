@@ -44,7 +44,7 @@ def test_every_cursor_gets_every_item_in_one_order_after_the_writers_have_left(
 
 @pytest.mark.parametrize("size", [0, 100, 100_000])
 def test_an_item_and_a_state_can_be_any_object_of_any_size(a, b, size):
-    data = noise(size)
+    data = noise(size).tobytes()
     inner = a.put(numpy.arange(3))
     thing = {"data": data, "twice": [inner, inner], "nest": a.put({"inner": inner})}
     with a.writer("s", cursors=["x"]) as out:

@@ -109,6 +109,28 @@ def test_a_tripolar_fold_is_one_plan(teams):
     assert on_each(teams, scene) == [None] * 6
 
 
+@pytest.mark.parametrize("side", [3, 40])
+def test_many_halos_are_filled_in_place_around_blocks_of_land(teams, side):
+    field = np.arange(144.0 * side**2).reshape(12 * side, -1)
+    corners = [(j * side, i * side) for j in range(12) for i in range(12)]
+    random.Random(0).shuffle(corners)
+    for j, i in corners[6::7]:
+        field[j : j + side, i : i + side] = -1
+    expected = np.pad(field, 1, "wrap")
+
+    def scene(team):
+        own = corners[team.rank :: 7]
+        has = [np.s_[j : j + side, i : i + side] for j, i in own]
+        wants = [np.s_[j - 1 : j + side + 1, i - 1 : i + side + 1] for j, i in own]
+        plan = team.plan_blocks(has, wants, shape=field.shape, periodic=(0, 1), fill_value=-1)
+        blocks = np.zeros((len(own), side + 2, side + 2))
+        blocks[:, 1:-1, 1:-1] = [field[box] for box in has]
+        plan.run(blocks[:, 1:-1, 1:-1], out=blocks, timeout=SECONDS)
+        return np.array_equal(blocks, [expected[j:, i:][: side + 2, : side + 2] for j, i in own])
+
+    assert on_each(teams, scene) == [True] * 6
+
+
 def test_blocks_that_change_places_in_one_array_are_all_read_first(a):
     array = np.arange(12)
     has = [np.s_[0:6], np.s_[6:12]]

@@ -29,6 +29,9 @@ use super::{
 /// Up to this size a part goes in its message, which is quicker than any put.
 const MOST_MAILED_BYTES: usize = 16 << 10;
 
+/// A longer value is fetched in pieces, since it may not be on this host after all, and there may be no room for it.
+const MOST_BYTES_FETCHED_WHOLE: u64 = 32 << 20;
+
 /// A put's takers may hear that it has failed a moment before its maker does.
 const MOST_WAIT_FOR_A_FAILURE: Duration = Duration::from_millis(50);
 
@@ -320,11 +323,13 @@ impl Routes {
         filled: &Addresses,
     ) {
         let mut moves = Vec::with_capacity(self.kept.gives.len());
+        let mut insides = vec![None; self.wanted.len()];
         run.kept.resize(self.kept.gives.len(), None);
         for ((from, to), copy) in self.kept.gives.iter().zip(&self.kept.takes).zip(&mut run.kept) {
             let (mut part, place, order) = (from.of(tiles), to.of(into), tiles[from.array].order());
             // So filling a halo in place costs nothing for the inside.
-            if copy.is_none() && !self.has_gaps[to.array] && part.is_at(&place) {
+            if copy.is_none() && insides[to.array].is_none() && part.is_at(&place) {
+                insides[to.array] = Some(&to.spans);
                 continue;
             }
             if copy.is_some() || filled.meet(&part) {
@@ -334,8 +339,16 @@ impl Routes {
             }
             moves.push((part, place));
         }
-        for (into, _) in into.iter().zip(&self.has_gaps).filter(|(_, has_gaps)| **has_gaps) {
-            fill.as_ref().inspect(|fill| into.fill(fill));
+        for (n, into) in
+            into.iter().enumerate().filter(|(n, _)| self.has_gaps.get(*n) == Some(&true))
+        {
+            let fill = fill.as_ref().expect("that has been checked");
+            match insides[n] {
+                Some(inside) => {
+                    around(inside, into.shape()).for_each(|it| into.section(&it).fill(fill))
+                }
+                None => into.fill(fill),
+            }
         }
         moves.iter().for_each(|(part, place)| place.copy_from(part));
     }
@@ -362,6 +375,17 @@ impl Kept for Run {
 /// A failed put's takers have been sent its pledge, so no repeat can mend it.
 fn for_good(error: Error) -> Error {
     if may_pass(&error) { Error { kind: ErrorKind::NotSaved, ..error } } else { error }
+}
+
+/// Boxes that make up the rest of an array, beside one that has no steps.
+fn around(inside: &[Span], shape: &[u64]) -> impl Iterator<Item = Dims<Span>> {
+    (0..shape.len()).flat_map(move |axis| {
+        let end = inside[axis].start + inside[axis].count;
+        [Span::run(0, inside[axis].start), Span::run(end, shape[axis] - end)].map(|side| {
+            let later = shape[axis + 1..].iter().map(|&length| Span::run(0, length));
+            inside[..axis].iter().copied().chain([side]).chain(later).collect()
+        })
+    })
 }
 
 /// Where some arrays lie: ranges by their starts, each with the highest end so far.
@@ -452,6 +476,26 @@ fn fill<'a>(
                 // The giver's put may have failed since it was sent.
                 unless_passing(worker.admit(&[value], wait.with_grace()))?
                     .map_err(|error| reported(*rank, &error))?;
+                let nbytes: usize = targets.clone().map(|it| it.nbytes()).sum();
+                if places.len() > 1
+                    && nbytes / places.len() <= MOST_MAILED_BYTES
+                    && value.nbytes() <= MOST_BYTES_FETCHED_WHOLE
+                {
+                    // The value was put for this host, so it is here. Asking for each short part would cost far more.
+                    let whole =
+                        value.fetch(patience.map_or(wait, |it| wait.for_at_most(it)))?.buffer;
+                    for (Stored { start, shape, spans }, into) in places.into_iter().zip(targets) {
+                        let array =
+                            whole.get(start as usize..).filter(|_| are_within(&spans, &shape));
+                        let array = array
+                            .and_then(|it| Source::packed(it, into.item_bytes(), &shape, order));
+                        let part = array
+                            .map(|it| it.section(&spans))
+                            .filter(|it| it.shape() == into.shape());
+                        into.copy_from(&part.ok_or_else(garbled)?);
+                    }
+                    continue;
+                }
                 for (Stored { start, shape, spans }, into) in places.into_iter().zip(targets) {
                     values.push(value);
                     parts.push(Part::new((start, &shape, order), &spans, into)?);

@@ -15,6 +15,7 @@ from ._global_array import GlobalArray
 from ._native import VERSION as __version__
 from ._native import Handle, Message
 from ._plans import BlockPlan, Plan
+from ._steps import TeamWriter, Tile
 from ._streams import Item, Reader, Writer
 from ._teams import Team
 from ._worker import Draft, Worker, WorkerInfo, connect, current_worker
@@ -81,6 +82,8 @@ __all__ = [
     "Refused",
     "StoreFull",
     "Team",
+    "TeamWriter",
+    "Tile",
     "BlockPlan",
     "Timeout",
     "Unavailable",

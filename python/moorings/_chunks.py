@@ -13,7 +13,7 @@ import numpy
 from dask.task_spec import Task
 
 from . import _xarray_errors
-from ._global_array import GlobalArray
+from ._global_array import GlobalArray, assemble
 
 # Those in this process. While there are none, no scheduler need look for them in its tasks.
 live: weakref.WeakSet[Chunk] = weakref.WeakSet()
@@ -33,11 +33,11 @@ class Chunk:
 
 
 def to_dask(array: GlobalArray) -> dask.array.Array:
-    tiling, tiles, dtype, fill_value = array._tiling, array.tiles, array.dtype, array.fill_value
-    boxes, ids = tiling.tiles, " ".join(handle.id for _, handle in tiles)
+    tiling, tiles, dtype, fill_value = array._tiling, array._held(), array.dtype, array.fill_value
+    boxes, ids = tiling.tiles, " ".join(handle.id for handle in tiles)
     name = f"moorings-{hashlib.sha256(tiling.text + ids.encode()).hexdigest()[:32]}"
     pairs = [[*itertools.pairwise(axis)] or [(0, 0)] for axis in edges(array.shape, boxes)]
-    hosts = [handle.hosts for _, handle in tiles]
+    hosts = [handle.hosts for handle in tiles]
     graph = {}
     for cell in itertools.product(*map(enumerate, pairs)):
         key, ranges = (name, *(number for number, _ in cell)), [range(*ends) for _, ends in cell]
@@ -46,9 +46,10 @@ def to_dask(array: GlobalArray) -> dask.array.Array:
         index = tuple(slice(*ends) for _, ends in cell)
         if touched or fill_value is None:
             # A gap raises when it is read, and not before: a selection may leave it out.
-            some = [tiles[tile] for tile in touched or [0]]
+            some = touched or [0][: len(tiles)]
             best = hosts[touched[shares.index(max(shares))]] if touched else []
-            chunk = Chunk(GlobalArray(array.shape, some, fill_value=fill_value), index, best)
+            part = assemble(tiling.with_only(some), [tiles[tile] for tile in some])
+            chunk = Chunk(part, index, best)
             graph[key] = Task(key, Chunk.read, chunk)
         else:
             graph[key] = Task(key, numpy.full, tuple(map(len, ranges)), fill_value, dtype)

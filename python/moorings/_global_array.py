@@ -29,7 +29,10 @@ class GlobalArray:
     Reading a gap between them gives `fill_value`, or raises `Refused` without one.
     """
 
-    __slots__ = ("__weakref__", "_handles", "_tiling")
+    __slots__ = ("__weakref__", "_handles", "_step", "_tiling")
+
+    # A field of a team's step has its values and each tile's place there, until it needs handles.
+    _step: tuple[_native.StepValues, list[int]] | None
 
     def __init__(
         self,
@@ -42,7 +45,7 @@ class GlobalArray:
 
         shape, tiles = lengths(shape, "the shape"), list(tiles)
         offsets = [lengths(offset, f"tile {n}'s offset") for n, (offset, _) in enumerate(tiles)]
-        self._handles = tuple(handle for _, handle in tiles)
+        self._handles, self._step = tuple(handle for _, handle in tiles), None
         if not tiles and fill_value is None:
             raise Refused("an array with no tiles needs a fill_value, which gives it its dtype")
         dtype = common_dtype(self._handles) if tiles else _foreign.to_numpy(fill_value).dtype
@@ -65,7 +68,7 @@ class GlobalArray:
     def dtype(self) -> Any:
         import numpy
 
-        if self._handles:
+        if not self._tiling.is_packed and self._handles:
             first = self._handles[0]
             return _values.layout(getattr(first, "_meta", None) or _real(first)._meta).dtype
         return numpy.dtype(self._tiling.dtype)
@@ -81,6 +84,11 @@ class GlobalArray:
     @property
     def tiles(self) -> list[tuple[tuple[int, ...], Handle]]:
         """Each tile's offset and handle, in the order in which they were given."""
+        if self._tiling.is_packed:
+            raise Refused(
+                "this array's tiles share their values with the other fields of a step, "
+                "so they have no handles of their own; read it by indexing"
+            )
         offsets = (offset for offset, _ in self._tiling.tiles)
         return list(zip(offsets, self._handles, strict=True))
 
@@ -98,8 +106,19 @@ class GlobalArray:
     def _prepare(self, index: Any, out: Any) -> tuple[_native.Reading, Callable[[], Any]]:
         selection, reading = _slabs.select(index, self.shape), _native.Reading()
         place = _parts.place_for(selection, self.dtype, self._tiling.order, out)
-        reading.add_global(self._tiling, self._handles, selection.ranges, place)
+        if step := self._step:
+            reading.add_step(self._tiling, *step, selection.ranges, place)
+        else:
+            reading.add_global(self._tiling, self._held(), selection.ranges, place)
         return reading, lambda: place[selection.then] if out is None else out
+
+    def _held(self) -> tuple[Handle, ...]:
+        """Each tile's handle."""
+        if step := self._step:
+            self._handles, self._step = tuple(step[0].hold(step[1])), None
+        if len(self._handles) != len(self._tiling):
+            raise Refused("this global array has been dropped")
+        return self._handles
 
     def to_dask(self) -> dask.array.Array:
         """A lazy array, with one chunk for each tile where the tiles form a grid.
@@ -120,6 +139,7 @@ class GlobalArray:
 
     def drop(self) -> None:
         """Drops every tile's handle. Doing so again does nothing."""
+        self._step = None
         for handle in self._handles:
             handle.drop()
 
@@ -172,18 +192,16 @@ class GlobalArray:
     __hash__ = object.__hash__
 
     def __repr__(self) -> str:
-        return (
-            f"<GlobalArray of shape {self.shape} and {self.dtype}, in {len(self._handles)} tiles>"
-        )
+        return f"<GlobalArray of shape {self.shape} and {self.dtype}, in {len(self._tiling)} tiles>"
 
     def __copy__(self) -> GlobalArray:
-        return assemble(self._tiling, [*map(copy.copy, self._handles)])
+        return assemble(self._tiling, [*map(copy.copy, self._held())])
 
     def __reduce__(self) -> tuple[Any, ...]:
         return load, self._form()
 
     def _form(self) -> tuple[bytes, list[Handle]]:
-        return self._tiling.text, list(self._handles)
+        return self._tiling.text, list(self._held())
 
 
 GlobalArray.__module__ = "moorings"
@@ -197,7 +215,13 @@ def assemble(tiling: _native.Tiling, handles: Sequence[Handle]) -> GlobalArray:
     if len(tiling) != len(handles):
         raise Refused(f"a global array of {len(tiling)} tiles came with {len(handles)} handles")
     array = GlobalArray.__new__(GlobalArray)
-    array._tiling, array._handles = tiling, tuple(handles)
+    array._tiling, array._handles, array._step = tiling, tuple(handles), None
+    return array
+
+
+def of_step(tiling: _native.Tiling, values: _native.StepValues, places: list[int]) -> GlobalArray:
+    array = GlobalArray.__new__(GlobalArray)
+    array._tiling, array._handles, array._step = tiling, (), (values, places)
     return array
 
 

@@ -377,6 +377,9 @@ class Tiling:
     def fill(self) -> bytes | None: ...
     @property
     def tiles(self) -> list[list[tuple[int, ...]]]: ...
+    @property
+    def is_packed(self) -> bool: ...
+    def with_only(self, tiles: list[int]) -> Tiling: ...
     def tiles_of(self, ranges: list[range]) -> list[int]: ...
     def __len__(self) -> int: ...
 
@@ -389,6 +392,9 @@ class Reading:
     def add_global(
         self, tiling: Tiling, handles: tuple[Handle, ...], ranges: list[range], into: Any
     ) -> None: ...
+    def add_step(
+        self, tiling: Tiling, values: StepValues, places: list[int], ranges: list[range], into: Any
+    ) -> None: ...
     def run(self, worker: Worker | None, timeout: float | None) -> None: ...
     def start(self, worker: Worker, timeout: float | None) -> Call[None]: ...
 
@@ -396,6 +402,38 @@ class Reading:
 class Ready(Generic[_Result]):
     @property
     def result(self) -> _Result: ...
+
+@final
+class StepValues:
+    def hold(self, places: list[int]) -> list[Handle]: ...
+    @staticmethod
+    def fields_of(layout: bytes) -> list[tuple[str, Tiling, list[int]]]: ...
+
+@final
+class TeamWriter:
+    @property
+    def last_step(self) -> int | None: ...
+    @overload
+    def write(
+        self,
+        given: Any,
+        finish: Callable[[Any, Any], _Result],
+        timeout: float | None,
+        is_async: Literal[False],
+        /,
+    ) -> Ready[_Result]: ...
+    @overload
+    def write(
+        self,
+        given: Any,
+        finish: Callable[[Any, Any], _Result],
+        timeout: float | None,
+        is_async: Literal[True],
+        /,
+    ) -> Call[Ready[_Result]]: ...
+    def flush(self, how: _How) -> Any: ...
+    def close(self, how: _How) -> Any: ...
+    def abort(self) -> None: ...
 
 @final
 class Team:
@@ -417,6 +455,24 @@ class Team:
     ) -> Ready[_Result]: ...
     @overload
     def put_global(
+        self,
+        given: Any,
+        finish: Callable[[Any, Any], _Result],
+        timeout: float | None,
+        is_async: Literal[True],
+        /,
+    ) -> Call[Ready[_Result]]: ...
+    @overload
+    def writer(
+        self,
+        given: Any,
+        finish: Callable[[Any, Any], _Result],
+        timeout: float | None,
+        is_async: Literal[False],
+        /,
+    ) -> Ready[_Result]: ...
+    @overload
+    def writer(
         self,
         given: Any,
         finish: Callable[[Any, Any], _Result],

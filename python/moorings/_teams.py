@@ -4,9 +4,10 @@ from __future__ import annotations
 
 from typing import TYPE_CHECKING, Any, TypeAlias
 
-from . import _global_array, _native, _plans, _values
+from . import _global_array, _native, _plans, _steps, _values
 from ._global_array import GlobalArray, lengths
 from ._plans import AsyncBlockPlan, AsyncPlan, BlockPlan, Plan, _or_error, _significant
+from ._steps import AsyncTeamWriter, TeamWriter
 from ._worker import _site
 
 if TYPE_CHECKING:
@@ -16,6 +17,7 @@ if TYPE_CHECKING:
 
     from . import aio
     from ._native import Handle
+    from ._streams import WhenFull
     from ._worker import Worker
 
     _Lengths: TypeAlias = int | Iterable[int]
@@ -133,6 +135,28 @@ class Team(_Members):
             False,
         ).result
 
+    def writer(
+        self,
+        name: str,
+        *,
+        keep: int = 8,
+        when_full: WhenFull = "wait",
+        cursors: Iterable[str] = (),
+        end: bool = True,
+        resume: bool = False,
+        timeout: float | None = None,
+    ) -> TeamWriter:
+        """Opens a stream for the team's steps, and closes any other team's writer of it.
+
+        It is collective, and the arguments are those of `Worker.writer`.
+        """
+        return self._native.writer(
+            _or_error(_steps.opening, name, keep, when_full, cursors, end, resume),
+            lambda _, native: TeamWriter(name, native, self.rank),
+            timeout,
+            False,
+        ).result
+
 
 class AsyncTeam(_Members):
     """`moorings.Team`, for asyncio. One team may have ranks of both kinds."""
@@ -210,6 +234,29 @@ class AsyncTeam(_Members):
         call = self._native.plan(
             _or_error(_plans.blocks, has, wants, shape, periodic, fill_value),
             lambda boxes, native: AsyncBlockPlan(native, boxes, fill_value, self.worker),
+            timeout,
+            True,
+        )
+        return (await self.worker._run(call)).result
+
+    async def writer(
+        self,
+        name: str,
+        *,
+        keep: int = 8,
+        when_full: WhenFull = "wait",
+        cursors: Iterable[str] = (),
+        end: bool = True,
+        resume: bool = False,
+        timeout: float | None = None,
+    ) -> AsyncTeamWriter:
+        """Opens a stream for the team's steps, and closes any other team's writer of it.
+
+        It is collective, and the arguments are those of `Worker.writer`.
+        """
+        call = self._native.writer(
+            _or_error(_steps.opening, name, keep, when_full, cursors, end, resume),
+            lambda _, native: AsyncTeamWriter(name, native, self.rank, self.worker._run),
             timeout,
             True,
         )

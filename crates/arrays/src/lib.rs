@@ -9,6 +9,7 @@
 //! | `wanted`, `routes` | what slices mean where axes wrap, and who gives what to whom |
 //! | `team`, `plan` | the collective calls |
 //! | `join` | making a team of the workers that wait under a name |
+//! | `writer` | a team's steps, as the items of a stream |
 //! | `calls`, `round` | when such a call is over, and its messages |
 //!
 //! Which call a message is of, and when a team ends, is in [`moorings_client::layers`], since the inbox sorts by those.
@@ -24,6 +25,7 @@ mod routes;
 mod team;
 mod tiling;
 mod wanted;
+mod writer;
 
 pub use calls::{Ready, Turn};
 pub use elements::{Elements, Source, Target};
@@ -34,3 +36,4 @@ pub use routes::Wish;
 pub use team::{Contribution, Gathered, Team, Tile};
 pub use tiling::Tiling;
 pub use wanted::Cut;
+pub use writer::{Step, StepBody, StepTile, TeamWriter, Whole, fields_of};

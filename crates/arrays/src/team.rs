@@ -11,6 +11,7 @@ use moorings_client::{
     WorkerId,
     layers::{Ranks, nonsense, out_of_step, refused, reported},
 };
+use moorings_streams::Terms;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -21,6 +22,7 @@ use super::{
     round::{Line, open, unless_passing},
     routes::{self, Route, Wish},
     tiling::Tiling,
+    writer::TeamWriter,
 };
 
 /// It lasts for as long as any of its plans.
@@ -58,6 +60,7 @@ pub struct Tile<'a> {
 enum Question {
     Tile(Contribution),
     Plan(Wish),
+    Writer(String, Terms),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -81,6 +84,7 @@ struct Progress {
     /// Rank 0's, for each rank.
     answers: Option<Result<Vec<Answer>>>,
     routes: Option<Arc<Routes>>,
+    writer: Option<Arc<TeamWriter>>,
 }
 
 impl Team {
@@ -163,6 +167,31 @@ impl Team {
             };
             let routes = Routes::new(&self.0, line.round.heading.number, has, route)?;
             Ok(Ok(plan(progress.routes.insert(Arc::new(routes)))))
+        })
+    }
+
+    /// Opens a stream for the team's steps, which closes any other team's writer of it. It also gives the
+    /// highest step that the stream has had.
+    pub fn writer(
+        &self,
+        own: Result<(String, Terms)>,
+        wait: Wait,
+    ) -> Result<Ready<'static, (Arc<TeamWriter>, Option<i64>)>> {
+        let question = own.map(|(name, terms)| Question::Writer(name, terms));
+        let given = question.as_ref().map(|it| it.given_with(None));
+        self.0.attempt("writer", None, given, wait, |line, progress: &mut Progress| {
+            if progress.writer.is_none() {
+                if let Err(refusal) = progress.consult(line, question.as_ref(), None)? {
+                    return Ok(Err(refusal));
+                }
+                let Ok(Question::Writer(name, terms)) = &question else {
+                    return Err(nonsense("rank 0's answer"));
+                };
+                let call = line.round.heading.number;
+                progress.writer = Some(Arc::new(TeamWriter::start(line.ranks, call, name, terms)?));
+            }
+            let writer = progress.writer.clone().expect("it has been started");
+            Ok(writer.await_open(line.wait)?.map(|last_step| (writer, last_step)))
         })
     }
 }
@@ -271,15 +300,24 @@ fn tiles_heard(line: &Line) -> Result<Vec<Handle>> {
 }
 
 fn decide(questions: &[Message]) -> Result<Vec<Answer>> {
-    let (mut wishes, mut tiles) = (Vec::new(), Vec::new());
+    let (mut wishes, mut tiles, mut writers) = (Vec::new(), Vec::new(), Vec::new());
     for (rank, message) in questions.iter().enumerate() {
         match open::<Result<_>>(message)?.map_err(|error| reported(rank, &error))? {
-            Question::Plan(wish) if tiles.is_empty() => wishes.push(wish),
-            Question::Tile(tile) if wishes.is_empty() => {
+            Question::Plan(wish) if wishes.len() == rank => wishes.push(wish),
+            Question::Tile(tile) if tiles.len() == rank => {
                 tiles.push((tile, message.handles.first()))
             }
+            Question::Writer(name, terms) if writers.len() == rank => writers.push((name, terms)),
             _ => return Err(out_of_step(rank)),
         }
+    }
+    if let Some(first) = writers.first() {
+        return match writers.iter().position(|other| other != first) {
+            None => Ok(vec![Answer::Nothing; writers.len()]),
+            Some(rank) => Err(refused(format!(
+                "rank {rank} opens a writer with other arguments than rank 0; give all the same"
+            ))),
+        };
     }
     let Some(&(Contribution { root, .. }, _)) = tiles.first() else {
         return Ok(routes::work_out(&wishes)?.into_iter().map(Answer::Route).collect());

@@ -8,10 +8,12 @@ use serde::{Deserialize, Serialize};
 use super::{
     elements::Target,
     parts::{Part, check_shape},
-    regions::{Dims, Region, Regions, Span, are_within, counts},
+    regions::{Dims, Overlap, Region, Regions, Span, are_within, counts},
 };
 
 const VERSION: u32 = 1;
+/// Only a form with `packed` has this, so that a release which would misread that refuses it.
+const VERSION_WITH_PACKED: u32 = 2;
 const START_OF_TEXT: &[u8] = br#"{"moorings.GlobalArray":"#;
 
 /// The stored form, as JSON. Saves have it, so every later release must read it.
@@ -26,6 +28,17 @@ struct Form<Tiles> {
     shape: Dims<u64>,
     fill: Option<Vec<u8>>,
     tiles: Tiles,
+    /// One for each tile, unless each is a whole value.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    packed: Option<Vec<Packed>>,
+}
+
+/// Where a tile lies in a value that has other tiles too.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Packed {
+    /// Its first byte.
+    pub start: u64,
+    pub order: Order,
 }
 
 pub struct Tiling {
@@ -58,7 +71,46 @@ impl Tiling {
             shape,
             fill,
             tiles: regions,
+            packed: None,
         })
+    }
+
+    pub(super) fn of_packed(
+        shape: &[u64],
+        (dtype, itemsize): (&str, usize),
+        tiles: Vec<(Region, Packed)>,
+        fill: Option<Vec<u8>>,
+    ) -> Result<Self> {
+        let is_fortran = tiles.iter().any(|(_, it)| it.order == Order::Fortran);
+        let order = if is_fortran { Order::Fortran } else { Order::C };
+        let ((tiles, packed), dtype, shape) =
+            (tiles.into_iter().unzip(), dtype.into(), shape.into());
+        Self::checked(Form {
+            version: VERSION_WITH_PACKED,
+            dtype,
+            itemsize,
+            order,
+            shape,
+            fill,
+            tiles,
+            packed: Some(packed),
+        })
+    }
+
+    /// The same array with only these tiles. `None` if it has no such tile.
+    pub fn with_only(&self, tiles: &[usize]) -> Option<Self> {
+        let Form { version, ref dtype, itemsize, order, ref shape, ref fill, ref packed, .. } =
+            self.form;
+        let regions = tiles.iter().map(|&n| self.tiles().get(n).cloned()).collect::<Option<_>>()?;
+        let packed = packed.as_ref().map(|all| tiles.iter().map(|&n| all[n]).collect());
+        let (dtype, shape, fill) = (dtype.clone(), shape.clone(), fill.clone());
+        Self::checked(Form { version, dtype, itemsize, order, shape, fill, tiles: regions, packed })
+            .ok()
+    }
+
+    /// Whether its tiles are only parts of their handles' values.
+    pub fn is_packed(&self) -> bool {
+        self.form.packed.is_some()
     }
 
     /// Whether these bytes are meant for [`Self::from_text`].
@@ -74,16 +126,22 @@ impl Tiling {
         }
         let malformed = |error| refused(format!("that is not a global array ({error})"));
         match serde_json::from_slice::<Version>(text).map_err(malformed)?.number {
-            VERSION => Self::checked(serde_json::from_slice(text).map_err(malformed)?),
+            VERSION | VERSION_WITH_PACKED => {
+                Self::checked(serde_json::from_slice(text).map_err(malformed)?)
+            }
             newer => Err(refused(format!(
-                "this global array has format {newer}, and this Moorings reads {VERSION}; upgrade it"
+                "this global array has format {newer}, and this Moorings reads {VERSION_WITH_PACKED}; upgrade it"
             ))),
         }
     }
 
     fn checked(form: Form<Vec<Region>>) -> Result<Self> {
         let text = serde_json::to_vec(&form).expect("the form is plain data");
-        let Form { version, dtype, itemsize, order, shape, fill, tiles } = form;
+        let Form { version, dtype, itemsize, order, shape, fill, tiles, packed } = form;
+        if packed.as_ref().map(Vec::len) != (version == VERSION_WITH_PACKED).then_some(tiles.len())
+        {
+            return Err(refused("that is not a global array, since its tiles' places are wrong"));
+        }
         if fill.as_ref().is_some_and(|fill| fill.len() != itemsize) {
             return Err(refused(format!("the fill value is not one element of dtype {dtype}")));
         }
@@ -97,7 +155,7 @@ impl Tiling {
                 "tiles {one} and {other} overlap, at {here} and {there}; leave out their halos"
             )));
         }
-        let form = Form { version, dtype, itemsize, order, shape, fill, tiles: () };
+        let form = Form { version, dtype, itemsize, order, shape, fill, tiles: (), packed };
         Ok(Self { form, regions, text })
     }
 
@@ -139,7 +197,7 @@ impl Tiling {
     }
 
     /// Fills any gaps, and gives the arguments of the [fetch](crate::fetch_parts) that fills the
-    /// rest. `handles` are those of [`Self::tiles_of`].
+    /// rest. `handles` are those of [`Self::tiles_of`]. A packed tiling needs none.
     pub fn parts<'a>(
         &self,
         spans: &[Span],
@@ -152,7 +210,7 @@ impl Tiling {
             return Err(refused(format!("the array to fill is not of dtype {}", self.dtype())));
         }
         let overlaps = self.regions.overlaps(spans);
-        assert_eq!(overlaps.len(), handles.len(), "each tile has its handle");
+        assert!(self.is_packed() || overlaps.len() == handles.len(), "each tile has its handle");
         match (self.regions.gap(spans, &overlaps), self.fill()) {
             (None, _) => {}
             (Some(_), Some(fill)) => into.fill(fill),
@@ -162,7 +220,14 @@ impl Tiling {
                 )));
             }
         }
-        let part = |((index, overlap), handle): ((usize, super::regions::Overlap), &&Handle)| {
+        if let Some(packed) = &self.form.packed {
+            let part = |(index, Overlap { in_region, in_selection }): (usize, _)| {
+                let (Packed { start, order }, shape) = (packed[index], &self.tiles()[index].shape);
+                Part::new((start, shape, order), &in_region, into.section(&in_selection))
+            };
+            return overlaps.into_iter().map(part).collect();
+        }
+        let part = |((index, overlap), handle): ((usize, Overlap), &&Handle)| {
             let (shape, order) = layout_of(index, handle.meta(), self.dtype())?;
             if *shape != *self.tiles()[index].shape {
                 return Err(refused(format!("handle {index} is not this array's tile {index}")));
@@ -207,9 +272,22 @@ mod tests {
     }
 
     #[test]
+    fn so_does_that_of_packed_tiles() {
+        let tile = Region { offset: smallvec![2, 0], shape: smallvec![2, 3] };
+        let tiles = vec![(tile, Packed { start: 40, order: Order::Fortran })];
+        let made = Tiling::of_packed(&[4, 6], ("<i2", 2), tiles, Some(vec![255; 2])).unwrap();
+        let text = SAMPLE
+            .replace(r#"Array":1"#, r#"Array":2"#)
+            .replace("]}]}", r#"]}],"packed":[{"start":40,"order":"Fortran"}]}"#);
+        assert_eq!(made.text(), text.as_bytes());
+        assert!(Tiling::from_text(made.text()).unwrap().is_packed());
+    }
+
+    #[test]
     fn a_damaged_or_newer_form_is_refused_with_the_cause() {
         for (old, new, cause) in [
-            (r#"Array":1"#, r#"Array":2"#, "format 2"),
+            (r#"Array":1"#, r#"Array":3"#, "format 3"),
+            (r#"Array":1"#, r#"Array":2"#, "places are wrong"),
             ("[2,0]", "[3,0]", "out of bounds"),
             ("[2,0]", "[2]", "2 dimensions"),
             ("[255,255]", "[255]", "fill value"),

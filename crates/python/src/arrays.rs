@@ -6,7 +6,7 @@ use moorings_arrays::{self as arrays, Dims, Part, Span};
 use moorings_client::{self as client, Order, Wait};
 use pyo3::{
     prelude::*,
-    types::{PyRange, PyRangeMethods, PyTuple},
+    types::{PyList, PyRange, PyRangeMethods, PyTuple},
 };
 
 use crate::{
@@ -16,6 +16,7 @@ use crate::{
     forks::{Found, intern},
     hand_over::with_own_in_task,
     handle::Handle,
+    steps::StepValues,
     worker::Worker,
 };
 
@@ -84,6 +85,15 @@ impl Tiling {
         tiles.map(|it| Ok([PyTuple::new(py, &it.offset)?, PyTuple::new(py, &it.shape)?])).collect()
     }
 
+    #[getter]
+    fn is_packed(&self) -> bool {
+        self.0.is_packed()
+    }
+
+    fn with_only(&self, tiles: Vec<usize>) -> Option<Self> {
+        self.0.with_only(&tiles).map(Self)
+    }
+
     fn tiles_of(&self, ranges: Ranges) -> PyResult<Vec<usize>> {
         self.0.tiles_of(&spans(ranges)?).map_err(raise)
     }
@@ -112,6 +122,8 @@ pub struct Reading {
     handles: Vec<Py<Handle>>,
     parts: Vec<Part<'static>>,
     arrays: Vec<Py<PyAny>>,
+    /// In place of `handles`: a step's values, and the place of each part's among them.
+    step: Option<(Py<StepValues>, Vec<usize>)>,
 }
 
 #[pymethods]
@@ -161,10 +173,29 @@ impl Reading {
         Ok(())
     }
 
+    /// The same for a field of a step, as all that is to be read. `places` has one for each tile.
+    fn add_step(
+        &mut self,
+        tiling: &Tiling,
+        values: Py<StepValues>,
+        places: &Bound<PyList>,
+        ranges: Ranges,
+        into: &Bound<PyAny>,
+    ) -> PyResult<()> {
+        let spans = spans(ranges)?;
+        let tiles = tiling.0.tiles_of(&spans).map_err(raise)?;
+        let places = tiles.into_iter().map(|tile| places.get_item(tile)?.extract());
+        self.step = Some((values, places.collect::<PyResult<_>>()?));
+        self.parts =
+            tiling.0.parts(&spans, &[], &elements_of(into, &mut self.arrays)?).map_err(raise)?;
+        Ok(())
+    }
+
     /// With no worker, it is the first handle's.
     fn run(&mut self, py: Python, worker: Option<&Worker>, timeout: Option<f64>) -> PyResult<()> {
         let this = mem::take(self);
         let holder = this.handles.first().map(|handle| handle.get().0.worker());
+        let holder = holder.or(this.step.as_ref().map(|(values, _)| values.get().worker()));
         match worker.map(|it| &it.worker).or(holder) {
             Some(worker) => blocking(py, timeout, |wait| this.fetch(worker, wait)),
             None => Ok(()),
@@ -180,6 +211,15 @@ impl Reading {
 
 impl Reading {
     fn fetch(&self, worker: &client::Worker, wait: Wait) -> client::Result<()> {
+        if let Some((values, places)) = &self.step {
+            let (values, held) = (values.get(), values.get().held(places, wait)?);
+            return arrays::fetch_parts(
+                values.worker(),
+                &Vec::from_iter(held.iter().map(|it| &**it)),
+                &self.parts,
+                wait,
+            );
+        }
         with_own_in_task(worker, &self.handles, wait, |own| {
             moorings_arrays::fetch_parts(worker, own, &self.parts, wait)
         })

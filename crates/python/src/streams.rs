@@ -11,16 +11,17 @@ use pyo3::{IntoPyObjectExt, prelude::*};
 use crate::{
     body::{self, unbind},
     call::Call,
-    errors::{BadMessage, blocking, raise},
+    errors::{blocking, raise},
     hand_over::with_own_in_task,
+    steps::step_body,
     worker::Worker,
 };
 
 /// A timeout, and `is_async`.
-type How = (Option<f64>, bool);
+pub type How = (Option<f64>, bool);
 
 /// `finish` makes Python's result. A result that it is not given is dropped.
-fn run<A: Sync + 'static, T: Send + 'static, R: for<'py> IntoPyObject<'py>>(
+pub fn run<A: Sync + 'static, T: Send + 'static, R: for<'py> IntoPyObject<'py>>(
     py: Python,
     worker: &client::Worker,
     (timeout, is_async): How,
@@ -216,8 +217,4 @@ fn load(item: &streams::Item, wait: Wait) -> client::Result<Arc<Contents>> {
 fn decode(py: Python, contents: &Contents) -> PyResult<Py<PyAny>> {
     let mut handles = contents.hold_all(Wait::FOREVER).map_err(raise)?;
     Ok(body::decode(py, contents.payload(), &mut handles)?.object.unbind())
-}
-
-fn step_body(_py: Python, _item: &streams::Item, _contents: Arc<Contents>) -> PyResult<Py<PyAny>> {
-    Err(BadMessage::new_err("this item is a team's step, which this version can't read"))
 }

@@ -7,14 +7,16 @@ use std::sync::Mutex;
 
 use moorings_arrays::{self as arrays, Contribution, Cut, Field, Region, Tile, Turn, Wish};
 use moorings_client::{self as client, ErrorKind, Order, To, Wait};
+use moorings_streams::{Terms, WhenFull};
 use pyo3::{IntoPyObjectExt, exceptions::PyBaseException, prelude::*};
 
 use crate::{
     arrays::Tiling,
     buffers::elements_of,
     call::Call,
-    errors::{Refused, blocking, duration, raise},
+    errors::{Refused, blocking, duration, is_interruption, raise},
     handle::Handle,
+    steps::TeamWriter,
     worker::Worker,
 };
 
@@ -65,10 +67,10 @@ fn cause_of(py: Python, error: &PyErr) -> client::Error {
 }
 
 /// `given`, `finish`, `timeout` and `is_async`.
-type Request<'py> = (Bound<'py, PyAny>, Py<PyAny>, Bound<'py, PyAny>, bool);
+pub type Request<'py> = (Bound<'py, PyAny>, Py<PyAny>, Bound<'py, PyAny>, bool);
 
 /// Whatever is wrong with the request, the rank takes part in the call.
-fn collective<'py, A: Send + 'static, T: Send + 'static, R: for<'any> IntoPyObject<'any>>(
+pub fn collective<'py, A: Send + 'static, T: Send + 'static, R: for<'any> IntoPyObject<'any>>(
     worker: &client::Worker,
     (given, finish, timeout, is_async): Request<'py>,
     parse: impl FnOnce(&Bound<'py, PyAny>) -> PyResult<A>,
@@ -82,7 +84,10 @@ fn collective<'py, A: Send + 'static, T: Send + 'static, R: for<'any> IntoPyObje
     let timeout = *seconds.as_ref().unwrap_or(&None);
     let own = match given.is_instance_of::<PyBaseException>() {
         true => Err(PyErr::from_value(given.clone())),
-        false => parse(&given).map_err(|error| Refused::new_err(error.to_string())),
+        false => match parse(&given) {
+            Err(error) if is_interruption(py, &error) => return Err(error),
+            parsed => parsed.map_err(|error| Refused::new_err(error.to_string())),
+        },
     };
     let (own, failure) = match seconds.and(own) {
         Ok(own) => (Ok(own), None),
@@ -190,6 +195,18 @@ impl Team {
             move |own, wait| team.put_global(own, wait),
             convert,
         )
+    }
+
+    #[pyo3(signature = (*request))]
+    fn writer<'py>(&self, request: Request<'py>) -> PyResult<Py<PyAny>> {
+        let parse = |given: &Bound<'py, PyAny>| {
+            let (name, (keep, drops, cursors, end, resume)) = given.extract()?;
+            let when_full = if drops { WhenFull::Drop } else { WhenFull::Wait };
+            Ok((name, Terms { keep, when_full, cursors, end, resume, is_team: true }))
+        };
+        let (team, worker) = (self.team.clone(), self.worker.clone());
+        let convert = |(writer, last_step)| TeamWriter { worker, writer, last_step };
+        collective(&self.worker, request, parse, move |own, wait| team.writer(own, wait), convert)
     }
 
     #[pyo3(signature = (*request))]

@@ -33,6 +33,8 @@ pub struct Ranks {
     pub ids: Vec<WorkerId>,
     pub rank: usize,
     pub tag: Tag,
+    /// What errors call it.
+    pub kind: &'static str,
     team: TeamId,
     state: Mutex<State>,
 }
@@ -76,7 +78,7 @@ impl Ranks {
     pub fn new(worker: &Worker, ids: Vec<WorkerId>, rank: usize, name: &str) -> Self {
         let team = worker.session().inbox().teams.make(&ids, name);
         let (worker, state) = (worker.clone(), Mutex::default());
-        let ranks = Self { worker, ids, rank, tag: team.tag(), team, state };
+        let ranks = Self { worker, ids, rank, tag: team.tag(), kind: "team", team, state };
         ranks.add_partners(0..if rank == 0 { ranks.ids.len() } else { 1 });
         ranks
     }
@@ -198,12 +200,22 @@ impl Ranks {
         self.state().end.is_some()
     }
 
+    pub fn end(&self) -> Option<Ending> {
+        self.state().end.clone()
+    }
+
+    /// For an end that every rank hears of by itself.
+    pub fn end_here(&self, end: Ending) {
+        self.leave(end, false);
+    }
+
     /// For an error that the other ranks may not have had.
     pub fn end_for(&self, error: &Error) -> Ending {
         alone(match error.kind {
             ErrorKind::PeerGone => error.clone(),
             _ => refused(format!(
-                "this team has ended, so make a new one on every rank; {}",
+                "this {} has ended, so make a new one on every rank; {}",
+                self.kind,
                 reported(self.rank, error)
             )),
         })
@@ -217,7 +229,7 @@ impl Ranks {
 
     /// It is like going: it fails only the calls that need this rank.
     pub fn let_go(&self, what: &str) {
-        let why = format!("rank {} has let go of {what}; make a new team", self.rank);
+        let why = format!("rank {} has let go of {what}; make a new {}", self.rank, self.kind);
         let is_unused = self.state().first_entered_at.is_none() && !self.is_of_one();
         let end = match is_unused {
             true => self.left_unused(self.team.count),

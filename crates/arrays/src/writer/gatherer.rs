@@ -1,0 +1,207 @@
+//! The thread of rank 0 that hears each rank's share of a step, and appends them as one item.
+//!
+//! Invariants: an item has the nth share of every rank. The last word that each rank is told is `Closed` or `Ended`.
+
+use std::{
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use moorings_client::{
+    Error, ErrorKind, Handle, Message, Result, Select, To, Wait,
+    layers::{Heading, Ranks, has_gone, nonsense, refused, reported, sleep},
+};
+use moorings_streams::{Terms, Writer};
+
+use super::{
+    News, Share,
+    layout::{RankLayout, StepBody, combine},
+};
+use crate::calls::Series;
+
+/// It comes after every call, so news is never taken for a stray, and any rank's leaving stops the thread.
+const LAST: Heading = Heading { number: u64::MAX, own_calls: u64::MAX, plan: None, step: None };
+
+/// The ranks are told what holds a step up once it has taken so long.
+const TELL_WHY_AFTER: Duration = Duration::from_millis(100);
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+
+pub(super) struct Gatherer {
+    pub calls: Arc<Series>,
+    pub shares: Arc<Ranks>,
+    pub name: String,
+    pub terms: Terms,
+}
+
+/// What the ranks have last said of their tiles.
+struct Layouts {
+    of_ranks: Vec<RankLayout>,
+    combined: Option<Vec<u8>>,
+}
+
+impl Gatherer {
+    pub fn start(self) -> Result<()> {
+        let thread = thread::Builder::new().name("moorings-steps".into());
+        thread.spawn(move || self.run()).map(drop).map_err(|why| {
+            refused(format!(
+                "can't start a thread for the team's writer ({why}); raise `ulimit -u`"
+            ))
+        })
+    }
+
+    fn run(self) {
+        let ranks = &self.calls.ranks;
+        let all = Vec::from_iter(0..ranks.ids.len());
+        let find_end = || ranks.find_end(&LAST, &all);
+        let must_stop = || find_end().is_some();
+        let last_word = match self.gather(Wait::FOREVER.unless(&must_stop)) {
+            Ok(()) => News::Closed,
+            Err(error) if error.kind == ErrorKind::Interrupted => {
+                News::Ended(find_end().map_or(error, |end| end.why))
+            }
+            Err(error) => News::Ended(error),
+        };
+        self.tell_all(&last_word);
+        self.shares.let_go("this writer");
+    }
+
+    /// The stream's writer is dropped as this returns, which is its death unless it has been closed.
+    fn gather(&self, wait: Wait) -> Result<()> {
+        let Ranks { worker, ids, .. } = &self.calls.ranks;
+        ids.iter().try_for_each(|&id| worker.keep_track_of(id, wait))?;
+        let writer = self.insist(wait, || Writer::open(worker, &self.name, &self.terms, wait))?;
+        self.tell_all(&News::Opened { last_step: writer.last_step() });
+        let of_ranks = ids.iter().map(|_| RankLayout::default()).collect();
+        let mut layouts = Layouts { of_ranks, combined: None };
+        loop {
+            let heard = (0..ids.len()).map(|rank| self.hear(rank, wait));
+            let heard = heard.collect::<Result<Vec<_>>>()?;
+            let Some((step, payload, handles)) = assemble(&heard, &mut layouts)? else {
+                return self.insist(wait, || writer.close(wait));
+            };
+            self.append(&writer, &payload, &handles, step, wait)?;
+            drop(heard);
+            self.tell_all(&News::Confirmed);
+        }
+    }
+
+    /// It comes once that rank's value is saved.
+    fn hear(&self, rank: usize, wait: Wait) -> Result<Message> {
+        let Ranks { worker, ids, tag, .. } = &*self.shares;
+        let select = Select { sender: Some(To::Id(ids[rank])), tag: Some(tag) };
+        let message =
+            self.insist(wait, || worker.recv_selected(select, wait)).map_err(|error| {
+                if error.kind == ErrorKind::PeerGone { has_gone(rank) } else { error }
+            })?;
+        if message.handles.iter().any(Handle::went_with_its_sender) {
+            return Err(has_gone(rank));
+        }
+        for handle in &message.handles {
+            worker.admit(&[handle], wait).map_err(|error| match error.kind {
+                ErrorKind::Interrupted => error,
+                _ => reported(rank, &error),
+            })?;
+        }
+        Ok(message)
+    }
+
+    /// An append that is interrupted goes on, and a flush then says what it waits for without taking it back.
+    fn append(
+        &self,
+        writer: &Writer,
+        payload: &[u8],
+        handles: &[&Handle],
+        step: Option<i64>,
+        wait: Wait,
+    ) -> Result<()> {
+        let appended = self.insist(wait, || {
+            let began = Instant::now();
+            let is_slow = || began.elapsed() >= TELL_WHY_AFTER;
+            writer.append(payload, handles, step, Wait::FOREVER.unless(&is_slow))
+        });
+        if !appended.as_ref().is_err_and(|error| error.kind == ErrorKind::Interrupted) {
+            return appended.map(drop);
+        }
+        let (mut patience, mut told) = (Duration::ZERO, None);
+        loop {
+            wait.check_interrupted("a step to be confirmed")?;
+            let wait = wait.for_at_most(std::mem::replace(&mut patience, LOOK_AGAIN_AFTER));
+            match writer.flush(wait) {
+                Err(error) if error.kind == ErrorKind::Timeout && wait.has_run_out() => {
+                    if told.replace(error.message.clone()).as_ref() != Some(&error.message) {
+                        self.tell_all(&News::HeldUp(error));
+                    }
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Repeats a call that has done nothing for now. The ranks that wait for it raise that too.
+    fn insist<T>(&self, wait: Wait, call: impl Fn() -> Result<T>) -> Result<T> {
+        loop {
+            match call() {
+                Err(error) if error.kind == ErrorKind::Unavailable => {
+                    self.calls.ranks.worker.check()?;
+                    self.tell_all(&News::HeldUp(error));
+                    sleep(LOOK_AGAIN_AFTER)?;
+                    wait.check_interrupted("the cluster")?;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Rank 0 hears last, since its process may end as soon as it has.
+    fn tell_all(&self, news: &News) {
+        let (ranks, body) = (&self.calls.ranks, LAST.seal(news));
+        ranks.tell_all_at_once(&body);
+        _ = ranks.worker.send_tagged(
+            To::Id(ranks.ids[0]),
+            Some(&ranks.tag),
+            &body,
+            &[],
+            Wait::FOREVER,
+        );
+    }
+}
+
+type Item<'a> = (Option<i64>, Vec<u8>, Vec<&'a Handle>);
+
+/// It is `None` if all the ranks are closing.
+fn assemble<'a>(heard: &'a [Message], layouts: &mut Layouts) -> Result<Option<Item<'a>>> {
+    let garbled = |_| nonsense("another rank's step");
+    let shares = heard.iter().map(|it| postcard::from_bytes(&it.body).map_err(garbled));
+    let shares = shares.collect::<Result<Vec<Option<Share>>>>()?;
+    let step_of = |rank: usize| shares[rank].as_ref().map(|it| it.step);
+    if let Some(rank) = (0..shares.len()).find(|&rank| step_of(rank) != step_of(0)) {
+        let [first, other] = [0, rank].map(|rank| match step_of(rank) {
+            None => "closes the writer".into(),
+            Some(None) => "writes with no step".into(),
+            Some(Some(step)) => format!("writes step {step}"),
+        });
+        return Err(refused(format!(
+            "rank 0 {first} where rank {rank} {other}; every rank must write every step"
+        )));
+    }
+    let Some(own) = &shares[0] else { return Ok(None) };
+    let mut handles = Vec::new();
+    for ((share, message), layout) in shares.iter().flatten().zip(heard).zip(&mut layouts.of_ranks)
+    {
+        if !share.new_layout.is_empty() {
+            (*layout, layouts.combined) =
+                (postcard::from_bytes(share.new_layout).map_err(garbled)?, None);
+        }
+        handles.extend(message.handles.first().filter(|_| share.has_value));
+    }
+    let layout =
+        layouts.combined.take().map_or_else(|| combine(&layouts.of_ranks), Ok::<_, Error>)?;
+    let body = StepBody {
+        layout: layouts.combined.insert(layout),
+        rank_values: handles.len(),
+        plain: own.plain,
+    };
+    handles.extend(heard[0].handles.iter().skip(own.has_value.into()));
+    Ok(Some((own.step, body.to_bytes(), handles)))
+}

@@ -1,0 +1,341 @@
+//! A team's writer, which adds one item to a stream for each step, and holds a rank up only for its copy.
+//!
+//! A rank puts all its tiles as one value, and sends rank 0 the pledge of that put. There the `gatherer` appends once it
+//! has heard every rank, and tells them all. The writer has two teams of its own, so that its mail and its end are apart
+//! from those of the team that opened it: one for the ranks' calls and the gatherer's news, and one for the shares.
+//!
+//! Invariant: a `write` has either sent its whole share or nothing, and sends none while two are unconfirmed.
+
+mod gatherer;
+mod layout;
+
+use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
+
+pub use layout::{StepBody, Whole, fields_of};
+use moorings_client::{
+    Description, Error, ErrorKind, Handle, Order, Result, Select, To, Value, Wait,
+    layers::{Ending, Ranks, has_gone, refused},
+};
+use moorings_streams::Terms;
+use serde::{Deserialize, Serialize};
+
+use self::{gatherer::Gatherer, layout::RankLayout};
+use crate::{
+    Dims, Ready, Region, Source,
+    calls::{Given, Kept, Series},
+    round::{Line, may_pass, open},
+};
+
+const MOST_STEPS_ON_THEIR_WAY: u64 = 2;
+
+/// What one rank writes at one step.
+pub struct Step<'a> {
+    pub tiles: Vec<StepTile<'a>>,
+    /// The keys for which it gives something other than tiles.
+    pub plain_keys: Vec<String>,
+    /// Their values, as a message's body and handles. Only rank 0's count.
+    pub plain: (Vec<u8>, Vec<Handle>),
+    pub step: Option<i64>,
+    /// As in a put.
+    pub site: String,
+}
+
+pub struct StepTile<'a> {
+    pub whole: Whole,
+    pub offset: Dims<u64>,
+    pub elements: Source<'a>,
+}
+
+/// A rank's word to the gatherer, or else `None` as it closes.
+#[derive(Serialize, Deserialize)]
+struct Share<'a> {
+    step: Option<i64>,
+    /// A [`RankLayout`], or nothing if that is as it was.
+    #[serde(with = "serde_bytes")]
+    new_layout: &'a [u8],
+    /// Whether the message's first handle has its tiles. Any others are those of `plain`.
+    has_value: bool,
+    #[serde(with = "serde_bytes")]
+    plain: &'a [u8],
+}
+
+/// The gatherer's word to every rank.
+#[derive(Serialize, Deserialize)]
+enum News {
+    Opened {
+        last_step: Option<i64>,
+    },
+    /// The oldest step that was on its way.
+    Confirmed,
+    HeldUp(Error),
+    Closed,
+    Ended(Error),
+}
+
+/// Dropping it counts as its death, unless it has been closed.
+pub struct TeamWriter {
+    calls: Arc<Series>,
+    shares: Arc<Ranks>,
+    resumes: bool,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// From when it is open, the stream's highest step at that time.
+    opened_after: Option<Option<i64>>,
+    own_last_step: Option<i64>,
+    layout: Vec<u8>,
+    unconfirmed: u64,
+    held_up_by: Option<Error>,
+    is_closing: bool,
+    end: Option<Result<()>>,
+}
+
+/// What a `write` keeps between tries.
+#[derive(Default)]
+struct Writing {
+    pledge: Option<Handle>,
+    is_sent: bool,
+}
+
+impl Kept for Writing {}
+
+impl TeamWriter {
+    /// Begins to open one, in this call of a team's. Each rank must do the same.
+    pub(crate) fn start(team: &Ranks, call: u64, name: &str, terms: &Terms) -> Result<Self> {
+        let own_team = |purpose: &str| {
+            let name = format!("{purpose} of call {call} of {:?}", team.tag);
+            let mut ranks = Ranks::new(&team.worker, team.ids.clone(), team.rank, &name);
+            ranks.kind = "writer";
+            ranks.enter(None, None);
+            ranks
+        };
+        let (calls, shares) = (Series::new(own_team("writes")), Arc::new(own_team("shares")));
+        if team.rank == 0 {
+            let (name, terms) = (name.into(), Terms { is_team: true, ..terms.clone() });
+            Gatherer { calls: calls.clone(), shares: shares.clone(), name, terms }.start()?;
+        }
+        Ok(Self { calls, shares, resumes: terms.resume, state: Mutex::default() })
+    }
+
+    /// The inner error is one that every rank has. It gives the highest step that the stream has had.
+    pub(crate) fn await_open(&self, wait: Wait) -> Result<Result<Option<i64>>> {
+        let mut state = self.state()?;
+        match (self.hear(&mut state, |it| it.opened_after.is_some(), wait), state.opened_after) {
+            (_, Some(last_step)) => Ok(Ok(last_step)),
+            (Err(error), _) if error.kind == ErrorKind::Refused && state.end.is_some() => {
+                Ok(Err(error))
+            }
+            (outcome, _) => outcome.map(|()| Ok(None)),
+        }
+    }
+
+    /// Returns once this rank's tiles are copied. A rank that has failed gives its error, which ends the writer.
+    ///
+    /// After a timeout, an interruption or `Unavailable`, the next call must be the same, and carries this one on.
+    pub fn write<'a>(&self, own: Result<Step<'a>>, wait: Wait) -> Result<Ready<'a, ()>> {
+        let own = own.and_then(|own| Ok((layout_of(&own)?, own)));
+        let given = own.as_ref().map(|(layout, own)| Given {
+            arguments: layout.clone(),
+            step: own.step,
+            tiles: own.tiles.iter().map(|it| it.elements.clone()).collect(),
+            significant: Vec::new(),
+        });
+        let mut state = self.state()?;
+        if state.is_closing && !matches!(state.end, Some(Err(_))) {
+            return Err(refused("this writer has been closed; open another"));
+        }
+        self.calls.attempt("write", None, given, wait, |line, writing: &mut Writing| {
+            let (layout, own) = own.as_ref().map_err(Error::clone)?;
+            if !writing.is_sent && self.is_new(&state, own.step)? {
+                self.hear(&mut state, |it| it.unconfirmed < MOST_STEPS_ON_THEIR_WAY, line.wait)?;
+                self.send(line, writing, own, if *layout == state.layout { &[] } else { layout })?;
+                state.layout.clone_from(layout);
+                state.own_last_step = own.step.or(state.own_last_step);
+                state.unconfirmed += 1;
+            }
+            Ok(Ok(()))
+        })
+    }
+
+    /// The stream's own rule, which each rank can apply before it copies anything.
+    fn is_new(&self, state: &State, step: Option<i64>) -> Result<bool> {
+        let highest = state.own_last_step.or(state.opened_after.flatten());
+        match step.zip(highest) {
+            Some((step, highest)) if step <= highest => {
+                if self.resumes || state.own_last_step == Some(step) {
+                    return Ok(false);
+                }
+                Err(refused(format!(
+                    "steps must rise, and {step} comes after {highest}; open the writer with `resume` to skip such steps"
+                )))
+            }
+            _ => Ok(true),
+        }
+    }
+
+    fn send(
+        &self,
+        line: &mut Line,
+        writing: &mut Writing,
+        own: &Step,
+        new_layout: &[u8],
+    ) -> Result<()> {
+        let nbytes: usize = own.tiles.iter().map(|it| it.elements.nbytes()).sum();
+        if nbytes > 0 && writing.pledge.is_none() {
+            let in_c_order =
+                |StepTile { elements, .. }: &StepTile<'_>| elements.order() == Order::C;
+            let tiles = own.tiles.iter().map(|it| match in_c_order(it) {
+                true => it.elements.clone(),
+                false => it.elements.clone().transposed(),
+            });
+            let meta =
+                Description::Array { dtype: "|u1", shape: vec![nbytes as u64], order: Order::C }
+                    .to_meta();
+            let (pledge, _) = Source::joined(&Vec::from_iter(tiles), Order::C, |parts| {
+                line.start_put(Value { meta: &meta, site: &own.site, ..Value::new(parts) })
+            })?;
+            writing.pledge = Some(pledge);
+        }
+        let (plain, inner): (&[u8], &[Handle]) =
+            if self.shares.rank == 0 { (&own.plain.0, &own.plain.1) } else { (&[], &[]) };
+        let share = Share { step: own.step, new_layout, has_value: nbytes > 0, plain };
+        self.tell(Some(share), &Vec::from_iter(writing.pledge.iter().chain(inner)), line.wait)?;
+        *writing = Writing { pledge: None, is_sent: true };
+        Ok(())
+    }
+
+    /// Returns once all that this rank has written is confirmed, which needs the other ranks to write it too.
+    pub fn flush(&self, wait: Wait) -> Result<()> {
+        self.hear(&mut *self.state()?, |it| it.unconfirmed == 0, wait)
+    }
+
+    /// Returns once all is confirmed, and every rank has closed. It can be repeated.
+    pub fn close(&self, wait: Wait) -> Result<()> {
+        let mut state = self.state()?;
+        if !state.is_closing {
+            self.hear(&mut state, |_| true, wait)?;
+            self.tell(None, &[], wait)?;
+            state.is_closing = true;
+        }
+        self.hear(&mut state, |it| it.end.is_some(), wait)
+    }
+
+    /// Ends it as a death would, unless it has been closed. It never waits.
+    pub fn abort(&self) {
+        // A forked child must take no lock.
+        if self.shares.worker.check().is_ok() {
+            self.calls.ranks.let_go("this writer");
+        }
+    }
+
+    fn state(&self) -> Result<MutexGuard<'_, State>> {
+        self.shares.worker.check()?;
+        match self.state.try_lock() {
+            Ok(state) => Ok(state),
+            Err(TryLockError::Poisoned(state)) => Ok(state.into_inner()),
+            Err(TryLockError::WouldBlock) => {
+                let error = refused(
+                    "another thread or task is in a call of this writer; make them in turn",
+                );
+                // Another rank may have been quick enough to make both calls.
+                self.calls.ranks.fail(self.calls.ranks.end_for(&error));
+                Err(error)
+            }
+        }
+    }
+
+    /// That rank 0 has gone is no error here. Listening to it finds that out.
+    fn tell(&self, share: Option<Share>, handles: &[&Handle], wait: Wait) -> Result<()> {
+        let Ranks { worker, ids, tag, .. } = &*self.shares;
+        let body = postcard::to_stdvec(&share).expect("it is plain data");
+        match worker.send_tagged(To::Id(ids[0]), Some(tag), &body, handles, wait) {
+            Err(error) if error.kind != ErrorKind::PeerGone => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Takes all the news that has come, and waits for more until that is enough.
+    fn hear(
+        &self,
+        state: &mut State,
+        is_enough: impl Fn(&State) -> bool,
+        wait: Wait,
+    ) -> Result<()> {
+        let ranks = &self.calls.ranks;
+        let select = Select { sender: Some(To::Id(ranks.ids[0])), tag: Some(&ranks.tag) };
+        // Once the writer has ended here, its news is thrown away.
+        let must_stop = || wait.check_interrupted("").is_err() || ranks.has_ended();
+        let mut is_unavailable = false;
+        loop {
+            if let Some(end) = state.end.clone().or_else(|| ranks.end().map(|end| Err(end.why))) {
+                return end;
+            }
+            let message = match (ranks.worker.try_recv(select), &state.held_up_by) {
+                (Ok(None), _) if is_enough(state) => return Ok(()),
+                (Ok(None), Some(error)) if is_unavailable => return Err(error.clone()),
+                (Ok(None), _) => ranks.worker.recv_selected(select, wait.unless(&must_stop)),
+                (found, _) => found.map(|it| it.expect("it is not none")),
+            };
+            let news = match message {
+                Ok(message) => open(&message)?,
+                Err(_) if ranks.has_ended() => continue,
+                Err(error) if error.kind == ErrorKind::Timeout => return Err(state.why_late()),
+                Err(error) if error.kind == ErrorKind::PeerGone => News::Ended(has_gone(0)),
+                Err(error) => return Err(error),
+            };
+            is_unavailable = matches!(&news, News::HeldUp(it) if it.kind == ErrorKind::Unavailable);
+            state.held_up_by = None;
+            match news {
+                News::Opened { last_step } => state.opened_after = Some(last_step),
+                News::Confirmed => state.unconfirmed -= 1,
+                News::HeldUp(error) => state.held_up_by = Some(error),
+                News::Closed => state.end = Some(Ok(())),
+                News::Ended(error) => {
+                    // No repeat can help.
+                    let why = if may_pass(&error) {
+                        Error { kind: ErrorKind::NotSaved, ..error }
+                    } else {
+                        error
+                    };
+                    ranks.end_here(Ending { why: why.clone(), unused: None });
+                    state.end = Some(Err(why));
+                }
+            }
+        }
+    }
+}
+
+impl Drop for TeamWriter {
+    fn drop(&mut self) {
+        self.abort();
+    }
+}
+
+impl State {
+    fn why_late(&self) -> Error {
+        let otherwise = match (self.opened_after, self.is_closing && self.unconfirmed == 0) {
+            (None, _) => "timed out waiting for the stream to be opened; try again",
+            (_, true) => "timed out waiting for every rank to close the writer; try again",
+            _ => "timed out waiting for an earlier step, which every rank must write; try again",
+        };
+        let message = self.held_up_by.as_ref().map_or(otherwise, |it| &it.message);
+        Error::new(ErrorKind::Timeout, message)
+    }
+}
+
+fn layout_of(own: &Step) -> Result<Vec<u8>> {
+    let place = |StepTile { whole, offset, elements }: &StepTile| {
+        let region = Region { offset: offset.clone(), shape: elements.shape().into() };
+        let refuse = |why: &str| refused(format!("the tile of {:?} {why}", whole.name));
+        region.check_within(&whole.shape).map_err(|why| refuse(&why))?;
+        match elements.item_bytes() == whole.dtype.1 && whole.dtype.1 > 0 {
+            true => Ok((whole.clone(), region, elements.order())),
+            false => Err(refuse(&format!("does not have elements of dtype {}", whole.dtype.0))),
+        }
+    };
+    let tiles = own.tiles.iter().map(place).collect::<Result<_>>()?;
+    let layout = RankLayout { tiles, plain_keys: own.plain_keys.clone() };
+    Ok(postcard::to_stdvec(&layout).expect("it is plain data"))
+}

@@ -1,0 +1,291 @@
+"""A team's writer, with a thread for each rank."""
+
+import asyncio
+import copy
+import itertools
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import moorings
+import moorings.aio
+from api.test_teams import SECONDS, on_each
+from moorings import Tile
+from support import await_empty
+from support.tilings import offset_of, random_boxes, random_field, random_slice, random_view
+
+
+@pytest.fixture
+def teams(cluster, connect):
+    workers = [connect(cluster.nodes[rank % 3]) for rank in range(4)]
+    return [moorings.Team(worker, [it.id for it in workers]) for worker in workers]
+
+
+def open_writers(teams, **terms):
+    terms = {"cursors": ["out"], "timeout": SECONDS} | terms
+    return on_each(teams, lambda team: team.writer("ocean", **terms))
+
+
+def row(rank, value, width=3000):
+    return {"sst": Tile(np.full((1, width), float(value)), (rank, 0), (4, width))}
+
+
+def write_rows(writers, step):
+    for rank, writer in enumerate(writers):
+        writer.write(row(rank, step), step=step, timeout=SECONDS)
+
+
+def close(writers):
+    assert on_each(writers, lambda it: it.close(timeout=SECONDS)) == [None] * len(writers)
+
+
+def steps_in(reader):
+    """Up to the end, or to a death, which counts as None."""
+    steps = []
+    try:
+        while item := reader.read(timeout=SECONDS):
+            with item:
+                assert (item.body["sst"][...] == item.step).all()
+                steps.append(item.step)
+    except moorings.PeerGone:
+        steps.append(None)
+    return steps
+
+
+def random_step(step):
+    """Each field's name, elements, and boxes with their ranks. The layout changes now and then."""
+    rng = random.Random(step // 3)
+    for name in rng.sample("abcdefgh", rng.randint(1, 6)):
+        shape = rng.choice([(50,), (9, 14), (200, 300), (7, 40, 60), (3, 4, 5, 6)])
+        boxes = random_boxes(rng, shape, rng.randint(1, 9))
+        # The fifth rank is land.
+        boxes = [(rng.randrange(5 if n else 4), box) for n, box in enumerate(boxes)]
+        dtype = rng.choice(["u1", "f4", ">f8", "c16"])
+        yield name, random_field(random.Random(f"{step} {name}"), shape, dtype), boxes
+
+
+def test_random_steps_are_read_as_numpy_has_them(teams, a):
+    def model(team):
+        rng = random.Random(team.rank)
+        with team.writer("ocean", keep=3, cursors=["out"], timeout=SECONDS) as out:
+            for step in range(45):
+                fields = {"day": (step, team.rank)}
+                for name, field, boxes in random_step(step):
+                    fields[name] = []
+                    for box in (box for rank, box in boxes if rank == team.rank):
+                        view = random_view(rng, field[box].shape, field.dtype)[0]
+                        view[...] = field[box]
+                        fields[name] += [Tile(view, offset_of(box), field.shape, fill_value=7)]
+                out.write(fields, step=step, timeout=SECONDS)
+                for name, *_ in random_step(step):
+                    for tile in fields[name]:
+                        tile.array[...] = 0
+
+    def read():
+        rng, steps = random.Random(0), []
+        with a.reader("ocean", cursor="out") as reader:
+            while item := reader.read(timeout=SECONDS):
+                body = dict(item.body)
+                for name, field, boxes in random_step(item.step):
+                    whole = np.full(field.shape, 7, field.dtype)
+                    for box in (box for rank, box in boxes if rank < 4):
+                        whole[box] = field[box]
+                    part, array = tuple(random_slice(rng, n) for n in field.shape), body.pop(name)
+                    np.testing.assert_array_equal(array[part], whole[part], strict=True)
+                    np.testing.assert_array_equal(array[...], whole, strict=True)
+                assert body == {"day": (item.step, 0)}
+                steps.append((item.number, item.step))
+                item.done()
+        return steps
+
+    with ThreadPoolExecutor(1) as pool:
+        reading = pool.submit(read)
+        assert on_each(teams, model) == [None] * 4
+        assert reading.result() == [(n, n) for n in range(45)]
+    a.unpublish("ocean")
+    await_empty(a)
+
+
+def test_a_field_is_sent_saved_and_loaded_whole_after_its_item_has_gone(teams, a, tmp_path):
+    times = np.arange(8).astype("M8[D]")
+    writers = open_writers(teams)
+    for rank, writer in enumerate(writers):
+        own = np.s_[2 * rank : 2 * rank + 2]
+        fields = {"times": Tile(times[own], own.start, 8), **row(rank, rank)}
+        writer.write(fields | {"mask": teams[rank].worker.put(np.ones(9000))})
+    close(writers)
+    with a.reader("ocean", cursor="out") as reader, reader.read(timeout=SECONDS) as item:
+        a.publish("kept/step", item.body)
+        with pytest.raises(moorings.Refused, match="no handles of their own"):
+            _ = item.body["sst"].tiles
+        twin = copy.copy(item.body["sst"])
+        item.body["sst"].drop()
+        assert twin[:, 0].tolist() == [0, 1, 2, 3]
+    a.unpublish("ocean")
+    a.save(tmp_path / "saves", "kept/")
+    a.unpublish("kept/step")
+    a.load(tmp_path / "saves")
+    body = teams[1].worker.lookup("kept/step")
+    np.testing.assert_array_equal(body["times"][...], times, strict=True)
+    assert body["sst"][:, -1].tolist() == [0, 1, 2, 3]
+    assert body["sst"].to_dask().sum().compute(scheduler="sync") == 6 * 3000
+    assert body["mask"].fetch().sum() == 9000
+
+
+def test_a_plot_reads_the_newest_step_and_a_dropped_field_is_refused(teams, a):
+    writers = open_writers(teams, cursors=(), when_full="drop", keep=1)
+    for step in range(5):
+        write_rows(writers, step)
+    close(writers)
+    [item] = a.reader("ocean")
+    assert item.body["sst"][::2, ::1000].tolist() == [[4] * 3] * 2
+    item.body["sst"].drop()
+    with pytest.raises(moorings.Refused, match="dropped"):
+        item.body["sst"][0]
+
+
+def test_a_full_stream_holds_the_model_up_and_a_repeat_adds_its_step_once(teams, a):
+    writers = open_writers(teams, keep=2)
+    for step in range(4):
+        write_rows(writers, step)
+    for rank, writer in enumerate(writers):
+        for tries in itertools.count():
+            with pytest.raises(moorings.Timeout) as raised:
+                writer.write(row(rank, 4), step=4, timeout=0.1)
+            if "out" in str(raised.value).split('"') or tries > 600:
+                break
+        assert 'cursor "out"' in str(raised.value)
+        for fields, step in (row(rank, 5), 4), (row(rank, 4), 5):
+            with pytest.raises(moorings.Refused, match="repeat it"):
+                writer.write(fields, step=step)
+    with ThreadPoolExecutor(1) as pool:
+        reading = pool.submit(steps_in, a.reader("ocean", cursor="out"))
+        write_rows(writers, 4)
+        write_rows(writers[:2], 4)
+        write_rows(writers, 5)
+        close(writers)
+        assert reading.result() == list(range(6))
+
+
+def test_a_model_that_resumes_skips_its_old_steps_and_fences_the_last_team(teams, a):
+    old = open_writers(teams)
+    for step in 1, 2:
+        write_rows(old, step)
+    assert on_each(old, lambda it: it.flush(timeout=SECONDS)) == [None] * 4
+    strict = open_writers(teams)
+    with pytest.raises(moorings.Refused, match="steps must rise"):
+        write_rows(strict, 2)
+    new = open_writers(teams, resume=True)
+    assert [it.last_step for it in new] == [2] * 4
+    write_rows(old, 7)
+    assert all(isinstance(it, moorings.Refused) for it in on_each(old, lambda it: it.flush()))
+    for step in range(5):
+        write_rows(new, step)
+    close(new)
+    reader = a.reader("ocean", cursor="out")
+    assert steps_in(reader)[:4] == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("victim", [0, 2])
+@pytest.mark.parametrize("fault", ["exception", "drop", "leave", "bad tile"])
+def test_one_ranks_failure_is_the_writers_death(teams, a, victim, fault):
+    writers = open_writers(teams)
+    write_rows(writers, 0)
+    assert on_each(writers, lambda it: it.flush(timeout=SECONDS)) == [None] * 4
+    if fault == "exception":
+        with pytest.raises(ZeroDivisionError), writers[victim]:
+            _ = 1 / 0
+    elif fault == "leave":
+        teams[victim].worker.close()
+    elif fault == "bad tile":
+        with pytest.raises(moorings.Refused, match="out of bounds"):
+            writers[victim].write(row(9, 1), step=1)
+    failed, writers[victim] = writers[victim] if fault != "drop" else None, None
+
+    # The readers hear of it even if no other rank makes another call.
+    assert steps_in(a.reader("ocean", cursor="out")) == [0, None]
+
+    def go_on(rank):
+        for step in 1, 2, 3:
+            writers[rank].write(row(rank, step), step=step, timeout=SECONDS)
+
+    expected = moorings.Refused if fault == "bad tile" else moorings.PeerGone
+    for error in on_each([n for n in range(4) if n != victim], go_on):
+        assert isinstance(error, expected)
+        assert f"rank {victim}" in str(error)
+    del failed
+
+
+@pytest.mark.parametrize(
+    "odd, step, cause",
+    [
+        (row(3, 1), 2, "rank 3 writes step 2"),
+        (row(3, 1), None, "rank 3 writes with no step"),
+        (None, 1, "rank 3 closes the writer"),
+        (row(2, 1), 1, "overlap"),
+        (row(3, 1, 5), 1, "the shapes"),
+        ({"sst": Tile(np.ones((1, 3000), "f4"), (3, 0), (4, 3000))}, 1, "the dtypes"),
+        ({"sst": np.ones((1, 3000))}, 1, "rank 3 something else"),
+        ({"sst": [*row(3, 1).values(), 1]}, 1, "tiles and other things"),
+        ({"x": Tile(np.ones(1, "f4, i4"), 0, 1)}, 1, "can't describe"),
+        ({"x": Tile(np.ma.ones(1), 0, 1)}, 1, "not a plain array"),
+        ({1: 2}, 1, "name is text"),
+    ],
+)
+def test_ranks_that_disagree_add_nothing_and_all_hear_why(teams, a, odd, step, cause):
+    writers = open_writers(teams)
+    write_rows(writers, 0)
+    assert on_each(writers, lambda it: it.flush(timeout=SECONDS)) == [None] * 4
+
+    def write(rank):
+        if rank < 3:
+            writers[rank].write(row(rank, 1), step=1)
+        elif odd is not None:
+            writers[rank].write(odd, step=step)
+        writers[rank].close(timeout=SECONDS)
+
+    for error in on_each(range(4), write):
+        assert isinstance(error, moorings.Refused)
+        assert cause in str(error)
+    assert steps_in(a.reader("ocean", cursor="out")) == [0, None]
+    close(open_writers(teams))  # The team itself goes on.
+
+
+def test_an_opening_that_is_refused_is_refused_on_every_rank(teams):
+    assert all(isinstance(it, moorings.Refused) for it in open_writers(teams, cursors=()))
+    errors = on_each(teams, lambda team: team.writer("ocean", keep=1 + team.rank, cursors=["a"]))
+    assert all("other arguments" in str(it) for it in errors)
+    close(writers := open_writers(teams))
+    with pytest.raises(moorings.Refused, match="closed"):
+        writers[1].write({})
+
+
+def test_a_tile_inside_another_object_is_refused(a):
+    with moorings.Team(a, [a.id]).writer("ocean", cursors=["out"]) as out:
+        with pytest.raises(moorings.Refused, match="only a team's writer takes a Tile"):
+            out.write({"nested": row(0, 0)})
+
+
+def test_asyncio_has_the_same(cluster):
+    async def rank(number):
+        async with await moorings.aio.connect(cluster.nodes[number % 3].address) as worker:
+            team = await moorings.aio.Team.join(worker, "model", number, 4, timeout=SECONDS)
+            async with await team.writer("ocean", keep=1, cursors=["out"]) as out:
+                for step in range(6):
+                    await out.write(row(number, step), step=step)
+                await out.flush()
+
+    async def read():
+        async with await moorings.aio.connect(cluster.nodes[0].address) as worker:
+            sums = []
+            async for item in await worker.reader("ocean", cursor="out"):
+                sums.append((await worker.read(item.body["sst"], np.s_[:, 0])).sum())
+                await item.done()
+            return sums
+
+    async def everyone():
+        return await asyncio.wait_for(asyncio.gather(read(), *map(rank, range(4))), SECONDS)
+
+    assert asyncio.run(everyone())[0] == [0, 4, 8, 12, 16, 20]

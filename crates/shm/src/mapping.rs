@@ -34,11 +34,13 @@ pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Linux 6.1 and later. Unlike other advice, it works where shared huge pages are off by default.
 const MADV_COLLAPSE: libc::c_int = 25;
 
-/// Where memory is fragmented the kernel makes a huge page by moving other programs' pages, which
-/// costs far more than it saves. So once they have taken too much CPU beyond this for each, small pages do
-/// for a thousand times as long. A single slow one says nothing, and nor does the clock on a busy host.
-const SLOWEST_HUGE_PAGE: Duration = Duration::from_millis(4);
-const MOST_EXCESS: Duration = Duration::from_millis(30);
+/// Where memory is fragmented the kernel looks for a huge page by moving other programs' pages, often in
+/// vain. So once it has taken too much CPU beyond these for each, small pages do for a thousand times as long.
+/// One that it makes may take long: memory that a virtual machine has yet to get from its host costs about
+/// 8 ms for this much, in pages of either size. See journal/full-stores.md.
+const WORTH_OF_A_HUGE_PAGE: Duration = Duration::from_millis(40);
+const WORTH_OF_A_TRY: Duration = Duration::from_millis(1);
+const MOST_EXCESS: Duration = Duration::from_millis(100);
 const PAUSE_PER_TIME_TAKEN: u32 = 1000;
 
 pub(crate) struct Mapping {
@@ -164,9 +166,10 @@ impl Mapping {
         if began.as_secs() < PAUSED_UNTIL_S.load(Relaxed) || self.is_resident(offset) {
             return;
         }
-        let took = self.make_huge_page(offset);
+        let (took, is_made) = self.make_huge_page(offset);
+        let worth = if is_made { WORTH_OF_A_HUGE_PAGE } else { WORTH_OF_A_TRY };
         let excess = Duration::from_micros(EXCESS_US.swap(0, Relaxed));
-        let excess = (excess + took).saturating_sub(SLOWEST_HUGE_PAGE);
+        let excess = (excess + took).saturating_sub(worth);
         if excess > MOST_EXCESS {
             PAUSED_UNTIL_S.store((began + excess * PAUSE_PER_TIME_TAKEN).as_secs(), Relaxed);
         } else {
@@ -183,16 +186,17 @@ impl Mapping {
         found & 1 == 1
     }
 
-    /// Only a hint. Says how much CPU the kernel took for it.
-    pub fn make_huge_page(&self, offset: usize) -> Duration {
+    /// Only a hint. Says how much CPU the kernel took for it, and whether it made one.
+    pub fn make_huge_page(&self, offset: usize) -> (Duration, bool) {
         assert!(offset + HUGE_PAGE_BYTES <= self.len);
         let address = self.start.addr() + offset;
         // The kernel will only collapse a stretch that has a page already.
         let _ = self.bring_in(address..address + 1);
         let before = cpu_time();
         // SAFETY: the range is ours, and this advice changes no contents.
-        unsafe { libc::madvise(self.start.with_addr(address), HUGE_PAGE_BYTES, MADV_COLLAPSE) };
-        cpu_time() - before
+        let outcome =
+            unsafe { libc::madvise(self.start.with_addr(address), HUGE_PAGE_BYTES, MADV_COLLAPSE) };
+        (cpu_time() - before, outcome == 0)
     }
 
     /// Makes the pages of these bytes writable for a while, in a mapping that is read-only. They stay

@@ -188,6 +188,20 @@ fn warm_pages_are_reused_first_even_for_a_longer_value() {
 }
 
 #[test]
+fn warm_pages_that_a_long_value_cannot_use_are_traded_for_those_that_it_takes() {
+    let warmth = Warmth { lasts: Duration::from_secs(600), ..Warmth::default() };
+    let store = Store::with_warmth(1000 * MIB, warmth).unwrap();
+    let (gaps, _walls): (Vec<_>, Vec<_>) =
+        (0..8).map(|_| (saved(&store, 16 * MIB), saved(&store, 6 * MIB))).unzip();
+    drop(gaps);
+    let _long = saved(&store, 64 * MIB);
+    within(30, || store.usage().warm <= 66 * MIB);
+    thread::sleep(Duration::from_millis(200));
+    assert!(store.usage().warm >= 60 * MIB, "more went than was owed");
+    assert!(resident(&store) <= (8 * 22 + 4) * MIB);
+}
+
+#[test]
 fn freed_pages_wait_for_the_next_value_and_are_back_within_10_s() {
     let store = Store::new(200 * MIB).unwrap();
     drop(saved(&store, 200 * MIB));

@@ -18,6 +18,8 @@ const BYTES_PUNCHED_IN_A_SWEEP: u64 = 2 << 30;
 const HUGE_PAGE_BYTES: u64 = crate::mapping::HUGE_PAGE_BYTES as u64;
 /// A store smaller than this warms nothing ahead of need.
 const LEAST_CAPACITY_TO_WARM: u64 = 256 << 20;
+/// A value that needs this much cold memory has the pool give as much back first.
+const LEAST_BYTES_TO_TRADE: u64 = 32 << 20;
 
 pub(super) struct SpaceMap {
     budget: Budget,
@@ -36,6 +38,9 @@ pub(super) struct SpaceMap {
     /// The rest of `warm`.
     ages: Ages,
     is_memory_short: bool,
+    /// How much of the pool must go at once, in trade for cold room that a long value has just been given.
+    /// The system hands out first what it got back last, so the same memory only changes its place.
+    owed: u64,
     /// The part of `free` that the system would not take back, until the next sweep.
     stuck: Stretches,
     /// Bytes that are out of `free` while the system takes them back, or brings them in.
@@ -63,6 +68,7 @@ impl SpaceMap {
             reserve: 0,
             ages: Ages::up_to(sweeps),
             is_memory_short: false,
+            owed: 0,
             stuck: Stretches::default(),
             set_aside: 0,
             wants_warming: false,
@@ -148,6 +154,9 @@ impl SpaceMap {
         }
         self.remove_from_free(&pages);
         self.budget.take(bytes, room);
+        if bytes - warm_bytes >= LEAST_BYTES_TO_TRADE && room != Room::Cold {
+            self.owed = self.surplus().min(self.owed + bytes - warm_bytes);
+        }
         if warm_bytes == bytes {
             self.promotion.note_reuse(&pages);
         }
@@ -228,7 +237,8 @@ impl SpaceMap {
     pub fn has_excess(&self) -> bool {
         let is_too_large = self.budget.used() + self.warm.bytes() > self.budget.capacity()
             && self.ages.bytes() > self.budget.capacity() / 10;
-        is_too_large || ((self.is_memory_short || self.is_pool_in_the_way) && self.surplus() > 0)
+        let is_wanted = self.is_memory_short || self.is_pool_in_the_way || self.owed > 0;
+        is_too_large || (is_wanted && self.surplus() > 0)
     }
 
     /// Bytes that the pool must lose unless they are reused soon.
@@ -264,7 +274,10 @@ impl SpaceMap {
         let is_all_free = start >= self.reserve && self.free.overlap(&whole) == HUGE_PAGE_BYTES;
         // It counts as resident meanwhile, which a tiny store can't afford.
         let is_widened = is_all_free && self.budget.capacity() >= 16 * HUGE_PAGE_BYTES;
-        Some(self.set_aside(if is_widened { whole } else { pages }))
+        let before = self.warm.bytes();
+        let pages = self.set_aside(if is_widened { whole } else { pages });
+        self.owed = self.owed.saturating_sub(before - self.warm.bytes()).min(self.surplus());
+        Some(pages)
     }
 
     /// The same for any stretch of the pool, however long.

@@ -2,12 +2,13 @@
 
 import contextlib
 import subprocess
+import sys
 
 import numpy as np
 import pytest
 
 import moorings
-from support import MB, MOORINGS, await_stats, noise, shared_bytes
+from support import MB, MOORINGS, await_stats, leave_out, noise, shared_bytes
 
 LIMIT = 256 * MB
 
@@ -29,6 +30,24 @@ def scene(start, connect):
 
 def from_afar(worker, other, size):
     return worker.loads(other.dumps(other.put(noise(size, 1))))
+
+
+DEFAULT_STORE = """
+import sys, moorings
+with moorings.LocalCluster(hosts=1, copies=1) as cluster:
+    print(moorings.connect(cluster.nodes[0].address).stats()["memory_bytes"])
+"""
+
+
+def test_the_default_leaves_out_the_hosts_pool_of_huge_pages(tmp_path):
+    unshare = ["unshare", "--map-root-user", "--mount"]
+    if subprocess.run([*unshare, "true"]).returncode:
+        leave_out("needs user namespaces")
+    meminfo = tmp_path / "meminfo"
+    meminfo.write_text("MemTotal: 4194304 kB\nMemAvailable: 1000000 kB\nHugetlb: 3145728 kB\n")
+    bind = ["sh", "-c", 'mount --bind "$0" /proc/meminfo && exec "$@"', meminfo]
+    words = [*unshare, *bind, sys.executable, "-c", DEFAULT_STORE]
+    assert 0 < int(subprocess.check_output(words)) <= 512 << 20
 
 
 def test_a_fetch_that_would_pass_the_limit_waits_for_room(scene):

@@ -1,7 +1,8 @@
 //! How much memory this process may use, and whether that is running out.
 //!
 //! The host has a limit, and so may each control group that the process is in: a container's is at
-//! the root, and a batch job's further in.
+//! the root, and a batch job's further in. A cpuset may allow only some of the host's memory, and a host
+//! that forbids overcommit refuses pages while it still has some.
 
 use std::{
     fs,
@@ -44,7 +45,12 @@ const VERSIONS: [Version; 2] = [
 /// As they were when the node started.
 pub struct Limits {
     meminfo: PathBuf,
+    /// Without its pool of huge pages, which no store can use.
     host_bytes: u64,
+    /// Of the NUMA domains that the process may use, if that is not all of them.
+    domain_bytes: u64,
+    /// What all programs together may be promised, if the host forbids overcommit.
+    commit_bytes: Option<u64>,
     groups: Vec<Group>,
 }
 
@@ -61,7 +67,13 @@ impl Limits {
 
     fn under(root: &Path) -> Self {
         let meminfo = root.join("proc/meminfo");
-        let host_bytes = field(&read(&meminfo), "MemTotal:").map_or(u64::MAX, |kib| kib << 10);
+        let figures = read(&meminfo);
+        let bytes = |name| field(&figures, name).map(|kib| kib << 10);
+        let pool_bytes = bytes("Hugetlb:").unwrap_or(0);
+        let host_bytes = bytes("MemTotal:").map_or(u64::MAX, |all| all.saturating_sub(pool_bytes));
+        let domain_bytes = bytes_of_allowed_domains(root).unwrap_or(u64::MAX);
+        let is_strict = number(&root.join("proc/sys/vm/overcommit_memory")) == Some(2);
+        let commit_bytes = bytes("CommitLimit:").filter(|_| is_strict);
         let membership = read(&root.join("proc/self/cgroup"));
         let mut groups = Vec::new();
         for version in &VERSIONS {
@@ -74,7 +86,7 @@ impl Limits {
                 groups.extend(limit.map(|limit| Group { folder, version, limit }));
             }
         }
-        Self { meminfo, host_bytes, groups }
+        Self { meminfo, host_bytes, domain_bytes, commit_bytes, groups }
     }
 
     /// The least of their limits, or `u64::MAX`.
@@ -86,6 +98,7 @@ impl Limits {
     /// A batch system may give a job less than any cgroup says.
     pub fn default_bytes(&self, job_bytes: u64, nodes: NonZeroU64) -> u64 {
         let least = self.of_control_groups().min(self.host_bytes).min(job_bytes);
+        let least = least.min(self.domain_bytes).min(self.commit_bytes.unwrap_or(u64::MAX));
         (least / 2 / nodes / MIB).max(LEAST_MIB) * MIB
     }
 
@@ -106,8 +119,14 @@ impl Limits {
     }
 
     fn free_but_for(&self, parts: u64) -> u64 {
-        let of_host = field(&read(&self.meminfo), "MemAvailable:")
-            .map_or(u64::MAX, |kib| (kib << 10).saturating_sub(self.host_bytes / parts));
+        let figures = read(&self.meminfo);
+        let bytes = |name| field(&figures, name).map(|kib| kib << 10);
+        let available = bytes("MemAvailable:")
+            .map_or(u64::MAX, |bytes| bytes.saturating_sub(self.host_bytes / parts));
+        let unpromised = self.commit_bytes.map_or(u64::MAX, |limit| {
+            (limit - limit / parts).saturating_sub(bytes("Committed_AS:").unwrap_or(0))
+        });
+        let of_host = available.min(unpromised);
         let of_group = |it: &Group| (it.limit - it.limit / parts).saturating_sub(it.used_bytes());
         self.groups.iter().map(of_group).fold(of_host, u64::min)
     }
@@ -119,6 +138,32 @@ impl Group {
         let cached = self.version.caches.iter().filter_map(|name| field(&statistics, name)).sum();
         number(&self.folder.join(self.version.usage)).unwrap_or(0).saturating_sub(cached)
     }
+}
+
+/// `None` if the process may use every domain, or the kernel knows of none.
+fn bytes_of_allowed_domains(root: &Path) -> Option<u64> {
+    let (status, folder) =
+        (read(&root.join("proc/self/status")), root.join("sys/devices/system/node"));
+    let allowed = status.lines().find_map(|line| line.strip_prefix("Mems_allowed_list:"))?.trim();
+    if allowed == read(&folder.join("has_memory")).trim() {
+        return None;
+    }
+    let bytes_of = |domain: u32| {
+        let folder = folder.join(format!("node{domain}"));
+        let all = field(&read(&folder.join("meminfo")), &format!("Node {domain} MemTotal:"))?;
+        let pools = fs::read_dir(folder.join("hugepages")).into_iter().flatten().flatten();
+        let pools = pools.filter_map(|pool| {
+            let name = pool.file_name().into_string().ok()?;
+            let kib: u64 = name.strip_prefix("hugepages-")?.strip_suffix("kB")?.parse().ok()?;
+            Some(kib * number(&pool.path().join("nr_hugepages"))?)
+        });
+        Some(all.saturating_sub(pools.sum()) << 10)
+    };
+    let bytes_of_range = |range: &str| {
+        let (first, last) = range.split_once('-').unwrap_or((range, range));
+        (first.parse().ok()?..=last.parse().ok()?).map(bytes_of).sum::<Option<u64>>()
+    };
+    allowed.split(',').map(bytes_of_range).sum()
 }
 
 fn read(path: &Path) -> String {
@@ -176,6 +221,41 @@ mod tests {
         assert_eq!(default_gib(), 5);
         machine.write("sys/fs/cgroup/memory.max", 8 * GIB);
         assert_eq!(default_gib(), 4);
+    }
+
+    #[test]
+    fn the_default_leaves_out_reserved_huge_pages_and_the_domains_that_a_cpuset_forbids() {
+        let machine = Machine::of_100_gib("");
+        let default_gib = || machine.limits().default_bytes(u64::MAX, NonZeroU64::MIN) / GIB;
+        let text = format!("MemTotal:  {} kB\nHugetlb:  {} kB", 100 << 20, 20 << 20);
+        machine.write("proc/meminfo", text);
+        machine.write("sys/devices/system/node/has_memory", "0-4");
+        for domain in 0..5 {
+            let folder = format!("sys/devices/system/node/node{domain}");
+            let text = format!("Node {domain} MemTotal:  {} kB", 20 << 20);
+            machine.write(&format!("{folder}/meminfo"), text);
+            machine.write(&format!("{folder}/hugepages/hugepages-1048576kB/nr_hugepages"), 4);
+        }
+        for (allowed, gib) in [("0-4", 40), ("1", 8), ("0,2-3", 24)] {
+            machine.write("proc/self/status", format!("Mems_allowed_list:\t{allowed}"));
+            assert_eq!(default_gib(), gib);
+        }
+    }
+
+    #[test]
+    fn a_commit_limit_counts_only_where_overcommit_is_forbidden() {
+        let machine = Machine::of_100_gib("");
+        let names = ["MemTotal", "MemAvailable", "CommitLimit", "Committed_AS"];
+        let lines = names.iter().zip([100, 90, 50, 46]);
+        let text =
+            String::from_iter(lines.map(|(name, gib)| format!("{name}: {} kB\n", gib << 20)));
+        machine.write("proc/meminfo", text);
+        for (mode, gib, is_short) in [(0, 50, false), (2, 25, true)] {
+            machine.write("proc/sys/vm/overcommit_memory", mode);
+            let limits = machine.limits();
+            assert_eq!(limits.default_bytes(u64::MAX, NonZeroU64::MIN), gib * GIB);
+            assert_eq!(limits.is_memory_short(), is_short);
+        }
     }
 
     #[test]

@@ -68,3 +68,38 @@ fn a_put_that_has_waited_overtakes_bytes_still_to_come_only_if_a_disk_works() {
         assert_eq!(room.is_some(), overtakes);
     }
 }
+
+const MIB: u64 = 1 << 20;
+
+#[test]
+fn short_puts_pass_a_huge_value_for_a_while_and_by_a_sixteenth_of_the_store() {
+    let mut admission = Admission::new(CountingSpace::new(1024 * MIB), Disk::Absent, 0);
+    let (now, later) = (Time::from_secs(1), Time::from_secs(7));
+    let _kept = admission.space().take(512 * MIB, Room::Saved);
+    let _huge = admission.room_for_put(put(0, 512 * MIB, now), now).unwrap();
+    assert!(admission.room_for_put(put(1, 5 * MIB, now), now).is_none());
+    assert!(admission.room_for_put(put(2, MIB, later), later).is_none());
+    let short = (3..).map_while(|call| admission.room_for_put(put(call, MIB, now), now));
+    let passed = Vec::from_iter(short);
+    assert_eq!(passed.len(), 64);
+    // Another huge put that finds no room lets no more through.
+    assert!(admission.room_for_put(put(100, 512 * MIB, now), now).is_none());
+    assert!(admission.room_for_put(put(101, MIB, now), now).is_none());
+}
+
+#[test]
+fn short_puts_that_pass_a_huge_one_that_waits_do_not_starve_it() {
+    let mut admission = Admission::new(CountingSpace::new(1024 * MIB), Disk::Absent, 0);
+    let mut old = Vec::from_iter((0..256).map(|_| admission.space().take(4 * MIB, Room::Saved)));
+    let mut passed = Vec::new();
+    let got_room = (1..256).any(|turn| {
+        let now = Time::from_millis(20 * turn);
+        old.pop();
+        let huge = admission.room_for_put(put(0, 600 * MIB, Time::ZERO), now);
+        for call in [2 * turn, 2 * turn + 1] {
+            passed.extend(admission.room_for_put(put(call, 4 * MIB, now), now));
+        }
+        huge.is_some()
+    });
+    assert!(got_room && !passed.is_empty());
+}

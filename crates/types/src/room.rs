@@ -24,6 +24,9 @@ pub enum Room {
     Fetched,
     /// The same, as if the store had so many bytes fewer.
     FetchedBesides(u64),
+    /// A short copy that passes a huge one. It may go as far as a reader's copy can take the store, and
+    /// the caller keeps the total of these small.
+    Passing,
     /// Admitted however full the store is. The caller keeps the total of these small.
     Reserved,
 }
@@ -75,6 +78,7 @@ impl Budget {
                 Room::FetchedBesides(bytes) => {
                     self.used <= self.overdraft_limit() + self.excused + bytes
                 }
+                Room::Passing => self.excess_with(bytes) <= self.overdraft_limit(),
                 Room::Reserved => true,
             }
     }

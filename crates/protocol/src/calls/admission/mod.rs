@@ -12,11 +12,14 @@
 //! | a repair | the capacity | keeps its turn among the `repairs` |
 //! | one that fits nowhere | its group beyond the capacity, within the memory that is really free | the same |
 //!
+//! Beside a huge value, a short put, backup or fetch that would have to wait is `passing` instead.
+//!
 //! Invariant: each refusal but a repair's is noted as a shortfall, which `eviction` makes up for.
 //! Repairs see to that themselves, less often.
 
 mod counting;
 mod eviction;
+mod passing;
 mod pulls;
 mod repairs;
 mod reservation;
@@ -31,6 +34,7 @@ pub use self::{
     pulls::{State, Wait},
 };
 use self::{
+    passing::Passing,
     pulls::Wanted,
     repairs::Repairs,
     reservation::{Asker, Request, Reservations},
@@ -91,6 +95,7 @@ pub struct Admission<S> {
     /// The most that an allocation has been short of since the last eviction.
     shortfall: u64,
     reservations: Reservations,
+    passing: Passing,
     /// As of the last time that anything waited for room. It is zero without a disk.
     arriving_bytes: u64,
     wanted: FxHashMap<ValueId, Wanted>,
@@ -112,6 +117,7 @@ impl<S: Space> Admission<S> {
             disk,
             shortfall: 0,
             reservations: Reservations::default(),
+            passing: Passing::default(),
             arriving_bytes: 0,
             wanted: FxHashMap::default(),
             wanted_bytes: 0,
@@ -196,11 +202,16 @@ impl<S: Space> Admission<S> {
         limit: Room,
         now: Time,
     ) -> Result<S::Stretch, Wait> {
+        self.passing.note_request(request.len, self.space.budget().capacity(), now);
         if self.reservations.holds_back(&request, now) {
-            return Err(Wait::GivingWay);
+            return self.pass(request.len, now).ok_or(Wait::GivingWay);
         }
         let stretch = self.allocate(request.len, limit);
+        if stretch.is_ok() && self.space.budget().excess_with(0) == 0 {
+            self.passing.note_room();
+        }
         let stretch = stretch.or_else(|wait| self.overtake_arrivals(request, now).ok_or(wait));
+        let stretch = stretch.or_else(|wait| self.pass(request.len, now).ok_or(wait));
         if stretch.is_ok() {
             self.reservations.forget(request.by);
         } else if request.len <= self.space.budget().capacity() {
@@ -208,6 +219,15 @@ impl<S: Space> Admission<S> {
             self.reservations.note_refusal(request, missing, now);
         }
         stretch
+    }
+
+    fn pass(&mut self, len: u64, now: Time) -> Option<S::Stretch> {
+        let before = self.space.budget();
+        let may_pass = self.passing.allows(len, before.capacity(), now);
+        let stretch = may_pass.then(|| self.space.allocate(len, Room::Passing))??;
+        // Others may give room back meanwhile, and the store rounds lengths up.
+        self.passing.note_passed(self.space.budget().used().saturating_sub(before.used()).max(len));
+        Some(stretch)
     }
 
     /// The overdraft is the one that those fetches would have had, so it has the same limit.

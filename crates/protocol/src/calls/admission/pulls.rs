@@ -13,7 +13,7 @@ use super::{
     repairs::Start,
     reservation::{Asker, Request},
 };
-use crate::{GroupId, Node, NodeId, Purpose, Room, Time, ValueId};
+use crate::{GroupId, LONG_PUT_BYTES, Node, NodeId, Purpose, Room, Time, ValueId};
 
 const FETCH_STUCK_AFTER: Duration = Duration::from_secs(1);
 const SHARE_LEFT_FOR_FETCHES: u64 = 16;
@@ -45,6 +45,8 @@ pub(super) struct Wanted {
     purpose: Purpose,
     since: Time,
     state: State,
+    /// It is a backup that has been refused, and its owner has not been told yet.
+    is_refusal_untold: bool,
 }
 
 impl<S: Space> Admission<S> {
@@ -60,7 +62,8 @@ impl<S: Space> Admission<S> {
     ) {
         let wanted = self.wanted.entry(value).or_insert_with(|| {
             self.wanted_bytes += size;
-            Wanted { size, sources: Vec::new(), purpose, since: now, state: State::Asking }
+            let (sources, state) = (Vec::new(), State::Asking);
+            Wanted { size, sources, purpose, since: now, state, is_refusal_untold: false }
         });
         let old_sources = replace(&mut wanted.sources, sources);
         let was_running = self.repairs.forget(value, size, &old_sources);
@@ -104,12 +107,17 @@ impl<S: Space> Admission<S> {
     ) -> Option<S::Stretch> {
         let wanted = self.wanted.get_mut(&value).filter(|it| it.state != State::Admitted)?;
         let Wanted { size: len, purpose, since, state, .. } = *wanted;
+        let was_untold = take(&mut wanted.is_refusal_untold);
+        self.passing.note_request(len, self.space.budget().capacity(), now);
         let stretch = match purpose {
             // Its sender waits for this, and may be the one that would make room.
             Purpose::Fetch if node.is_body(value) => self
                 .room_to_fetch(value, len, purpose, now)
                 .or_else(|wait| self.lend_to_a_body(len).ok_or(wait)),
-            Purpose::Fetch | Purpose::Prefetch => self.room_to_fetch(value, len, purpose, now),
+            Purpose::Fetch => self
+                .room_to_fetch(value, len, purpose, now)
+                .or_else(|wait| self.pass_as_fetch(value, len, now).ok_or(wait)),
+            Purpose::Prefetch => self.room_to_fetch(value, len, purpose, now),
             Purpose::Backup => self.room_to_back_up(value, len, since, unsaved_bytes, now),
             Purpose::Repair => {
                 wanted.state = State::Asking;
@@ -127,8 +135,18 @@ impl<S: Space> Admission<S> {
             self.line.push(value);
         }
         match (purpose, state, new) {
-            (Purpose::Backup, State::Asking, State::Waiting(_)) => node.no_room(value),
-            (Purpose::Backup, State::Waiting(_) | State::AskingAgain, State::Admitted) => {
+            // Spares are about to make way. If the owner asked another host meanwhile, both would pull it.
+            (Purpose::Backup, State::Asking, State::Waiting(Wait::ForRoom))
+                if len >= LONG_PUT_BYTES && !node.spares().is_empty() =>
+            {
+                self.wanted.entry(value).and_modify(|wanted| wanted.is_refusal_untold = true);
+            }
+            (Purpose::Backup, _, State::Waiting(_)) if state == State::Asking || was_untold => {
+                node.no_room(value)
+            }
+            (Purpose::Backup, State::Waiting(_) | State::AskingAgain, State::Admitted)
+                if !was_untold =>
+            {
                 node.found_room(value)
             }
             _ => {}
@@ -157,6 +175,10 @@ impl<S: Space> Admission<S> {
         })
     }
 
+    fn pass_as_fetch(&mut self, value: ValueId, len: u64, now: Time) -> Option<S::Stretch> {
+        self.pass(len, now).inspect(|_| _ = self.first_fetch.take_if(|first| *first == value))
+    }
+
     /// Hosts that are full of unsaved puts would wait for each other, so a backup may go beyond the
     /// capacity by those. With a disk it may anyway, since a refusal would only have the put sent to
     /// another busy host, unless that would keep a repair waiting.
@@ -172,7 +194,8 @@ impl<S: Space> Admission<S> {
         let to_spill = if may_spill { len.max(self.space.budget().capacity() / 8) } else { 0 };
         let (by, limit) = (Asker::Backup(value), Room::Overdrawn(to_spill.max(unsaved_bytes)));
         if unsaved_bytes > 0 {
-            self.allocate(len, limit).inspect(|_| self.reservations.forget(by))
+            let stretch = self.allocate(len, limit).or_else(|wait| self.pass(len, now).ok_or(wait));
+            stretch.inspect(|_| self.reservations.forget(by))
         } else if self.is_paused(value, now) {
             Err(Wait::GivingWay)
         } else {

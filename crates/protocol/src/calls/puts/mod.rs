@@ -55,6 +55,8 @@ pub(crate) struct Puts {
     company: Company,
     /// Until then a group with room may be on its way, and a put waits for that rather than load a laden backup.
     roomy_group_by: Time,
+    /// Of the short puts that have gone on all the same, since that wait began.
+    unheld_bytes: u64,
     /// The view in which that wait began.
     awaited_room_in: u64,
     /// When this node may next ask another host's put to give way. Thousands of its own may be waiting for that.
@@ -362,6 +364,7 @@ impl Puts {
         {
             (self.awaited_room_in, self.roomy_group_by) =
                 (cx.view().number, cx.now() + ROOMY_GROUP_WITHIN);
+            self.unheld_bytes = 0;
             cx.want_view();
         }
     }
@@ -542,6 +545,7 @@ impl Puts {
         if cx.now() < self.roomy_group_by
             && self.puts[&key].announced.is_none()
             && cx.view().groups[&group].followers().any(|backup| cx.is_laden(backup))
+            && !self.is_too_short_to_hold(cx, self.puts[&key].size)
         {
             return self.set_hedge(key, Some(self.roomy_group_by));
         }
@@ -565,6 +569,14 @@ impl Puts {
             Duration::ZERO
         };
         self.set_hedge(key, Some(cx.now() + patience(cx, size) + slack));
+    }
+
+    /// A few short puts hardly add to a laden backup's load, so they don't wait for a roomy group.
+    fn is_too_short_to_hold(&mut self, cx: &Context, size: u64) -> bool {
+        let store_bytes = cx.settings().store_bytes;
+        let is_short = store_bytes != u64::MAX && size <= store_bytes / 1024;
+        self.unheld_bytes += if is_short { size } else { 0 };
+        is_short && self.unheld_bytes <= store_bytes / 64
     }
 
     fn wait_for_a_group(&mut self, cx: &mut Context, key: CallKey) {

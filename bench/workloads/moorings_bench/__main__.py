@@ -7,7 +7,7 @@ from argparse import Namespace
 from collections.abc import Callable
 from pathlib import Path
 
-from . import bound, burst, scale, single_handoffs, sizes, small_puts
+from . import bound, burst, queues, scale, single_handoffs, sizes, small_puts
 from .figures import figures
 from .options import parse
 from .run import Run
@@ -21,6 +21,7 @@ _WITH_THEIR_OWN_RUNS = {
     "burst": burst,
     "handoffs": single_handoffs,
     "puts": small_puts,
+    "queue": queues,
     "sizes": sizes,
 }
 

@@ -19,6 +19,7 @@ _DEFAULTS: dict[str, dict] = {
     "steps": {"nodes": 60, "workers": 1000, "memory": GB, "duration": 30.0},
     "burst": {"nodes": 4, "workers": 512, "memory": 4 * GB, "duration": 30.0, "period": 1.0},
     "bound": {"nodes": 4, "memory": GB, "duration": 10.0, "warm_up": 1.0, "rate": 200.0},
+    "queue": {"nodes": 4, "workers": 64, "memory": GB, "duration": 10.0, "size": KB},
     "puts": {"nodes": 4, "workers": 128, "memory": GB, "duration": 10.0, "size": KB},
     "handoffs": {"nodes": 4, "workers": 128, "memory": GB, "duration": 10.0, "chains": 1},
     "relay": {"nodes": 8, "workers": 24, "memory": GB, "duration": 10.0},
@@ -149,6 +150,9 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
         parser.error(
             "bound starts its own nodes, and takes no --node, --native, --fault or --aimed"
         )
+    is_varied = options.native or options.fault or options.aimed or options.of > 1
+    if options.workload == "queue" and is_varied:
+        parser.error("queue runs on one machine, with Python workers, no faults and no aim")
     if options.workload == "puts" and (options.native or options.fault):
         parser.error("puts has no native workers and no faults; use counts for those")
     if options.workload == "burst" and (options.native or options.fault in ("pause", "lose")):

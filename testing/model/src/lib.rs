@@ -16,6 +16,7 @@ mod script;
 mod search;
 mod shared;
 mod station;
+mod streams;
 mod views;
 mod walk;
 
@@ -29,6 +30,7 @@ pub use published::{NameFaults, Published, Wish};
 pub use search::{Model, Report, Violation, search, threads};
 pub use shared::fingerprint;
 pub use station::{Log, Station};
+pub use streams::{Role, StreamBudget, Streams};
 pub use walk::wander;
 
 use moorings_protocol::{Flaw, Profile, Settings};

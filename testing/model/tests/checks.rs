@@ -9,7 +9,7 @@ use std::io::Write;
 
 use moorings_model::{
     Budget, Exploration, Kind, LeaseFaults, Leases, Links, NameFaults, NestFlaw, Published, Report,
-    Wish, search, settings, wander,
+    Role, StreamBudget, Streams, Wish, search, settings, wander,
 };
 use moorings_protocol::{Flaw, Settings};
 use starts::{AMONG_FOUR, AT_OWNER, AT_THIRD, IN_TICKET, Start};
@@ -89,6 +89,21 @@ macro_rules! published {
             #[allow(clippy::needless_update)]
             let faults = NameFaults { $($field: $value,)* ..Default::default() };
             search(Published::new(&[$(Wish::$wish),*], faults, planted.0))
+        })
+    };
+}
+
+/// With `walks`, so many random ones in place of a search.
+macro_rules! streams {
+    ([$($role:ident),*], $($field:ident: $value:expr),* $(; walks: $walks:expr)?) => {
+        Check(stringify!([$($role),*], $($field: $value),* $(, walks: $walks)?), |planted| {
+            #[allow(clippy::needless_update)]
+            let budget = StreamBudget { $($field: $value,)* ..Default::default() };
+            let model = Streams::new(&[$(Role::$role),*], budget, planted.0);
+            match None$(.or(Some($walks)))? {
+                Some(count) => model.wander(count),
+                None => search(model),
+            }
         })
     };
 }
@@ -610,6 +625,39 @@ part!(keepers_lost_in_turn {
         losses!(100_000, ticketed_among(4), 4, drains: 2, joins: 1),
         losses!(20_000, Start::Ticketed { nodes: 4, copies: 3 }, 5, deaths: 2),
         losses!(100_000, Start::NestInOpenTicket, 4, joins: 1),
+    ],
+});
+
+part!(streams {
+    small: [
+        streams!([Writer, Counter, Counter], keep: 2, appends: 2, deaths: 1, regrets: 1) => {
+            an_item_that_a_dead_reader_had_is_lost: ForgetLoans;
+            two_readers_of_one_cursor_lose_a_count: OverwriteState;
+            a_reader_takes_a_dead_writers_stream_for_whole: DeathEndsStream;
+        },
+        streams!([Writer, Reader, Other], keep: 2, appends: 3, regrets: 1, upsets: 1) => {
+            a_slower_cursor_loses_an_item: EndItemAtFirstDone;
+        },
+        streams!([Team, Team, Reader], keep: 1, appends: 3, deaths: 1) => {
+            a_team_that_was_replaced_goes_on_writing: NoTeamFence;
+        },
+        streams!([Writer, Other, Plot], keep: 1, drops: true, appends: 3, regrets: 1),
+        streams!(
+            [Writer, Pausing, Team, Team, Reader, Counter, Counter, Other, Plot],
+            keep: 2, appends: 14, deaths: 3, regrets: 6, upsets: 1; walks: 4000
+        ),
+        streams!(
+            [Writer, Writer, Team, Reader, Counter, Other, Other, Plot, Plot],
+            keep: 2, drops: true, appends: 14, deaths: 3, regrets: 6, upsets: 1; walks: 4000
+        ),
+    ],
+    large: [streams!([Writer, Pausing, Counter, Plot], keep: 1, appends: 2, deaths: 1, upsets: 1)],
+    largest: [
+        streams!([Writer, Reader, Other], keep: 2, drops: true, appends: 4, deaths: 1, regrets: 2),
+        streams!(
+            [Writer, Writer, Team, Team, Reader, Counter, Other, Other, Plot],
+            keep: 3, drops: true, appends: 30, deaths: 4, regrets: 15, upsets: 2; walks: 300_000
+        ),
     ],
 });
 

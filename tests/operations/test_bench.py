@@ -112,6 +112,11 @@ def test_puts_counts_the_puts_of_the_timed_part():
     assert result["load_put_ms"]["1 KB"]["count"] == 2 * result["puts_per_s"] > 0
 
 
+def test_queue_does_each_item_once_and_leaves_nothing():
+    result = result_of(launch("queue --nodes 3 --workers 4"))
+    assert result["read_fetch_and_done_ms"]["count"] == 2 * result["items_per_s"] > 0
+
+
 def test_handoffs_passes_chains_through_one_node_and_leaves_nothing():
     result = result_of(launch("handoffs --nodes 3 --workers 2"))
     assert result["workers"] == 4 and result["handoffs_per_s"] > 0

@@ -28,6 +28,9 @@ use crate::{
 /// Two sweeps, any lingering and the frees that follow must fit in the 15 s of promise 5.
 const SWEEP_EVERY: Duration = Duration::from_secs(2);
 
+/// A busy stream's discards are ended together, so that they share their messages and entries.
+const END_ITEMS_EVERY: Duration = Duration::from_millis(20);
+
 /// One caller's change to a published name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ChangeId(u64);
@@ -56,6 +59,9 @@ pub struct Publications {
     /// The discards that the last sweep found. What the next finds too has been held up.
     lately_discarded: BTreeSet<TicketId>,
     next_sweep: Time,
+    /// What streams have discarded for this node, and when it may next end those.
+    spent: Vec<TicketId>,
+    next_ending: Time,
     verdicts: VecDeque<(ChangeId, Verdict)>,
     /// The same for the changes to streams.
     answers: VecDeque<(ChangeId, Result<Answer, Failure>)>,
@@ -88,6 +94,8 @@ impl Publications {
             ending: BTreeSet::new(),
             lately_discarded: BTreeSet::new(),
             next_sweep: Time::ZERO,
+            spent: Vec::new(),
+            next_ending: Time::ZERO,
             verdicts: VecDeque::new(),
             answers: VecDeque::new(),
         }
@@ -213,7 +221,7 @@ impl Publications {
             HostEvent::Effect(table::Effect::Published(Effect::Discarded(id, by)))
                 if host.node().is_some_and(|node| node.id() == by) =>
             {
-                self.end(id, host, now);
+                self.spent.push(id);
             }
             HostEvent::Snapshot => self.asked_to_linger.clear(),
             HostEvent::View(ref view) => {
@@ -241,13 +249,18 @@ impl Publications {
         while let Some(number) = self.lingering.take_due(now) {
             self.act(number, host);
         }
+        if !self.spent.is_empty() && self.next_ending <= now {
+            self.next_ending = now + END_ITEMS_EVERY;
+            take(&mut self.spent).into_iter().for_each(|id| self.end(id, host, now));
+        }
         if self.next_sweep(host).is_some_and(|at| at <= now) {
             self.sweep(host, now);
         }
     }
 
     pub fn next_timer(&self, host: &Host) -> Option<Time> {
-        self.lingering.next_timer().into_iter().chain(self.next_sweep(host)).min()
+        let ending = (!self.spent.is_empty()).then_some(self.next_ending);
+        [self.lingering.next_timer(), self.next_sweep(host), ending].into_iter().flatten().min()
     }
 
     pub fn poll_verdict(&mut self) -> Option<(ChangeId, Verdict)> {
@@ -260,7 +273,7 @@ impl Publications {
 
     /// Whether every transaction has ended.
     pub fn is_idle(&self) -> bool {
-        self.jobs.is_empty()
+        self.jobs.is_empty() && self.spent.is_empty()
     }
 
     /// The last of a set to be ready submits the commit of them all.

@@ -19,6 +19,7 @@ mod slices;
 mod station;
 mod stops;
 mod stranding;
+mod streams;
 mod time;
 mod undone_drains;
 mod unreachable_owner;

@@ -20,7 +20,7 @@ impl Hosts {
         self.all[index].publications.poll_verdict().map(|(_, verdict)| verdict)
     }
 
-    fn published_on(&self, index: usize) -> BTreeSet<ValueId> {
+    pub fn published_on(&self, index: usize) -> BTreeSet<ValueId> {
         self.all[index].host.kept_tickets().into_iter().map(|(value, _)| value).collect()
     }
 

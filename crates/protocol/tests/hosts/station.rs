@@ -1,7 +1,10 @@
 //! A real [`Host`] with a minimal driver.
 
 use moorings_protocol::{
-    Host, HostEvent, Node, naming::Claims, published::Publications, table::FromLog,
+    Host, HostEvent, Node,
+    naming::Claims,
+    published::{Publications, Streaming},
+    table::FromLog,
 };
 
 use super::*;
@@ -10,6 +13,7 @@ pub struct Station {
     pub host: Host,
     pub claims: Claims,
     pub publications: Publications,
+    pub streaming: Streaming,
     now: Time,
     pub store: u64,
     /// Until when it would answer its workers.
@@ -33,6 +37,7 @@ impl Station {
             host: Host::new(settings.clone(), profile),
             claims: Claims::default(),
             publications: Publications::new(settings),
+            streaming: Streaming::default(),
             now: Time::ZERO,
             lease_until: Time::ZERO,
             expulsions: 0,
@@ -72,6 +77,7 @@ impl Station {
         while let Some(event) = self.host.poll_event() {
             self.claims.on_event(&mut self.host, &event, self.now);
             self.publications.on_event(&mut self.host, &event, self.now);
+            self.streaming.on_event(&self.host, &event);
             match event {
                 HostEvent::Node(event) => self.events.push(event),
                 HostEvent::LeaseUntil(until) => self.lease_until = until,

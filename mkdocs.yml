@@ -22,6 +22,7 @@ nav:
   - Guide:
       - docs/guide/start.md
       - docs/guide/checkpoints.md
+      - docs/guide/streams.md
       - docs/guide/mpi.md
       - docs/guide/global-arrays.md
       - docs/guide/c-and-fortran.md

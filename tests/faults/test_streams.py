@@ -221,6 +221,7 @@ def test_a_busy_queue_does_each_item_once_although_its_leader_is_lost(start, con
     await_empty(workers[0])
 
 
+@pytest.mark.filterwarnings("ignore:don't restart another node yet")
 def test_after_doubt_loans_are_void_and_numbers_leap(start, connect):
     cluster = start(3, voters=3, copies=3)
     survivor, *dead = cluster.nodes

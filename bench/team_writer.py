@@ -6,6 +6,7 @@ of every field. Each figure is in ms: the median over the steps, and its ninth d
 
 import argparse
 import multiprocessing
+import os
 import time
 
 import numpy as np
@@ -22,11 +23,14 @@ CASES = {
 }
 
 
-def model(address, rank, levels, steps, pause, results):
+def model(address, rank, levels, steps, pause, is_bound, results):
+    if is_bound:
+        cores = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, [cores[rank % len(cores)]])
     ny, nx = NY // 2, NX // 3
     offset = 0, rank // 3 * ny, rank % 3 * nx
     arrays = [np.zeros((n, ny + 2, nx + 2), "f4") for n in levels]
-    # As many as the stream has steps in use, so that neither copy finds its pages in the cache.
+    # The plain copy takes turns among a few warm places, as the store does.
     copies = [[np.ones((n, ny, nx), "f4") for n in levels] for _ in range(3)]
     with moorings.connect(address) as worker:
         team, times = moorings.Team.join(worker, "model", rank, RANKS), []
@@ -55,12 +59,12 @@ def model(address, rank, levels, steps, pause, results):
     results.put(np.reshape(times, (-1, 2))[4:] * 1e3)
 
 
-def measure(levels, steps, pause):
+def measure(levels, steps, pause, is_bound):
     context = multiprocessing.get_context("spawn")
     results, reads = context.Queue(), []
     with moorings.LocalCluster(3, memory="1GB") as cluster:
         for rank in range(RANKS):
-            given = cluster.nodes[rank % 3].address, rank, levels, steps, pause, results
+            given = cluster.nodes[rank % 3].address, rank, levels, steps, pause, is_bound, results
             context.Process(target=model, args=given, daemon=True).start()
         with moorings.connect(cluster.nodes[0].address) as worker:
             for item in worker.reader("ocean", cursor="out"):
@@ -76,10 +80,11 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--steps", type=int, default=20)
     parser.add_argument("--pause", type=float, default=0.15, help="seconds between two calls")
+    parser.add_argument("--bound", action="store_true", help="bind each rank to one core")
     parser.add_argument("cases", nargs="*", default=CASES)
     options = parser.parse_args()
     for case in options.cases:
-        times = measure(CASES[case], options.steps, options.pause)
+        times = measure(CASES[case], options.steps, options.pause, options.bound)
         figures = [
             f"{name} {np.median(it):.2f} ({np.percentile(it, 90):.2f})"
             for name, it in times.items()

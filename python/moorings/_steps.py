@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import functools
 from collections.abc import Mapping
+from types import NoneType
 from typing import TYPE_CHECKING, Any, NoReturn, Self
 
-from . import _global_array, _native, _streams
+from . import _global_array, _native, _pickling, _streams
 from ._global_array import lengths
 from ._plans import _or_error
 from ._worker import _site
@@ -60,6 +61,9 @@ class _Writer(_streams._Local):
         for key, value in fields.items():
             if not isinstance(key, str):
                 raise Refused(f"a field's name is text, and not {key!r}")
+            if isinstance(value, Tile):
+                tiles.append(_described(key, value))
+                continue
             listed = value if isinstance(value, (list, tuple)) else (value,)
             own = [_described(key, it) for it in listed if isinstance(it, Tile)]
             if own and len(own) < len(listed):
@@ -158,17 +162,28 @@ def _nothing(*_: object) -> None:
 
 
 def _described(key: str, tile: Tile) -> tuple[Any, ...]:
-    array = _global_array.plain(tile.array, f"the tile of {key!r}")
-    dtype = array.dtype
+    array: Any = tile.array
+    if type(array) is not _pickling.array_type():
+        array = _global_array.plain(array, f"the tile of {key!r}")
+    dtype, offset, shape, fill = array.dtype, tile.offset, tile.shape, tile.fill_value
     if dtype.kind not in "biufcmMSU" or dtype.metadata:
         raise Refused(
             f"the tile of {key!r} has dtype {dtype}, which a step can't describe; "
             "write each of its parts as a field of numbers, times or text"
         )
-    place = lengths(tile.offset, "the offset"), lengths(tile.shape, "the shape")
-    fill = _global_array.element(tile.fill_value, dtype)
-    return key, array, (dtype.str, dtype.itemsize), *place, fill
+    if type(offset) is type(shape) is tuple and isinstance(fill, (NoneType, int, float)):
+        # Its text tells -0.0 from 0.0.
+        return key, array, *_known_place(dtype, offset, shape, fill, fill == 0 and str(fill))
+    return key, array, *_place(dtype, offset, shape, fill)
 
+
+def _place(dtype: Any, offset: Any, shape: Any, fill_value: Any, *_: object) -> tuple[Any, ...]:
+    place = lengths(offset, "the offset"), lengths(shape, "the shape")
+    return (dtype.str, dtype.itemsize), *place, _global_array.element(fill_value, dtype)
+
+
+# Checking a small tile's place takes as long as copying it, and is the same at every step.
+_known_place = functools.lru_cache(4096, typed=True)(_place)
 
 # A stream's layout seldom changes, and has a tile for every rank and field.
 _fields_of = functools.lru_cache(8)(_native.StepValues.fields_of)

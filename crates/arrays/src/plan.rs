@@ -22,7 +22,7 @@ use super::{
     elements::{Source, Target},
     parts::{Part, check_shape},
     regions::{Dims, Region, Span, are_within, counts, size},
-    round::{Line, may_pass, open, unless_passing},
+    round::{Backup, Line, may_pass, open, unless_passing},
     routes::{Route, Section, Trade},
 };
 
@@ -255,7 +255,10 @@ impl Routes {
                 let meta = Description::Array { dtype: "|u1", shape, order }.to_meta();
                 let to = &[To::Id(host[0].0.1)];
                 let (pledge, put) = Source::joined(&sections, order, |parts| {
-                    line.start_put(Value { parts, inner: &[], meta: &meta, site, to })
+                    line.start_put(
+                        Value { parts, inner: &[], meta: &meta, site, to },
+                        Backup::DuringTheCopy,
+                    )
                 })?;
                 run.unsent = Some(pledge);
                 run.puts.push(put);

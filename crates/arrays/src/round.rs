@@ -19,6 +19,15 @@ const LEAST_WAIT_FOR_ROOM: Duration = Duration::from_millis(1500);
 /// The same if its tries are interrupted before their time. It is how long a node lets one put wait.
 const MOST_WAIT_FOR_ROOM: Duration = Duration::from_secs(20);
 
+/// When a put's backup begins.
+#[derive(Clone, Copy)]
+pub(super) enum Backup {
+    /// The value is saved soonest.
+    DuringTheCopy,
+    /// The caller is held up least.
+    AfterTheCopy,
+}
+
 /// How far one call has come. Each rank is told and heard at most once.
 #[derive(Default)]
 pub(super) struct Round {
@@ -200,11 +209,11 @@ impl Line<'_> {
         }
     }
 
-    pub fn start_put(&mut self, value: Value) -> Result<(Handle, StartedPut)> {
+    pub fn start_put(&mut self, value: Value, backup: Backup) -> Result<(Handle, StartedPut)> {
         let worker = &self.ranks.worker;
         let started = self.copy(|_, wait, patience| {
-            worker
-                .start_put(value, patience.map_or(wait, |it| wait.for_at_most(it).but_for_copies()))
+            let wait = patience.map_or(wait, |it| wait.for_at_most(it).but_for_copies());
+            worker.start_put_with(value, matches!(backup, Backup::DuringTheCopy), wait)
         });
         started.map_err(|error| match error.kind {
             ErrorKind::NotSaved if self.wait.has_run_out() => {

@@ -19,7 +19,7 @@ use super::{
     elements::Source,
     plan::{Plan, Routes},
     regions::Dims,
-    round::{Line, open, unless_passing},
+    round::{Backup, Line, open, unless_passing},
     routes::{self, Route, Wish},
     tiling::Tiling,
     writer::TeamWriter,
@@ -265,7 +265,8 @@ impl Progress {
             Some(Ok(saved)) => return saved,
             Some(Err(unfinished)) => unfinished,
             None => Source::joined(std::slice::from_ref(elements), *order, |parts| {
-                line.start_put(Value { meta, site, ..Value::new(parts) }).map(|(_, put)| put)
+                line.start_put(Value { meta, site, ..Value::new(parts) }, Backup::DuringTheCopy)
+                    .map(|(_, put)| put)
             })?,
         };
         let saved = self.put.insert(put).await_end(line.wait)?;

@@ -127,6 +127,16 @@ impl Worker {
     /// Returns once the value has been copied. The handle is a *pledge*, which can only be sent: the
     /// message arrives once the put has ended, with the put's own handle in its place.
     pub fn start_put(&self, value: Value, wait: Wait) -> Result<(Handle, StartedPut)> {
+        self.start_put_with(value, true, wait)
+    }
+
+    /// The same, but unless `may_start_early` the backup waits for the copy, which it would slow down.
+    pub fn start_put_with(
+        &self,
+        value: Value,
+        may_start_early: bool,
+        wait: Wait,
+    ) -> Result<(Handle, StartedPut)> {
         let (session, inner) = (self.session(), self.hold_inner(value, wait)?);
         let (parts, put) = (inner.after(value.parts), session.new_call_id());
         let (stored, size) = (inner.stored(value, &parts), total_len(&parts));
@@ -134,7 +144,7 @@ impl Worker {
         let held = protocol::Handle { value: protocol::ValueId::pledge(put), size, is_body: false };
         let pledge = Handle::adopt(self, held, &new_label(inner.tail, value.meta))
             .containing(inner.handles.iter().map(Handle::duplicate).collect::<Result<_>>()?)?;
-        let (room, saving) = if size < LEAST_BYTES_TO_START_EARLY {
+        let (room, saving) = if size < LEAST_BYTES_TO_START_EARLY || !may_start_early {
             let (room, call) = self.copy_first(stored, wait)?;
             (room, session.start_as(put, || Ok(call))?)
         } else {

@@ -23,7 +23,7 @@ use self::{gatherer::Gatherer, layout::RankLayout};
 use crate::{
     Dims, Ready, Region, Source,
     calls::{Given, Kept, Series},
-    round::{Line, may_pass, open},
+    round::{Backup, Line, may_pass, open},
 };
 
 const MOST_STEPS_ON_THEIR_WAY: u64 = 2;
@@ -194,7 +194,10 @@ impl TeamWriter {
                 Description::Array { dtype: "|u1", shape: vec![nbytes as u64], order: Order::C }
                     .to_meta();
             let (pledge, _) = Source::joined(&Vec::from_iter(tiles), Order::C, |parts| {
-                line.start_put(Value { meta: &meta, site: &own.site, ..Value::new(parts) })
+                line.start_put(
+                    Value { meta: &meta, site: &own.site, ..Value::new(parts) },
+                    Backup::AfterTheCopy,
+                )
             })?;
             writing.pledge = Some(pledge);
         }

@@ -21,4 +21,4 @@ Rank 0 waits for every name, asks who is there, offers the list of ids, and conf
 a team that it never made. With the offer, a rank has made the team before anyone can return, and ends it with `PeerGone` if it gives up. A rank that has accepted waits two seconds beyond its deadline, to make that rare.
 The team's name has a random id from rank 0, so no two joins are of one family, and an unused team holds up no later one.
 
-A join of four ranks on two nodes and three shared cores takes 6 to 9 ms. Rank 0 looks the names up in turn, and sends each rank the whole list. It has not been timed with many ranks.
+A join of four ranks on two nodes and three shared cores takes 6 to 9 ms. Rank 0 looks the names up in turn, and sends each rank the whole list. With a thread for each rank in one Python process, 16 ranks took 34 ms and 300 took 650.

@@ -39,6 +39,33 @@ def test_c_has_blocks_that_wrap(tools, cluster, a, tmp_path):
         assert child.stdout.read().split() == ["2", "1", "0", "7", "6", "5"]
 
 
+READER = """
+program main
+  use moorings
+  implicit none
+  type(moorings_worker) :: worker
+  type(moorings_message) :: field
+  real :: part(2, 2)
+
+  call moorings_connect(worker)
+  call moorings_lookup(worker, "field", field)
+  call moorings_read(field, part, lower=[2, 1])
+  print *, nint(part)
+end program
+"""
+
+
+def test_fortran_reads_a_field_of_a_teams_step(tools, cluster, a, tmp_path):
+    field = np.arange(6, dtype="f4").reshape(2, 3)
+    with moorings.Team(a, [a.id]).writer("ocean", cursors=["out"]) as out:
+        out.write({name: moorings.Tile(field * n, (0, 0), (2, 3)) for n, name in enumerate("abc")})
+    with a.reader("ocean", cursor="out") as reader, reader.read(timeout=60) as item:
+        a.publish("field", item.body["c"])
+    (source := tmp_path / "main.f90").write_text(READER)
+    program = tools.compile_fortran(source, tmp_path, flags=["-O0"])
+    assert tools.run(program, node=cluster.nodes[1]).split() == ["2", "4", "8", "10"]
+
+
 @pytest.mark.parametrize("level", ["-O0", "-O2"])
 def test_fortran_folds_a_tripolar_grid_with_one_plan(tools, cluster, a, tmp_path, level):
     field = np.add.outer(100 * np.arange(1, 5), np.arange(1, 13)).astype("f4")

@@ -117,6 +117,11 @@ def test_queue_does_each_item_once_and_leaves_nothing():
     assert result["read_fetch_and_done_ms"]["count"] == 2 * result["items_per_s"] > 0
 
 
+def test_stream_reads_every_step_and_leaves_nothing():
+    result = result_of(launch("stream --nodes 3 --workers 2 --size 1MB --period 0.2"))
+    assert [case["write_ms"]["count"] for case in result["cases"].values()] == [10, 10]
+
+
 def test_handoffs_passes_chains_through_one_node_and_leaves_nothing():
     result = result_of(launch("handoffs --nodes 3 --workers 2"))
     assert result["workers"] == 4 and result["handoffs_per_s"] > 0

@@ -20,6 +20,7 @@ _DEFAULTS: dict[str, dict] = {
     "burst": {"nodes": 4, "workers": 512, "memory": 4 * GB, "duration": 30.0, "period": 1.0},
     "bound": {"nodes": 4, "memory": GB, "duration": 10.0, "warm_up": 1.0, "rate": 200.0},
     "queue": {"nodes": 4, "workers": 64, "memory": GB, "duration": 10.0, "size": KB},
+    "stream": dict(nodes=4, workers=16, memory=2 * GB, duration=20.0, size=16 * MB, period=0.5),
     "puts": {"nodes": 4, "workers": 128, "memory": GB, "duration": 10.0, "size": KB},
     "handoffs": {"nodes": 4, "workers": 128, "memory": GB, "duration": 10.0, "chains": 1},
     "relay": {"nodes": 8, "workers": 24, "memory": GB, "duration": 10.0},
@@ -151,8 +152,8 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
             "bound starts its own nodes, and takes no --node, --native, --fault or --aimed"
         )
     is_varied = options.native or options.fault or options.aimed or options.of > 1
-    if options.workload == "queue" and is_varied:
-        parser.error("queue runs on one machine, with Python workers, no faults and no aim")
+    if options.workload in ("queue", "stream") and is_varied:
+        parser.error(f"{options.workload} runs on one machine, in Python, with no faults or aim")
     if options.workload == "puts" and (options.native or options.fault):
         parser.error("puts has no native workers and no faults; use counts for those")
     if options.workload == "burst" and (options.native or options.fault in ("pause", "lose")):

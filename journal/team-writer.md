@@ -20,7 +20,7 @@ A rank waits only if two of its steps are unconfirmed. Its layout goes along onl
 
 ## Figures
 
-All are from three cores of a machine that had a load of 50 to 110, with 4 KiB pages and a build without LTO. They are medians in ms, of one run each, so differences under a fifth mean little.
+All are from three cores of a machine that had a load of 50 to 110, with neither huge pages nor protection keys, and a build without LTO. They are medians in ms, of one run each, so differences under a fifth mean little.
 `bench/team_writer.py` has five ranks on three nodes, which write in turn.
 
 | for each rank | plain copy | first build | backup after the copy | and a tile's place checked once | the same, with each rank bound to a core |

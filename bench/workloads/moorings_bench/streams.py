@@ -34,7 +34,8 @@ def run(options: Namespace, stage: Stage) -> dict:
         return max(options.size // (4 * WIDTH * fields), 1)
 
     def write(team: moorings.Team, fields: int, origin: float) -> dict:
-        rows, waits = rows_of(fields), {"copy": [], "write": []}
+        rows = rows_of(fields)
+        waits: dict[str, list] = {"copy": [], "write": []}
         arrays = np.zeros((fields, rows + 2, WIDTH + 2), "f4")
         copies = np.ones((KEEP, fields, rows, WIDTH), "f4")
         place = (team.rank * rows, 0), (ranks * rows, WIDTH)

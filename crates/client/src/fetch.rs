@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use moorings_ipc::{Call, Outcome, Request};
+use moorings_ipc::{Call, MAX_INLINE_BODY, Outcome, Request};
 use moorings_types::ValueId;
 
 use crate::{
@@ -10,6 +10,7 @@ use crate::{
     error::{nonsense, refused},
     packing::mingle,
     session::Pending,
+    task,
 };
 
 /// Enough to keep every link busy, and few enough that one worker can't swamp its node.
@@ -104,7 +105,10 @@ impl Handle {
     pub fn fetch(&self, wait: Wait) -> Result<Fetched> {
         self.worker().admit(&[self], wait)?;
         let opener = Opener::of(self)?;
-        let started = match self.start_fetch(None)? {
+        let started = self.start_fetch(None)?;
+        let _haste =
+            matches!(&started, Started::Asked(call) if !call.is_answered()).then(task::haste);
+        let started = match started {
             Started::Asked(call) => Started::Asked(call.spin(self.nbytes())?),
             carried => carried,
         };
@@ -183,6 +187,9 @@ impl Handle {
             && let Some(listed) = self.session().request(|_| self.listed())?
             && let Some(answered) = self.session().fetch_from_shelf(listed.value)
         {
+            if listed.size > MAX_INLINE_BODY as u64 {
+                self.session().tell(&Request::Fetched(listed), false);
+            }
             return Ok(Started::Asked(answered));
         }
         let call = |handle| Call::Fetch { handle, slab: slab.cloned() };

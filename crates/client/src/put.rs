@@ -2,13 +2,14 @@
 
 use std::{
     borrow::Cow,
+    ops::Range,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
 
 use moorings_ipc::{Call, LEAST_COLD_DRAFT_BYTES, Outcome, Pin, Request};
 use moorings_shm::{
-    Window, awake_time, page_bytes,
+    Window, awake_time, page_bytes, stripes,
     sums::{self, Sum},
 };
 use moorings_types as protocol;
@@ -84,7 +85,7 @@ impl Inner {
 impl Worker {
     /// Returns once the owner and one backup host have the value.
     pub fn put(&self, value: Value, wait: Wait) -> Result<Handle> {
-        let had_lease = self.session().has_lease();
+        let (had_lease, _haste) = (self.session().has_lease(), task::haste());
         let inner = self.hold_inner(value, wait)?;
         let parts = inner.after(value.parts);
         let stored = inner.stored(value, &parts);
@@ -227,7 +228,13 @@ impl Worker {
             session.start_two(Call::AllocateAndPut { len, put, site, to, tried_for }, put)?;
         let mut room = self.await_room(allocating.spin(len)?, len, wait)?;
         let pin = room.pin().id();
-        let tell = |bytes, sum| session.tell(&Request::Written { pin, bytes, sum }, true);
+        let tell = |bytes: Range<u64>, sum| {
+            // A node that is awake follows each piece. To wake one for each would cost more than it hides.
+            let is_urgent = len > stripes::LONGEST_UNCUT_BYTES as u64
+                || bytes.end == len
+                || bytes.end.is_multiple_of(sums::CHUNK_BYTES as u64);
+            session.tell(&Request::Written { pin, bytes, sum }, is_urgent)
+        };
         let sum_of: fn(&[u8]) -> Sum = match allow_in_clear_if_array(session, pin, value.meta) {
             true => |piece| Sum::Keyed(sums::keyed(piece)),
             false => |piece| Sum::Plain(sums::plain(piece)),
@@ -363,7 +370,7 @@ impl Draft {
         Ok(Some(pin.id))
     }
 
-    fn tell_written(&self, pin: u64, bytes: std::ops::Range<u64>) {
+    fn tell_written(&self, pin: u64, bytes: Range<u64>) {
         self.worker.session().tell(&Request::Written { pin, bytes, sum: None }, true);
     }
 }

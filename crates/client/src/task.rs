@@ -180,6 +180,11 @@ pub fn is_running() -> bool {
     !RUNNING.get().is_null()
 }
 
+/// For a call that is about to wait for its node. A task has none, since its thread goes on with other work.
+pub(crate) fn haste() -> Option<moorings_shm::Haste> {
+    (!is_running()).then(moorings_shm::Haste::begin)?
+}
+
 fn with_running<T>(then: impl FnOnce(&Running) -> T) -> Option<T> {
     // SAFETY: it is set only while this thread is on the stack where it lies, below its maker.
     unsafe { RUNNING.get().as_ref() }.map(then)

@@ -16,13 +16,13 @@ use std::{
 
 use mio::{Events, Poll};
 use moorings_protocol::{Host, Settings};
-use moorings_shm::{Doorbell, READ_AWAKE_TIME_EVERY, Store, awake_time};
+use moorings_shm::{Doorbell, READ_AWAKE_TIME_EVERY, Store, Wake, awake_time};
 use moorings_transport::Transport;
 use tracing::warn;
 
 use crate::{
     Config,
-    dispatcher::{Dispatcher, Stage},
+    dispatcher::{Dispatcher, Stage, Transfers},
     inbox::{Inbox, Input, Stopper},
     listener::Listener,
     poller::{Poller, Source},
@@ -79,6 +79,7 @@ impl Daemon {
             transport.clone(),
         )?;
         let log = log.start(&config, profile, transport.clone(), inbox.sender())?;
+        let transfers = Transfers::new(&transport, &poller, inbox.clone())?;
         let dispatcher = Dispatcher::new(
             &config,
             host,
@@ -86,11 +87,9 @@ impl Daemon {
             transport.clone(),
             log,
             poller,
+            transfers,
         )?;
         let polls = config.polls;
-        if polls {
-            transport.stay_awake();
-        }
         Ok(Self { dispatcher, transport, poll, inbox, inputs, doorbell, listener, store, polls })
     }
 
@@ -150,11 +149,12 @@ impl Daemon {
             || self.dispatcher.keeps_vigil(awake_time())
         {
             self.poll.poll(events, Some(Duration::ZERO))?;
-            if !events.is_empty() || self.dispatcher.next_turn(wake) <= awake_time() {
+            if !events.is_empty() || self.dispatcher.next_turn(Wake::Anything) <= awake_time() {
                 return Ok(());
             }
             thread::yield_now();
         }
+        self.doorbell.set_idle_cores(self.dispatcher.are_cores_idle());
         self.doorbell.arm(wake);
         let rest = self.dispatcher.next_turn(wake).saturating_sub(awake_time());
         if rest.is_zero() {

@@ -112,6 +112,10 @@ impl Inbox {
     pub fn send(&self, input: Input) {
         // These fail only once the loop has ended.
         _ = self.sender.send(input);
+        self.wake();
+    }
+
+    pub fn wake(&self) {
         _ = self.waker.wake();
     }
 

@@ -34,6 +34,8 @@ pub enum Source {
     Bell,
     Worker(WorkerId),
     Link(u32),
+    /// A socket of a transfer that the loop makes itself.
+    Transfers,
 }
 
 impl From<Source> for Token {
@@ -42,6 +44,7 @@ impl From<Source> for Token {
             Source::Bell => (0, 0, 0),
             Source::Worker(WorkerId { node, index }) => (1, node.0, index),
             Source::Link(id) => (2, 0, id),
+            Source::Transfers => (3, 0, 0),
         };
         Token(kind << 62 | (high as usize) << 32 | low as usize)
     }
@@ -53,7 +56,8 @@ impl From<Token> for Source {
         match token >> 62 {
             0 => Source::Bell,
             1 => Source::Worker(WorkerId { node: NodeId(high), index: low }),
-            _ => Source::Link(low),
+            2 => Source::Link(low),
+            _ => Source::Transfers,
         }
     }
 }

@@ -48,6 +48,11 @@ impl Vigil {
         self.until = self.until.min(now + AFTER_THE_END);
     }
 
+    /// As of the last transfer. Workers spin by this too.
+    pub fn are_cores_idle(&self) -> bool {
+        self.are_cores_idle
+    }
+
     #[inline]
     pub fn lasts(&mut self, now: Time) -> bool {
         if now < self.until && self.next_count <= now {

@@ -216,6 +216,8 @@ pub enum Request<'a> {
     /// Gives the worker a [pledge](moorings_types::ValueId::pledge) for the put that it will make as
     /// this call.
     Pledge(CallId),
+    /// The worker has taken this value from its shelf.
+    Fetched(Handle),
     /// A [`Call::Fetch`] of each of these slabs. The node asks each host for all of its at once.
     FetchParts(Vec<(CallId, Handle, Slab)>),
 }

@@ -63,7 +63,7 @@ pub use membership::Mismatch;
 pub use membership::reach::Health;
 pub use membership::silence::Silence;
 pub use moorings_types::*;
-pub use node::{Census, Description, Listing, Missing, NODE_ITSELF, Node};
+pub use node::{Census, Description, LEAST_PUSHED_BYTES, Listing, Missing, NODE_ITSELF, Node};
 pub use placement::group_set::GroupSet;
 pub use placement::handover::LastCopies;
 pub use placement::openings::Opening;

@@ -33,6 +33,8 @@ pub enum Wake {
 struct Sleep {
     /// The low bits are a [`Wake`], or zero while the node is awake. The rest count its sleeps.
     state: AtomicU32,
+    /// Not zero if the node has lately found cores that nobody wants.
+    has_idle_cores: AtomicU32,
 }
 
 const WAKE_BITS: u32 = 0b11;
@@ -73,6 +75,10 @@ impl Doorbell {
         self.sleep.state.store(self.sleep.state.load(Relaxed) & !WAKE_BITS, Relaxed);
     }
 
+    pub fn set_idle_cores(&self, are_idle: bool) {
+        self.sleep.has_idle_cores.store(are_idle.into(), Relaxed);
+    }
+
     /// Makes the descriptor unready again. An edge-triggered poller need not call this.
     pub fn clear(&self) {
         let _ = rustix::io::read(&self.event, &mut [0; 8]);
@@ -97,6 +103,10 @@ impl Bellpull {
         let sleep = Shared::open(sleep_file.as_fd(), ProtFlags::READ)?;
         brand(event.as_fd())?;
         Ok(Self { event: Opened::new(event)?, sleep, last_rung: AtomicU32::new(0) })
+    }
+
+    pub(crate) fn has_idle_cores(&self) -> bool {
+        self.sleep.has_idle_cores.load(Relaxed) != 0
     }
 
     /// Makes system calls only if the node sleeps, wants to hear, and has not been told yet.

@@ -28,6 +28,7 @@ pub mod store;
 pub mod stripes;
 pub mod sums;
 mod sync;
+mod turns;
 mod uncached;
 
 use std::{fs, io, os::unix::fs::MetadataExt, time::Duration};
@@ -47,26 +48,7 @@ use rustix::time::{ClockId, clock_gettime};
 pub use session::{Inlet, NodeSession, Outlet, Sleeper, WorkerEnds, WorkerSession};
 pub use shelf::Shelf;
 pub use store::{Blob, BlobMut, Fence, Room, Store, Usage};
-
-/// About what a node takes to move a megabyte.
-const SHORT_TURN: Duration = Duration::from_micros(500);
-
-/// Asks the scheduler for short turns, for this thread and those that it starts. Such a thread gets
-/// no more CPU, but when it wakes it need not wait for a simulation to finish a turn of 3 ms.
-/// It needs no privilege, and does nothing before Linux 6.12.
-pub fn ask_for_short_turns() {
-    // SAFETY: the structure is plain integers, and each call is given its true size.
-    unsafe {
-        let mut wishes: libc::sched_attr = std::mem::zeroed();
-        let size = size_of::<libc::sched_attr>();
-        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut wishes, size, 0) == 0
-            && wishes.sched_policy == libc::SCHED_OTHER as u32
-        {
-            wishes.sched_runtime = SHORT_TURN.as_nanos() as u64;
-            libc::syscall(libc::SYS_sched_setattr, 0, &raw const wishes, 0);
-        }
-    }
-}
+pub use turns::{Haste, ask_for_short_turns};
 
 /// Time since this host booted. Unlike `Instant`, it runs on while the host is suspended, and
 /// processes in one time namespace can compare readings.

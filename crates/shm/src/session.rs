@@ -317,6 +317,11 @@ pub struct WorkerEnds {
 }
 
 impl WorkerSession {
+    /// Whether a spin would take nothing from anybody, as of the node's last count.
+    pub fn has_idle_cores(&self) -> bool {
+        self.bell.has_idle_cores()
+    }
+
     pub fn open(file: BorrowedFd, bell: Bellpull) -> io::Result<WorkerEnds> {
         let session = Arc::new(Self {
             shared: Shared::open(file, READ_WRITE)?,

@@ -26,6 +26,7 @@ use socket2::SockRef;
 use tokio::{io::Interest, net::TcpStream};
 
 use crate::{
+    on_loop,
     seal::{Seals, TAG_BYTES, Tag},
     socket::{STALL_LIMIT, within},
     wire::{self, MESSAGE_BYTES},
@@ -118,6 +119,9 @@ impl Socket {
         loop {
             if let Self::Watched(stream) = self {
                 return stream.async_io(interest, || Ok(call(stream.as_fd())?)).await;
+            }
+            if on_loop::is_current() {
+                return on_loop::when_ready(self.fd()?, interest, call).await;
             }
             tokio::task::coop::consume_budget().await;
             match call(self.fd()?) {

@@ -3,26 +3,28 @@
 //! Each has a runtime of its own, so whatever wakes a transfer wakes just the thread that runs it. In one
 //! shared runtime that thread would wake a second to look for work, and while it copied nobody would watch
 //! the other sockets. A transfer is given its thread when it begins. All but the first thread are started when
-//! they are first wanted, so a node that is never busy has one.
+//! they are first wanted, so a node that is never busy has one. The short lane also has
+//! [the node's loop](crate::on_loop), which comes before them all while it has time.
 
 use std::{
     io,
     sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        Arc, Mutex, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
         mpsc,
     },
     thread::{self, JoinHandle},
-    time::Duration,
 };
 
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 
-use crate::lock;
+use crate::{lock, on_loop::Loop};
 
 /// A thread moves fewer bytes than this in the time that another would take to wake.
 const BUSY_BYTES: u64 = 256 << 10;
+/// A longer transfer gains next to nothing from the loop, and its page faults would hold that up.
+const MOST_BYTES_ON_LOOP: u64 = 2 << 20;
 /// What a transfer costs beside its bytes.
 const OVERHEAD_BYTES: u64 = 16 << 10;
 
@@ -32,13 +34,15 @@ pub struct Seat(usize);
 
 impl Seat {
     pub const FIRST: Self = Self(0);
+    /// The first thread stands in for it, in a crew that has no loop or a busy one.
+    pub const LOOP: Self = Self(usize::MAX);
 }
 
 pub struct Crew {
     name: &'static str,
     first: Handle,
     members: Vec<Arc<Member>>,
-    is_first_awake: AtomicBool,
+    node_loop: OnceLock<(Arc<Loop>, Arc<Member>)>,
     stopped: CancellationToken,
 }
 
@@ -52,9 +56,44 @@ struct Member {
 /// A transfer's share of a thread, until this is dropped.
 pub struct Job {
     pub seat: Seat,
-    pub runtime: Handle,
+    pub runner: Runner,
     member: Arc<Member>,
     bytes: u64,
+}
+
+#[derive(Clone)]
+pub enum Runner {
+    Thread(Handle),
+    Loop(Arc<Loop>),
+}
+
+impl Runner {
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        match self {
+            Self::Thread(runtime) => drop(runtime.spawn(task)),
+            Self::Loop(node_loop) => node_loop.spawn(Box::pin(task)),
+        }
+    }
+
+    /// For the first step of a task that is about to be spawned.
+    pub fn enter<T>(&self, work: impl FnOnce() -> T) -> T {
+        match self {
+            Self::Thread(runtime) => {
+                let _context = runtime.enter();
+                work()
+            }
+            Self::Loop(node_loop) => node_loop.enter(work),
+        }
+    }
+}
+
+impl Job {
+    fn new(seat: Seat, runner: Runner, member: &Arc<Member>, bytes: u64) -> Self {
+        // The length may be a peer's word.
+        let bytes = bytes.min(u32::MAX.into()) + OVERHEAD_BYTES;
+        member.bytes.fetch_add(bytes, Relaxed);
+        Self { seat, runner, member: member.clone(), bytes }
+    }
 }
 
 impl Drop for Job {
@@ -69,47 +108,47 @@ impl Crew {
         let (first, thread) = start_thread(name, stopped.clone())?;
         let members: Vec<Arc<Member>> = (0..most_threads).map(|_| Arc::default()).collect();
         *lock(&members[0].thread) = Some((first.clone(), thread));
-        Ok(Self { name, first, members, is_first_awake: false.into(), stopped })
+        Ok(Self { name, first, members, node_loop: OnceLock::new(), stopped })
     }
 
     pub fn first(&self) -> &Handle {
         &self.first
     }
 
-    /// The first thread spins from now on, except while that other crew has work. It is every transfer's usual one.
-    pub fn stay_awake(&self, other: &Self) {
-        self.is_first_awake.store(true, Relaxed);
-        let others = other.members.clone();
-        self.first.spawn(async move {
-            loop {
-                while have_work(&others) {
-                    tokio::time::sleep(Duration::from_millis(1)).await;
-                }
-                thread::yield_now();
-                // The runtime looks at its sockets meanwhile.
-                tokio::task::yield_now().await;
-            }
-        });
+    pub fn add_loop(&self, node_loop: Arc<Loop>) {
+        assert!(self.node_loop.set((node_loop, Arc::default())).is_ok(), "a node has one loop");
+    }
+
+    /// Where a connection waits that has had no work for a while.
+    pub fn home(&self) -> (Seat, Runner) {
+        match self.node_loop.get().filter(|(node_loop, _)| !node_loop.is_busy()) {
+            Some((node_loop, _)) => (Seat::LOOP, Runner::Loop(node_loop.clone())),
+            None => (Seat::FIRST, Runner::Thread(self.first.clone())),
+        }
     }
 
     pub fn has_work(&self) -> bool {
-        have_work(&self.members)
+        self.members.iter().any(|member| member.bytes.load(Relaxed) > 0)
     }
 
     /// Gives a transfer the `usual` thread, unless that is busy and another is less so.
     pub fn take_on(&self, bytes: u64, usual: Seat) -> Job {
-        let usual = if self.is_first_awake.load(Relaxed) { Seat::FIRST } else { usual };
+        if let Some((node_loop, member)) = self.node_loop.get()
+            && usual == Seat::LOOP
+            && bytes <= MOST_BYTES_ON_LOOP
+            && member.bytes.load(Relaxed) < BUSY_BYTES
+            && !node_loop.is_busy()
+        {
+            return Job::new(usual, Runner::Loop(node_loop.clone()), member, bytes);
+        }
+        let usual = if usual == Seat::LOOP { Seat::FIRST } else { usual };
         let load = |index: &usize| self.members[*index].bytes.load(Relaxed) / BUSY_BYTES;
         let best = [usual.0].into_iter().chain(0..self.members.len()).min_by_key(load);
         // The user's programs may have used up the limit on threads.
         let (index, runtime) = (best.into_iter().chain([usual.0]))
             .find_map(|index| Some((index, self.runtime_of(index)?)))
             .unwrap_or_else(|| (0, self.first.clone()));
-        let member = self.members[index].clone();
-        // The length may be a peer's word.
-        let bytes = bytes.min(u32::MAX.into()) + OVERHEAD_BYTES;
-        member.bytes.fetch_add(bytes, Relaxed);
-        Job { seat: Seat(index), runtime, member, bytes }
+        Job::new(Seat(index), Runner::Thread(runtime), &self.members[index], bytes)
     }
 
     fn runtime_of(&self, index: usize) -> Option<Handle> {
@@ -134,10 +173,6 @@ impl Drop for Crew {
     fn drop(&mut self) {
         self.stopped.cancel();
     }
-}
-
-fn have_work(members: &[Arc<Member>]) -> bool {
-    members.iter().any(|member| member.bytes.load(Relaxed) > 0)
 }
 
 fn start_thread(name: &str, stopped: CancellationToken) -> io::Result<(Handle, JoinHandle<()>)> {

@@ -24,6 +24,7 @@ mod handshake;
 mod line;
 mod link;
 mod on_link;
+mod on_loop;
 mod pace;
 mod path;
 mod peers;
@@ -65,6 +66,7 @@ pub use crate::{
     dial_back::DialBack,
     handshake::VERSION,
     link::LinkStream,
+    on_loop::LoopTasks,
     pace::{Stopwatch, paces::Pace},
     peers::Lane,
     pull::bundle::{Bundle, Bundles},
@@ -291,9 +293,11 @@ impl Transport {
         Ok(Self { shared, _threads: [long, control], next_pull: AtomicU64::default() })
     }
 
-    /// Has the first thread for short transfers spin from now on.
-    pub fn stay_awake(&self) {
-        self.shared.crew(Lane::Short).stay_awake(self.shared.crew(Lane::Long));
+    /// Has the caller's loop move short values from now on, while it has time. `ring` must wake that loop.
+    pub fn use_loop(&self, ring: impl Fn() + Send + Sync + 'static) -> io::Result<LoopTasks> {
+        let (tasks, node_loop) = LoopTasks::new(self.shared.short_runtime.clone(), ring)?;
+        self.shared.crew(Lane::Short).add_loop(node_loop);
+        Ok(tasks)
     }
 
     /// Then nothing should spin, since the stripes can use every core.

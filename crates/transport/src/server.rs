@@ -1,27 +1,29 @@
 //! The source's side of a bulk connection: waiting for work, and taking it to a thread that has time.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use moorings_types::NodeId;
-use tokio::runtime::Handle;
+use tokio::time::sleep;
 
 use crate::{
     Shared,
     ahead::Guess,
     channel::Channel,
-    crew::{Job, Seat},
+    crew::{Job, Runner, Seat},
     lock,
     peers::{Lane, Pool},
     serve,
     wire::{Request, Route},
 };
 
+/// A connection that has had no work for this long goes back to the loop, unless that is busy.
+const LONGEST_AWAY: Duration = Duration::from_millis(250);
+
 pub fn start(shared: Arc<Shared>, channel: Channel, puller: NodeId, lane: Lane, pool: Arc<Pool>) {
     if lane == Lane::Long {
         channel.limit_unsent();
     }
-    let runtime = shared.crew(lane).first().clone();
-    Box::new(Server { shared, channel, puller, lane, pool }).spawn(&runtime, None);
+    Box::new(Server { shared, channel, puller, lane, pool }).spawn(None);
 }
 
 struct Server {
@@ -47,13 +49,17 @@ impl Work {
 }
 
 impl Server {
-    fn spawn(mut self: Box<Self>, runtime: &Handle, begun: Option<(Work, Job)>) {
-        runtime.spawn(async move {
+    fn spawn(mut self: Box<Self>, begun: Option<(Work, Job)>) {
+        let (seat, runner): (Seat, Runner) = match &begun {
+            Some((_, job)) => (job.seat, job.runner.clone()),
+            None => self.shared.crew(self.lane).home(),
+        };
+        runner.spawn(async move {
             let closed = self.pool.closed.clone();
-            match closed.run_until_cancelled(self.serve_here(begun)).await {
-                Some(Ok((work, job))) => {
+            match closed.run_until_cancelled(self.serve_here(seat, begun)).await {
+                Some(Ok(begun)) => {
                     self.channel.unwatch();
-                    self.spawn(&job.runtime.clone(), Some((work, job)));
+                    self.spawn(begun);
                 }
                 Some(Err(error)) => self.shared.complaints.make_if_garbled(self.puller, &error),
                 None => {}
@@ -61,18 +67,26 @@ impl Server {
         });
     }
 
-    /// Until there is work that is better done on another thread.
-    async fn serve_here(&mut self, mut begun: Option<(Work, Job)>) -> io::Result<(Work, Job)> {
-        let seat = begun.as_ref().map_or(Seat::FIRST, |(_, job)| job.seat);
+    /// Until there is work that is better done on another thread, or it is time to go back to the loop.
+    async fn serve_here(
+        &mut self,
+        seat: Seat,
+        mut begun: Option<(Work, Job)>,
+    ) -> io::Result<Option<(Work, Job)>> {
         loop {
             let unanswered = match begun.take() {
                 // Boxed, so that an idle connection does not keep room for it.
                 Some((work, job)) => Box::pin(self.carry_out(work, job)).await?,
                 None => None,
             };
+            let is_away = seat != Seat::LOOP && self.shared.crew(self.lane).home().0 == Seat::LOOP;
             let work = match unanswered {
                 Some(request) => Work::Asked(request),
-                None => self.next_work().await?,
+                None => tokio::select! {
+                    biased;
+                    work = self.next_work() => work?,
+                    () = sleep(LONGEST_AWAY), if is_away => return Ok(None),
+                },
             };
             if let Work::Asked(request) = &work
                 && self.channel.has_next_frame()
@@ -84,7 +98,7 @@ impl Server {
             }
             let job = self.shared.crew(self.lane).take_on(work.len(), seat);
             if job.seat != seat {
-                return Ok((work, job));
+                return Ok(Some((work, job)));
             }
             begun = Some((work, job));
         }

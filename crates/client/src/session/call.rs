@@ -148,9 +148,12 @@ impl Pending<'_> {
         self
     }
 
-    /// Stays awake for a moment, if a call about so many bytes is likely to be answered in that.
+    /// Stays awake for a moment, if a call about so many bytes is likely to be answered in that. Where cores
+    /// are wanted, each yield would give up a whole turn.
     pub fn spin(self, bytes: u64) -> Result<Self> {
-        spin_until(bytes, || self.is_answered())?;
+        if self.session.shared.has_idle_cores() {
+            spin_until(bytes, || self.is_answered())?;
+        }
         Ok(self)
     }
 

@@ -61,6 +61,7 @@ impl Dispatcher {
             Event::Send { .. } => unreachable!("the host puts messages on its links"),
             Event::Deliver { receiver, sender, handles, body } => {
                 self.shelve(receiver, &handles);
+                self.await_pushed(receiver, &handles);
                 self.workers.deliver(receiver, &Delivery::Message { sender, handles, body: &body });
             }
             Event::Exhausted { receiver, sender } => {

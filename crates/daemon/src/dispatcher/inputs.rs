@@ -120,7 +120,7 @@ impl Dispatcher {
                 self.vigil.note_end(self.now);
                 if let Some(value) = self.copies.value_of(pull) {
                     self.call_handler().note_pull(value);
-                    self.copies.on_pulled(value, blob, &mut self.host);
+                    self.on_pulled(value, blob);
                 } else if let Some(call) = self.calls.caller_of(pull) {
                     self.call_handler().on_part_pulled(call, blob);
                 } else if let Some(value) = self.copies.mended_by(pull) {

@@ -7,10 +7,12 @@ mod events;
 mod inputs;
 mod log;
 mod names;
+mod pushes;
 mod requests;
 mod start;
 mod steps;
 mod stop;
+mod transfers;
 mod upkeep;
 
 use std::{
@@ -28,7 +30,7 @@ use moorings_shm::{Wake, awake_time, boottime};
 use moorings_transport::Transport;
 use tracing::warn;
 
-pub use self::start::Stage;
+pub use self::{start::Stage, transfers::Transfers};
 use self::{steps::Step, upkeep::Upkeep};
 use crate::{
     Config,
@@ -82,6 +84,7 @@ pub struct Dispatcher {
     now: Time,
     upkeep: Upkeep,
     vigil: Vigil,
+    transfers: Transfers,
     next_chores: Time,
     next_tidying: Time,
     next_warning_of_no_room: Time,
@@ -112,6 +115,7 @@ impl Dispatcher {
         transport: Arc<Transport>,
         log: Log,
         poller: Poller,
+        transfers: Transfers,
     ) -> io::Result<Self> {
         Ok(Self {
             links: Links::new(transport.clone(), poller.clone()),
@@ -126,6 +130,7 @@ impl Dispatcher {
             now: awake_time(),
             upkeep: Upkeep::new(&config.settings),
             vigil: Vigil::new(),
+            transfers,
             next_chores: Time::ZERO,
             next_tidying: Time::ZERO,
             next_warning_of_no_room: Time::ZERO,
@@ -169,10 +174,15 @@ impl Dispatcher {
         self.vigil.lasts(now)
     }
 
+    pub fn are_cores_idle(&self) -> bool {
+        self.vigil.are_cores_idle()
+    }
+
     /// When the next turn is due, unless something comes in first.
     pub fn next_turn(&self, wake: Wake) -> Time {
         let has_work_left =
             self.has_inputs_left || !self.ready.is_empty() || !self.questions.is_empty();
+        let has_work_left = has_work_left || self.transfers.tasks.have_work();
         if has_work_left || self.links.has_backlog() || self.workers.have_work(wake) {
             return Time::ZERO;
         }
@@ -214,6 +224,7 @@ impl Dispatcher {
         for event in events {
             match event.token().into() {
                 Source::Bell => {}
+                Source::Transfers => self.transfers.tasks.note_readable(),
                 Source::Worker(worker) => self.hang_ups.push_back(worker),
                 Source::Link(id) => self.read_link(id, event.is_read_closed(), event.is_writable()),
             }
@@ -229,6 +240,7 @@ impl Dispatcher {
         // Whoever waits for what has just come need not wait for the rest of the turn.
         self.write_to_workers();
         self.serve_some_workers();
+        self.move_bytes(inputs);
         if self.upkeep.is_due(self.now) || !self.questions.is_empty() {
             // Upkeep touches much that is not in the cache, and nobody should wait for that.
             self.write_to_workers();

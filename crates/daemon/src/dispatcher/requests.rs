@@ -88,6 +88,9 @@ impl Dispatcher {
     }
 
     pub(super) fn on_request(&mut self, worker: WorkerId, request: Request) -> Result<(), Misuse> {
+        if let Request::Send { to, handles, staged_as: None, .. } = &request {
+            self.push_with_message(handles, to.node);
+        }
         match (request, self.host.node_mut()) {
             (Request::Unpin(pin), _) => self.workers.unpin(worker, pin),
             (Request::Fork(pins), _) => self.workers.keep_for_child(worker, &pins),
@@ -125,6 +128,7 @@ impl Dispatcher {
             (Request::FetchParts(parts), _) => self.call_handler().on_parts(worker, parts)?,
             (Request::CancelShare(ticket), Some(node)) => node.cancel_share(worker, ticket),
             (Request::Pledge(put), Some(node)) => node.pledge(worker, put)?,
+            (Request::Fetched(handle), Some(node)) => node.note_fetched(handle),
             (Request::Overslept, _) => self.workers.look_at_once(),
             (Request::Abandon(id), _) => self.call_handler().abandon((worker, id)),
         }

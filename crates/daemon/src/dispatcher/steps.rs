@@ -54,6 +54,7 @@ impl Dispatcher {
     #[inline]
     pub(super) fn try_step(&mut self, step: Step) -> Result<(), Refusal> {
         self.upkeep.note_step(&step);
+        self.transfers.note_step(&step);
         let outcome = self.give(step);
         while let Some(event) = self.host.poll_event() {
             self.upkeep.note_event(&event);
@@ -67,7 +68,10 @@ impl Dispatcher {
         let (host, now) = (&mut self.host, self.now);
         match step {
             Step::Tick => host.tick(now),
-            Step::Frame(peer, frame) => host.receive(peer, frame)?,
+            Step::Frame(peer, frame) => {
+                self.copies.pushes.note_frame(peer, &frame);
+                host.receive(peer, frame)?
+            }
             Step::EndReading { reading, outcome, is_writable } => {
                 self.links.end_reading(reading, outcome, is_writable, host, now);
             }

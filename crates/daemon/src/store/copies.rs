@@ -25,6 +25,7 @@ use crate::{
     peers::{self, short_values::fits_on_link},
     store::{
         link_pulls::LinkPulls,
+        pushes::Pushes,
         reading::Reading,
         refetches::Mends,
         space::Space,
@@ -52,6 +53,7 @@ pub struct Copies {
     pub admission: Admission<Space>,
     /// While there are these, the pulls of parts join them.
     pub parts: Option<Bundles>,
+    pub pushes: Pushes,
     transport: Arc<Transport>,
     here: Here,
     spills: Option<Spills>,
@@ -99,6 +101,7 @@ impl Copies {
         Self {
             admission: Admission::new(space, disk, BODY_RESERVE_BYTES),
             parts: None,
+            pushes: Pushes::default(),
             spills,
             link_pulls: LinkPulls::new(transport.clone()),
             transport,
@@ -188,6 +191,7 @@ impl Copies {
         site: Arc<str>,
         now: Time,
     ) {
+        self.pushes.note_put(value, blob.len(), &site);
         self.origins.insert(value, Origin { site, put_at: now });
         let Some(written) = written else { return self.publish(value, blob, Rank::Used) };
         self.transport.publish_growing(value, written);
@@ -199,6 +203,7 @@ impl Copies {
         self.here.blobs.remove(&value);
         self.here.withheld.remove(&value);
         self.origins.remove(&value);
+        self.pushes.forget(value);
         if let Some(spills) = &mut self.spills {
             spills.forget(value);
             self.transport.set_spilled(value, None);

@@ -3,6 +3,7 @@
 pub mod copies;
 mod link_pulls;
 pub mod memory;
+pub mod pushes;
 pub mod reading;
 pub mod refetches;
 pub mod space;

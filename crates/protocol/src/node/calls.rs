@@ -197,7 +197,7 @@ impl Node {
         self.acquire(handle, Holder::Worker(worker.index), HoldKind::Transit);
         self.copies.fetch(&mut self.cx, key, handle);
         self.route_signals();
-        if self.copies.is_open(key) {
+        if self.copies.take_first_use(handle) || self.copies.is_open(key) {
             self.puts.guesses.report(&mut self.cx, handle);
         }
         Ok(())

@@ -11,6 +11,7 @@ mod inspect;
 mod openings;
 mod progress;
 mod published;
+mod pushes;
 mod relay;
 mod room;
 mod tickets;
@@ -24,6 +25,7 @@ use std::{
 pub use description::Description;
 pub use inspect::{Census, Listing, Missing};
 pub use published::NODE_ITSELF;
+pub use pushes::LEAST_PUSHED_BYTES;
 
 use crate::{
     Change, Event, Flaw, Handle, Health, Holder, LastCopies, Load, Message, NodeId, Parcel, Reason,

@@ -26,8 +26,8 @@ use std::{
 use smallvec::smallvec;
 
 use crate::{
-    Event, Flaw, Handle, Holder, LocalHold, Message, NodeId, Outcome, Purpose, Reason, Table,
-    ValueId,
+    Event, Flaw, Handle, Holder, LEAST_PUSHED_BYTES, LocalHold, Message, NodeId, Outcome, Purpose,
+    Reason, Table, ValueId,
     context::{CallKey, Context, Signal, calls_of},
     listing::holder::{Entries, HoldKind},
 };
@@ -74,6 +74,8 @@ struct LocalCopy {
     body_for: Option<NodeId>,
     /// The member that aimed a put or a long body at this host. It says when it no longer has the value.
     expected_from: Option<NodeId>,
+    /// A worker has fetched it since it was expected.
+    is_used: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -190,6 +192,14 @@ impl Copies {
         (copy.expected_from, copy.body_for) = (Some(from), handle.is_body.then(|| cx.me()));
         self.expected.insert(handle.value);
         cx.signal(Signal::Review(handle.value));
+    }
+
+    /// Whether this is the first fetch of a value that would be here even if nobody had fetched it.
+    pub fn take_first_use(&mut self, handle: Handle) -> bool {
+        handle.size >= LEAST_PUSHED_BYTES
+            && !handle.is_body
+            && self.expected.contains(&handle.value)
+            && self.copies.get_mut(&handle.value).is_some_and(|it| !replace(&mut it.is_used, true))
     }
 
     /// The caller reviews the value.
@@ -505,6 +515,11 @@ impl Copies {
 impl Copies {
     pub fn has(&self, value: ValueId) -> bool {
         self.size_of(value).is_some()
+    }
+
+    pub fn is_kept(&self, handle: Handle) -> bool {
+        let copy = self.copies.get(&handle.value);
+        copy.is_some_and(|copy| copy.keeping == Keeping::Kept && copy.size == handle.size)
     }
 
     pub fn is_body(&self, value: ValueId) -> bool {

@@ -93,7 +93,7 @@ impl Drop for Bundle {
         };
         let bytes = pulls.iter().map(|pull| pull.len).sum();
         let job = shared.crew(lane).take_on(bytes, Seat::FIRST);
-        job.runtime.clone().spawn(async move {
+        job.runner.clone().spawn(async move {
             let _job = job;
             let mut current = None;
             let patience = if is_of_slabs { MOST_PATIENCE } else { TIME_LIMIT };

@@ -26,7 +26,7 @@ use moorings_shm::{
 use moorings_types::{NodeId, ValueId};
 use serde::{Deserialize, Serialize};
 use tokio::{
-    sync::watch,
+    sync::{oneshot, watch},
     time::{Instant, sleep_until},
 };
 
@@ -170,25 +170,27 @@ impl Begun {
             (Arc::new(into.prefaulter()), stripes::len_for(into.len() as usize));
         let mut races = into.fill(stripe_len).into_iter().map(|mut stripe| {
             let crew = order.shared.crew(order.lane);
-            let job = crew.take_on(stripe.unfinished().len() as u64, Seat::FIRST);
-            let runtime = job.runtime.clone();
-            let race = {
-                let _context = runtime.enter();
-                order.race(&mut stripe, updates.borrow().clone(), progress.clone(), job)
-            };
-            (runtime, race.run(stripe, prefaulter.clone(), updates.clone()))
+            let job = crew.take_on(stripe.unfinished().len() as u64, Seat::LOOP);
+            let (runner, sources) = (job.runner.clone(), updates.borrow().clone());
+            let race = runner.enter(|| order.race(&mut stripe, sources, progress.clone(), job));
+            (runner, race.run(stripe, prefaulter.clone(), updates.clone()))
         });
-        let (runtime, first) = races.next().expect("there is at least one stripe");
-        let others: Vec<_> = races.map(|(runtime, race)| runtime.spawn(race)).collect();
+        let (runner, first) = races.next().expect("there is at least one stripe");
+        let others = Vec::from_iter(races.map(|(runner, race)| {
+            let (done, stripe) = oneshot::channel();
+            runner.spawn(race.map(|stripe| _ = done.send(stripe)));
+            stripe
+        }));
         drop(prefaulter);
-        runtime.spawn(async move {
+        let whole = async move {
             let mut stripes = vec![first.await?];
             for other in others {
                 stripes.push(other.await.ok()??);
             }
             order.finish(stripes);
             Some(())
-        });
+        };
+        runner.spawn(whole.map(drop));
     }
 }
 

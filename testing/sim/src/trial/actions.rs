@@ -378,7 +378,14 @@ impl Trial {
         self.report.handoffs += handles.len() as u64;
         self.oracle.note_sent(id, to, number, bundle);
         self.oracle.note_posted(self.cluster.now, (id, to.0), number);
-        self.call(actor, |node| node.send(id, to.0, handles, body))
+        self.call(actor, |node| {
+            // Any guess must be safe.
+            handles
+                .iter()
+                .filter(|_| number.is_multiple_of(3))
+                .for_each(|it| node.push(*it, to.0.node));
+            node.send(id, to.0, handles, body)
+        })
     }
 
     fn make_ticket(

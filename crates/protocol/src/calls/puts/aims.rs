@@ -35,6 +35,18 @@ pub(super) struct Aims {
     expecting: Table<ValueId, Vec<NodeId>>,
 }
 
+/// Consumers that are found after the put.
+impl super::Puts {
+    pub fn is_expected_at(&self, value: ValueId, consumer: NodeId) -> bool {
+        self.aims.expecting.get(&value).is_some_and(|told| told.contains(&consumer))
+    }
+
+    pub fn expect_at(&mut self, cx: &mut Context, handle: Handle, consumer: NodeId) {
+        self.aims.expecting.entry(handle.value).or_default().push(consumer);
+        cx.tell(consumer, Message::Expect(handle));
+    }
+}
+
 impl Aims {
     pub fn install(&mut self, cx: &Context) {
         let open: Vec<_> = cx.view().open_groups_of(cx.me()).map(|(_, group)| group).collect();

@@ -14,6 +14,7 @@ A rank waits only if two of its steps are unconfirmed. Its layout goes along onl
   It needs two, since a share that rank 0's thread has yet to read would look like a stray to rank 0's next `write`.
 - **`flush` and `close` are not such calls.** If they were, a rank that flushed more often would take another's leaving for a death.
 - **The thread never takes an append back.** It lets one be interrupted, which leaves it in line, and then flushes. A flush's `Timeout` names the cursor, and that goes to the ranks for their own.
+  It first took any error of that flush but a timeout as the end, since it could not tell whether the step had been added. Now it asks the stream's writer, and a log that was stopped for 70 s lost no step.
 - **A tile is a handle and an offset.** Such an array's tiling has version 2, and every other keeps its bytes. So it is sent, published, saved and read by C like any other, and an older release refuses it.
   A view of a value as a new kind of handle would have touched every path of a handle.
 - **A reader holds a rank's value when it first reads from it,** inside that read, so a timeout and asyncio cover it.

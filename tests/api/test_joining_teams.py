@@ -1,5 +1,6 @@
 """`Team.join`."""
 
+import asyncio
 import os
 import signal
 import subprocess
@@ -10,6 +11,7 @@ import numpy as np
 import pytest
 
 import moorings
+import moorings.aio
 from api.test_teams import SECONDS, on_each
 from support import eventually
 
@@ -74,14 +76,26 @@ def test_a_rank_that_dies_or_hangs_while_it_waits_is_replaced(cluster, workers, 
             child.kill()
 
 
-def test_a_join_that_timed_out_is_no_longer_waiting(workers):
+def test_a_join_that_timed_out_is_no_longer_waiting(cluster, connect, workers):
     with ThreadPoolExecutor(1) as pool:
         first = pool.submit(join, workers[0], 0)
-        with pytest.raises(moorings.Timeout):
-            join(workers[3], 1, timeout=0.3)
+        with pytest.raises((moorings.Timeout, moorings.Unavailable)):
+            join(connect(cluster.nodes[1]), 1, timeout=0.3)
         others = on_each([1, 2], lambda rank: join(workers[rank], rank))
         assert first.result().ids == tuple(it.id for it in workers[:3])
         assert on_each([first.result(), *others], gather) == [[0, 1, 2]] * 3
+
+
+def test_a_join_that_is_cancelled_is_no_longer_waiting(workers):
+    async def scene():
+        joining = moorings.aio.Team.join(moorings.aio.Worker(workers[1]), "coupled", 1, 3)
+        task = asyncio.create_task(joining)
+        await asyncio.to_thread(eventually, lambda: joiners(workers[0]))
+        task.cancel()
+        await asyncio.wait([task])
+
+    asyncio.run(scene())
+    eventually(lambda: not joiners(workers[0]))
 
 
 def test_after_a_death_all_join_again(workers):

@@ -160,6 +160,11 @@ impl Writer {
         })
     }
 
+    /// Whether no append goes on. If so, one that has just failed has added nothing.
+    pub fn is_flushed(&self) -> bool {
+        lock(&self.line).appends.is_empty() && self.first.try_take().is_some_and(|it| it.is_none())
+    }
+
     /// Flushes first, and stays open if that fails. It can be repeated.
     pub fn close(&self, wait: Wait) -> Result<()> {
         if !self.party.is_closed() {

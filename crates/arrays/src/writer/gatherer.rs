@@ -3,6 +3,7 @@
 //! Invariants: an item has the nth share of every rank. The last word that each rank is told is `Closed` or `Ended`.
 
 use std::{
+    mem,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -18,10 +19,13 @@ use super::{
     News, Share,
     layout::{RankLayout, StepBody, combine},
 };
-use crate::calls::Series;
+use crate::{calls::Series, round::may_pass};
 
 /// It comes after every call, so news is never taken for a stray, and any rank's leaving stops the thread.
 const LAST: Heading = Heading { number: u64::MAX, own_calls: u64::MAX, plan: None, step: None };
+
+/// So that news always fits in one short message.
+const MOST_CHARS_OF_AN_ERROR: usize = 1500;
 
 /// The ranks are told what holds a step up once it has taken so long.
 const TELL_WHY_AFTER: Duration = Duration::from_millis(100);
@@ -62,7 +66,7 @@ impl Gatherer {
             }
             Err(error) => News::Ended(error),
         };
-        self.tell_all(&last_word);
+        self.tell_all(last_word);
         self.shares.let_go("this writer");
     }
 
@@ -71,7 +75,7 @@ impl Gatherer {
         let Ranks { worker, ids, .. } = &self.calls.ranks;
         ids.iter().try_for_each(|&id| worker.keep_track_of(id, wait))?;
         let writer = self.insist(wait, || Writer::open(worker, &self.name, &self.terms, wait))?;
-        self.tell_all(&News::Opened { last_step: writer.last_step() });
+        self.tell_all(News::Opened { last_step: writer.last_step() });
         let of_ranks = ids.iter().map(|_| RankLayout::default()).collect();
         let mut layouts = Layouts { of_ranks, combined: None };
         loop {
@@ -82,7 +86,7 @@ impl Gatherer {
             };
             self.append(&writer, &payload, &handles, step, wait)?;
             drop(heard);
-            self.tell_all(&News::Confirmed);
+            self.tell_all(News::Confirmed);
         }
     }
 
@@ -98,9 +102,11 @@ impl Gatherer {
             return Err(has_gone(rank));
         }
         for handle in &message.handles {
-            worker.admit(&[handle], wait).map_err(|error| match error.kind {
-                ErrorKind::Interrupted => error,
-                _ => reported(rank, &error),
+            self.insist(wait, || worker.admit(&[handle], wait)).map_err(|error| {
+                match error.kind {
+                    ErrorKind::Interrupted => error,
+                    _ => reported(rank, &error),
+                }
             })?;
         }
         Ok(message)
@@ -115,36 +121,38 @@ impl Gatherer {
         step: Option<i64>,
         wait: Wait,
     ) -> Result<()> {
-        let appended = self.insist(wait, || {
+        self.insist(wait, || {
             let began = Instant::now();
             let is_slow = || began.elapsed() >= TELL_WHY_AFTER;
-            writer.append(payload, handles, step, Wait::FOREVER.unless(&is_slow))
-        });
-        if !appended.as_ref().is_err_and(|error| error.kind == ErrorKind::Interrupted) {
-            return appended.map(drop);
-        }
-        let (mut patience, mut told) = (Duration::ZERO, None);
-        loop {
-            wait.check_interrupted("a step to be confirmed")?;
-            let wait = wait.for_at_most(std::mem::replace(&mut patience, LOOK_AGAIN_AFTER));
-            match writer.flush(wait) {
-                Err(error) if error.kind == ErrorKind::Timeout && wait.has_run_out() => {
-                    if told.replace(error.message.clone()).as_ref() != Some(&error.message) {
-                        self.tell_all(&News::HeldUp(error));
-                    }
+            let mut outcome =
+                writer.append(payload, handles, step, Wait::FOREVER.unless(&is_slow)).map(drop);
+            let (mut patience, mut told) = (Duration::ZERO, None);
+            while let Err(error) = &outcome
+                && may_pass(error)
+                && !writer.is_flushed()
+            {
+                wait.check_interrupted("a step to be confirmed")?;
+                if error.kind != ErrorKind::Interrupted && told.as_ref() != Some(&error.message) {
+                    told = Some(error.message.clone());
+                    self.tell_all(News::HeldUp(error.clone()));
                 }
-                outcome => return outcome,
+                if error.kind == ErrorKind::Unavailable {
+                    sleep(LOOK_AGAIN_AFTER)?;
+                }
+                outcome =
+                    writer.flush(wait.for_at_most(mem::replace(&mut patience, LOOK_AGAIN_AFTER)));
             }
-        }
+            outcome
+        })
     }
 
-    /// Repeats a call that has done nothing for now. The ranks that wait for it raise that too.
+    /// Repeats a call that has done nothing for now. The ranks that wait for it are told why.
     fn insist<T>(&self, wait: Wait, call: impl Fn() -> Result<T>) -> Result<T> {
         loop {
             match call() {
-                Err(error) if error.kind == ErrorKind::Unavailable => {
+                Err(error) if may_pass(&error) && error.kind != ErrorKind::Interrupted => {
                     self.calls.ranks.worker.check()?;
-                    self.tell_all(&News::HeldUp(error));
+                    self.tell_all(News::HeldUp(error));
                     sleep(LOOK_AGAIN_AFTER)?;
                     wait.check_interrupted("the cluster")?;
                 }
@@ -154,16 +162,17 @@ impl Gatherer {
     }
 
     /// Rank 0 hears last, since its process may end as soon as it has.
-    fn tell_all(&self, news: &News) {
+    fn tell_all(&self, mut news: News) {
+        if let News::HeldUp(error) | News::Ended(error) = &mut news {
+            error.message = error.message.chars().take(MOST_CHARS_OF_AN_ERROR).collect();
+        }
         let (ranks, body) = (&self.calls.ranks, LAST.seal(news));
         ranks.tell_all_at_once(&body);
-        _ = ranks.worker.send_tagged(
-            To::Id(ranks.ids[0]),
-            Some(&ranks.tag),
-            &body,
-            &[],
-            Wait::FOREVER,
-        );
+        let (to, tag) = (To::Id(ranks.ids[0]), Some(&ranks.tag));
+        let send = || ranks.worker.send_tagged(to, tag, &body, &[], Wait::FOREVER);
+        while send().is_err_and(|error| may_pass(&error)) && !ranks.has_ended() {
+            thread::sleep(LOOK_AGAIN_AFTER);
+        }
     }
 }
 

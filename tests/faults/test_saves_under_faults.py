@@ -166,6 +166,20 @@ def test_a_save_goes_on_without_a_host_that_is_paused(scene):
     assert scene.saved_day() == 2
 
 
+def test_a_save_does_not_wait_for_the_scribe_of_a_host_that_has_left(start, connect, tmp_path):
+    """Bug 5105."""
+    cluster = start(3, memory="64MiB")
+    worker, leaver = connect(cluster.nodes[0]), cluster.nodes[2]
+    worker.publish("state", worker.put(b"tide"))
+    os.unlink(leaver.address)  # So its scribe can't connect, and never greets.
+    with ThreadPoolExecutor(1) as pool:
+        save = pool.submit(worker.save, tmp_path / "save")
+        with pytest.raises(TimeoutError):
+            save.result(1)
+        os.kill(leaver.pid, signal.SIGTERM)
+        assert save.result(12) == ["state"]
+
+
 def test_a_lost_value_fails_the_save_and_leaves_the_last_one(start, connect, tmp_path):
     kept, lost = start(2, copies=1).nodes
     worker, other, folder = connect(kept), connect(lost), tmp_path / "saves"

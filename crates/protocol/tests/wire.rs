@@ -139,7 +139,10 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::IsLost(value(n)),
         Message::Lost(value(n)),
         Message::Pulling,
-        Message::Progress(moorings_protocol::calls::progress::Word::Pulled(vec![value(n)]).into()),
+        Message::Progress(
+            moorings_protocol::calls::progress::Word::Pulled { values: vec![value(n)], makers: 1 }
+                .into(),
+        ),
         Message::Free(value(n)),
         Message::Ask { token, op, handles: handles.clone() },
         Message::Ask { token, op: TicketOp::Check, handles: handles.clone() },

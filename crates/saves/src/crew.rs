@@ -131,9 +131,14 @@ impl<'a> Crew<'a> {
         let keepers = keepers.into_iter().collect();
         let mut crew = Self { employer, scribes: BTreeMap::new(), keepers, lost, put_bytes: 0 };
         let patience = Wait::at_most(GREETINGS_WITHIN);
-        while !awaited.is_empty()
-            && let Some(Message { sender: id, body, .. }) = crew.hear(patience)?
-        {
+        while !awaited.is_empty() && !patience.has_run_out() {
+            let heard = crew.hear(Wait::at_most(LOOK_FOR_LOSSES_EVERY))?;
+            let Some(Message { sender: id, body, .. }) = heard else {
+                // A scribe that has yet to greet can't be watched, but its host can.
+                let members = members(employer)?;
+                awaited.retain(|host, _| members.contains(&host.to_string()));
+                continue;
+            };
             if *body != *scribe::GREETING {
                 continue;
             }
@@ -358,6 +363,11 @@ impl<'a> Crew<'a> {
             }
         }
     }
+}
+
+fn members(employer: &Worker) -> Result<BTreeSet<String>> {
+    let answer = employer.operate(Operation::Members, UNTIL_CLOSED)?;
+    serde_json::from_str(&answer).map_err(|_| nonsense("the list of members"))
 }
 
 fn no_scribe() -> Error {

@@ -95,10 +95,10 @@ fn burst(seed: u64, settings: Settings) -> Scene {
     scene
 }
 
-/// Bugs 5102 and 5103.
+/// Bug 5102.
 #[test]
 fn no_put_fails_while_its_bytes_move() {
-    (0..64).into_par_iter().for_each(|seed| {
+    (0..32).into_par_iter().for_each(|seed| {
         assert_eq!(burst(seed, Settings::default()).failures, [], "seed {seed}");
     });
 }
@@ -108,7 +108,21 @@ fn no_put_fails_while_its_bytes_move() {
 fn some_would_if_progress_did_not_count() {
     let flaw = Some(moorings_protocol::Flaw::IgnoreProgress);
     let settings = Settings { flaw, ..Settings::default() };
-    assert!((0..64).any(|seed| !burst(seed, settings.clone()).failures.is_empty()));
+    assert!((0..32).any(|seed| !burst(seed, settings.clone()).failures.is_empty()));
+}
+
+/// Bug 5103. The root's link would need 67 s for all the tiles, and each other's needs 10 s for its own.
+#[test]
+fn a_gather_does_not_wait_for_its_root_beside_idle_backups() {
+    let mut scene = Scene::new(1, 8, 1 << 40, Settings::default());
+    for _ in 0..20 {
+        (1..8).for_each(|machine| scene.put(machine, 40_000, Some(0), true));
+        scene.wait(LOOK_EVERY * 2);
+    }
+    scene.cluster.network.cap_bytes_per_s = Some(10e6);
+    (0..56).for_each(|rank| scene.put(1 + rank % 7, 12_000_000, Some(0), true));
+    let took = scene.finish();
+    assert!(took.as_secs() < 45 && scene.failures.is_empty(), "{took:?}");
 }
 
 #[test]

@@ -29,11 +29,16 @@ pub const TIME_TO_RECOVER: Duration = Duration::from_secs(15);
 /// Nothing is said of a pull that ends sooner than this.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 
+/// Puts go round a backup whose link is shared by this many times as many hosts as their own, as a gather's
+/// root's is. Where both are as busy, another attempt would only add to the load.
+const CROWD: usize = 3;
+
 /// What hosts tell each other, at most once in each [`REPORT_EVERY`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Word {
-    /// To the host that is putting or sending these: the sender has had more of their bytes.
-    Pulled(Vec<ValueId>),
+    /// To the host that is putting or sending these: the sender has had more of their bytes. It shares its
+    /// link among so many such hosts.
+    Pulled { values: Vec<ValueId>, makers: usize },
     /// To the newcomer of these groups: a call waits for their repair.
     Awaits(Vec<GroupId>),
     /// The answer to that, if a repair that some call waits for has lately had bytes.
@@ -51,6 +56,8 @@ pub struct Progress {
     /// The same for one that this host is pulling, for any host's call.
     repairing_at: Option<Time>,
     unreported: BTreeMap<NodeId, BTreeSet<ValueId>>,
+    /// When each last said that it was pulling from this host.
+    pullers: BTreeMap<NodeId, Time>,
     next_report: Time,
 }
 
@@ -63,6 +70,7 @@ impl Progress {
             repaired_at: Time::ZERO,
             repairing_at: None,
             unreported: BTreeMap::new(),
+            pullers: BTreeMap::new(),
             next_report: Time::ZERO,
         }
     }
@@ -130,8 +138,13 @@ impl Progress {
             return;
         }
         self.next_report = now + REPORT_EVERY;
+        let makers = self.unreported.len();
+        self.pullers.retain(|_, heard_at| now <= *heard_at + REPORT_EVERY * 2);
         for (maker, values) in take(&mut self.unreported) {
-            node.tell_progress(maker, Word::Pulled(values.into_iter().collect()));
+            node.tell_progress(
+                maker,
+                Word::Pulled { values: values.into_iter().collect(), makers },
+            );
         }
         for (newcomer, groups) in node.awaited_repairs() {
             node.tell_progress(newcomer, Word::Awaits(groups));
@@ -149,7 +162,12 @@ impl Progress {
         now: Time,
     ) -> Vec<CallKey> {
         match word {
-            Word::Pulled(values) => {
+            Word::Pulled { values, makers } => {
+                // By its second word, every other host that is pulling from this one has spoken too.
+                let is_known = self.pullers.insert(from, now).is_some();
+                if is_known && makers >= self.pullers.len() * CROWD {
+                    node.go_round(from);
+                }
                 return values
                     .into_iter()
                     .filter_map(|value| node.call_that_makes(value))

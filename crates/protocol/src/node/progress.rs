@@ -14,6 +14,11 @@ impl Node {
         self.route_signals();
     }
 
+    pub(crate) fn go_round(&mut self, backup: NodeId) {
+        self.puts.on_crowded(&mut self.cx, backup, |value| self.keeper.awaited_for(value));
+        self.route_signals();
+    }
+
     /// The put that this value is an attempt of, or the wrap of this long body.
     pub(crate) fn call_that_makes(&self, value: ValueId) -> Option<CallKey> {
         let wrap = || self.wraps.iter().find(|(_, (body, _))| body.value == value).map(|it| *it.0);

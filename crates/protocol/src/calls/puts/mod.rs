@@ -357,6 +357,17 @@ impl Puts {
         self.await_roomy_group(cx);
     }
 
+    /// Its link is shared by many more hosts than this one's.
+    pub fn on_crowded<'a>(
+        &mut self,
+        cx: &mut Context,
+        peer: NodeId,
+        awaited: impl Fn(ValueId) -> &'a [NodeId],
+    ) {
+        self.backups.avoid(peer, cx.now());
+        self.go_round(cx, peer, 0, awaited);
+    }
+
     /// Once in a view, since the log may have no leader.
     fn await_roomy_group(&mut self, cx: &mut Context) {
         if self.awaited_room_in != cx.view().number

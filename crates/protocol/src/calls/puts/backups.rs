@@ -176,14 +176,15 @@ impl Backups {
         last_kept_at.max(last_pulling_at) > cx.now().saturating_sub(patience(cx, size))
     }
 
-    /// When a long put that asked this backup at `since` should go round it.
-    pub fn deadline(&self, cx: &Context, backup: NodeId, size: u64, since: Time) -> Time {
+    /// When a long put that asked this backup at `since` should go round it. It shares this host's link with
+    /// the other puts, so it has the time for all the `unsaved_bytes`.
+    pub fn deadline(&self, cx: &Context, backup: NodeId, unsaved_bytes: u64, since: Time) -> Time {
         let Some(record) = cx.is_member(backup).then(|| self.get(backup)) else {
             return Time::ZERO;
         };
-        let slowest = Duration::from_secs_f64(size as f64 / SLOWEST_PULL_BYTES_PER_S);
+        let slowest = Duration::from_secs_f64(unsaved_bytes as f64 / SLOWEST_PULL_BYTES_PER_S);
         let kept_at = since.max(record.last_kept_at);
-        let stopped = kept_at.max(record.last_pulling_at) + patience(cx, size);
+        let stopped = kept_at.max(record.last_pulling_at) + patience(cx, LONG_PUT_BYTES);
         if record.has_had_trial { stopped } else { stopped.min(kept_at + slowest) }
     }
 

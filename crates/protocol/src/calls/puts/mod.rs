@@ -51,6 +51,8 @@ pub(crate) struct Puts {
     aims: Aims,
     pub guesses: Guesses,
     sizes: Sizes,
+    /// Of all the puts.
+    unsaved_bytes: u64,
     last_serial: u64,
     company: Company,
     /// Until then a group with room may be on its way, and a put waits for that rather than load a laden backup.
@@ -145,6 +147,7 @@ impl Puts {
             consumers.iter().copied().filter(|node| *node != cx.me() && cx.is_member(*node));
         let guess = self.guesses.begin(cx, (key, size), !consumers.is_empty(), &self.sizes);
         let consumers = others.collect::<BTreeSet<_>>().into_iter().collect();
+        self.unsaved_bytes = self.unsaved_bytes.saturating_add(size);
         self.puts.insert(key, Put { size, consumers, guess, ..Put::default() });
         self.attempt(cx, key);
     }
@@ -669,14 +672,16 @@ impl Puts {
         if put.hedge_at.is_some_and(|at| now > at + cx.settings().hedge_after) {
             return now + patience;
         }
-        let deadlines =
-            awaited.iter().map(|backup| self.backups.deadline(cx, *backup, put.size, since));
+        let deadlines = awaited
+            .iter()
+            .map(|backup| self.backups.deadline(cx, *backup, self.unsaved_bytes, since));
         deadlines.min().unwrap_or(now + patience)
     }
 
     fn end(&mut self, cx: &mut Context, key: CallKey, saved: Result<ValueId, Reason>) {
         self.set_hedge(key, None);
         let put = self.puts.remove(&key).expect("a put ends only once");
+        self.unsaved_bytes = self.unsaved_bytes.saturating_sub(put.size);
         self.refused.remove(&key);
         self.aside.remove(&key);
         let holder = Holder::Worker(key.0);

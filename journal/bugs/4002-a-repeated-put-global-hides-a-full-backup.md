@@ -10,6 +10,6 @@ It never ends: each try "timed out waiting for a value to be saved", with no wor
 **Cause.** `put`, in `arrays/team.rs`, drops the error of a put that an earlier try began, and begins another, since that error "may have passed". Every put takes 20 s to fail, so no shorter try ever sees its own fail.
 `lacked_room_for` counts only waits for room on the rank's own host. By reading, the same hides any other error that takes longer than a try, such as `NotSaved`.
 
-**Fixed.** A try that sees its put fail raises that error, whichever try began the put. An error that came between two tries may have passed, so it gets one more put, and only one in a call. So tries that are short and far apart take two waits for room, and others one.
+**Fixed.** A try that sees its put fail raises that error, whichever try began the put. An error that came between two tries may have passed, so it gets one more put, and only one in a call. So tries that are short and far apart take two waits for room, and others one. That second put was [bug 5351](5351-a-put-that-fails-between-two-tries.md), and has gone.
 
 **Test.** `test_a_repeated_put_global_raises_once_its_backup_has_found_no_room`, in `tests/api/test_teams_with_full_backups.py`.

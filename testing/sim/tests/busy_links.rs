@@ -122,7 +122,7 @@ fn a_gather_does_not_wait_for_its_root_beside_idle_backups() {
     scene.cluster.network.cap_bytes_per_s = Some(10e6);
     (0..56).for_each(|rank| scene.put(1 + rank % 7, 12_000_000, Some(0), true));
     let took = scene.finish();
-    assert!(took.as_secs() < 45 && scene.failures.is_empty(), "{took:?}");
+    assert!(took.as_secs() < 30 && scene.failures.is_empty(), "{took:?}");
 }
 
 #[test]
@@ -177,11 +177,11 @@ fn of_two_puts_that_keep_each_other_out_one_gives_way_or_fails_at_once() {
     }
 }
 
-/// Bug 5104. The whole repair takes minutes, and one group's longer than a call would wait with no progress.
-#[test]
-fn a_ticket_waits_for_the_repair_of_its_own_group_and_no_other() {
-    let mut scene = Scene::new(1, 3, 16_000 * MB, Settings::default());
-    for _ in 0..200 {
+/// Gives how many seconds a ticket waits after a host's loss, and how many a link needs for its group.
+/// The whole repair takes minutes, and the group's longer than a call would wait with no progress.
+fn wait_for_a_repair(hosts: usize) -> (u64, u64) {
+    let mut scene = Scene::new(1, hosts, 16_000 * MB, Settings::default());
+    for _ in 0..100 * (hosts - 1) {
         scene.put(0, 20 * MB, None, true);
         scene.finish();
         scene.wait(LOOK_EVERY);
@@ -207,6 +207,20 @@ fn a_ticket_waits_for_the_repair_of_its_own_group_and_no_other() {
         assert!(scene.cluster.deadline_for_keepers(0, began) > scene.cluster.now);
         scene.wait(LOOK_EVERY);
     }
-    let waited = (scene.cluster.now - began).as_secs();
-    assert!((46..bytes_of(&handle) / rate + 20).contains(&waited), "{waited} s");
+    ((scene.cluster.now - began).as_secs(), bytes_of(&handle) / rate)
+}
+
+/// Bug 5104.
+#[test]
+fn a_ticket_waits_for_the_repair_of_its_own_group_and_no_other() {
+    let (waited, needed) = wait_for_a_repair(3);
+    assert!((46..needed + 20).contains(&waited), "{waited} s for {needed}");
+}
+
+/// Bug 5353.
+#[test]
+#[should_panic = "shares its source's link"]
+fn nor_for_those_that_other_hosts_pull_from_the_same_keeper() {
+    let (waited, needed) = wait_for_a_repair(4);
+    assert!(waited < needed + 20, "it shares its source's link: {waited} s for {needed}");
 }

@@ -433,3 +433,24 @@ impl<A, B> State<A, B> {
 fn is_held_back(host: &Host, worker: WorkerId, kind: PutKind) -> bool {
     kind != PutKind::Body && host.node().is_some_and(|node| node.holds_back_puts_of(worker))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Adding up the worker's other puts for each new one would take minutes.
+    #[test]
+    fn it_keeps_up_with_one_workers_many_puts() {
+        const COUNT: u64 = 500_000;
+        let (mut calls, began) = (PutCalls::<(), ()>::default(), std::time::Instant::now());
+        let key = |n| (WorkerId { node: NodeId(1), index: 1 }, CallId(n));
+        for n in 0..COUNT {
+            let (source, since) = (Source::New(Vec::new()), Time::ZERO);
+            let save = Save { len: 8, source, since, can_give_way: false, bytes: () };
+            calls.open(key(n), State::Saving { save, began: since, view: 0, has_given_way: false });
+            assert!(began.elapsed().as_secs() < 20, "the node would have lost its lease");
+        }
+        calls.close(key(0));
+        assert_eq!(calls.unsaved_bytes(), 8 * (COUNT - 1));
+    }
+}

@@ -18,8 +18,6 @@ Each input returns a `Next`, on which the driver acts. `daemon/workers/put_calls
 
 A put that gets its room at once is now entered in one table once. Before, it was entered, put in the line, taken out of both, and entered again.
 
-CPU_PLACEHOLDER
-
 ## One wait for room
 
 A put has one `since`, which it keeps through every state. Before, a put that was made again in a view with a backup got a new 20 s.

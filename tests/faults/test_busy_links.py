@@ -1,5 +1,4 @@
-"""No call fails for time while the work ahead of it is moving. Each here takes longer than the 20 s that it
-would wait with no progress."""
+"""No call fails for time while the work ahead of it is moving."""
 
 import time
 

@@ -358,10 +358,12 @@ def test_what_a_failed_pickler_has_written_is_still_its_readers_to_load_or_cance
 def test_a_ticket_that_is_given_up_while_its_keepers_are_away_ends_when_they_return(start, connect):
     cluster = start(2, expel_after=2)
     writer = connect(cluster.nodes[0])
+    made = writer.put(bytes(MB))  # Once others have joined, a put may choose any as its backup.
     home = cluster.add_node()
     cluster.add_node(), cluster.add_node()
     maker = connect(home)
-    handle = maker.loads(writer.dumps(writer.put(bytes(MB)), to=[maker.id]))
+    with made:
+        handle = maker.loads(writer.dumps(made, to=[maker.id]))
     away = keepers(handle, cluster)
     assert home not in away
 

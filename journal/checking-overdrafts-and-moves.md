@@ -28,6 +28,7 @@ Of 820 tight layouts with no memory beyond the stores, so many stayed short:
 | and it goes to the fullest host that can take it, to keep the largest gap | 8 |
 
 The last was left out: two seeds are too few to pay for a second order of hosts. Of five others that were traced, one needs two groups to change places, and three have racks, which the packer ignores and no move may.
+[Shuffles](shuffles.md) later repaired all of these that moves can.
 
 ## The changed tests and judges
 

@@ -167,6 +167,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::MakeRoom(group),
         Message::Overdraw(group),
         Message::GiveWay(value(n)),
+        Message::Shuffle(vec![(NodeId(small), n)]),
         Message::Yield(group),
         Message::Move { group, from: NodeId(2), to: NodeId(small) },
         Message::Inherits { group, is_heir: true },

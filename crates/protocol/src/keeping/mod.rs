@@ -48,6 +48,7 @@ mod repair;
 mod rooms;
 mod saves;
 mod shortage;
+mod shuffles;
 mod sweeps;
 mod tickets;
 mod values;
@@ -71,6 +72,7 @@ use self::{
     repair::Attempt,
     rooms::Rooms,
     saves::Wait,
+    shuffles::Shuffles,
     sweeps::Sweeps,
     values::{Bytes, Stored, Values},
 };
@@ -95,6 +97,7 @@ pub(crate) struct Keeper {
     rooms: Rooms,
     moves: Moves,
     offers: Offers,
+    shuffles: Shuffles,
 }
 
 /// This node's copy of one group.
@@ -284,11 +287,15 @@ impl Keeper {
                 self.review_load(cx);
                 cx.want_view();
             }
-            (Role::Owner(owner), Message::Move { from, to, .. })
+            (Role::Owner(owner), Message::Move { from: giver, to, .. })
                 if cx.view().groups[&group].newcomer.is_none()
                     && moves::is_mostly_saved(owner, &replica.values) =>
             {
-                replica.moving = Some(Move { from, to, asked_at: cx.now() });
+                // Only in a shuffle does the giver ask. Those are few, and change who has room.
+                if from == giver && !cx.view().groups[&group].names(to) {
+                    replica.full_until.remove(&to);
+                }
+                replica.moving = Some(Move { from: giver, to, asked_at: cx.now() });
                 cx.want_view();
             }
             (_, Message::Yield(_)) => {
@@ -310,6 +317,7 @@ impl Keeper {
     pub fn on_room(&mut self, cx: &mut Context, from: NodeId, room: Occupancy) {
         self.rooms.on_answer(from, [room.unused_bytes, room.keepable_bytes]);
         self.on_room_for_a_move(cx, from, room);
+        self.shuffles.on_room(cx, from, room);
     }
 
     fn replica(&mut self, group: GroupId) -> &mut Replica {

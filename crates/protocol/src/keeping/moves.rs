@@ -21,7 +21,7 @@ use crate::{
 /// Room that is about to be freed is back by then.
 const NEEDED_FOR: Duration = Duration::from_secs(1);
 const PUT_COUNTS_FOR: Duration = Duration::from_secs(2);
-const ANSWERS_WITHIN: Duration = Duration::from_millis(250);
+pub(super) const ANSWERS_WITHIN: Duration = Duration::from_millis(250);
 /// How long a newcomer may put off saying that it is full. Until it does, its owner tries no other host.
 const LONGEST_STAY: Duration = Duration::from_secs(3);
 pub(super) const BEGIN_WITHIN: Duration = Duration::from_secs(1);
@@ -83,7 +83,7 @@ enum Stage {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Need {
+pub(super) enum Need {
     Laden,
     /// A worker here waits for room.
     Full,
@@ -298,7 +298,7 @@ impl Keeper {
     }
 
     /// The groups here that need no repair, each with its bytes.
-    fn movable<'a>(
+    pub(super) fn movable<'a>(
         &'a self,
         cx: &'a Context,
         health: &'a Health,
@@ -307,10 +307,8 @@ impl Keeper {
         self.replicas.iter().filter_map(move |(id, replica)| {
             let (view, bytes) = (cx.view(), replica.values.bytes());
             let group = view.groups.get(id).filter(|it| it.keepers.contains(&cx.me()))?;
-            let is_fit = |it: &NodeId| view.is_staying(*it) && !health.unheard.contains(it);
-            let is_whole = group.keepers.len() == view.copies && group.keepers.iter().all(is_fit);
             let may_move = group.newcomer.is_none() && least_need_to_move(cx, group) <= need;
-            (is_whole && may_move && bytes > 0).then_some((*id, group, bytes))
+            (is_whole(cx, health, group) && may_move && bytes > 0).then_some((*id, group, bytes))
         })
     }
 
@@ -330,6 +328,11 @@ impl Keeper {
     }
 }
 
+pub(super) fn is_whole(cx: &Context, health: &Health, group: &Group) -> bool {
+    let is_fit = |it: &NodeId| cx.view().is_staying(*it) && !health.unheard.contains(it);
+    group.keepers.len() == cx.view().copies && group.keepers.iter().all(is_fit)
+}
+
 /// An aimed copy is where it is read, a change of owner costs every host a report, and a host's own puts belong on it.
 fn least_need_to_move(cx: &Context, group: &Group) -> Need {
     match group.owner == Some(cx.me()) {
@@ -340,7 +343,7 @@ fn least_need_to_move(cx: &Context, group: &Group) -> Need {
     }
 }
 
-fn may_take_my_place(cx: &Context, group: &Group, successor: NodeId) -> bool {
+pub(super) fn may_take_my_place(cx: &Context, group: &Group, successor: NodeId) -> bool {
     !group.names(successor) && keeps_its_racks(cx, group, cx.me(), successor)
 }
 
@@ -350,7 +353,7 @@ pub(super) fn keeps_its_racks(cx: &Context, group: &Group, from: NodeId, to: Nod
     cx.view().spans_racks(&Vec::from_iter(after)) || !cx.view().spans_racks(&group.keepers)
 }
 
-fn hosts_to_ask(cx: &Context, health: &Health) -> Vec<NodeId> {
+pub(super) fn hosts_to_ask(cx: &Context, health: &Health) -> Vec<NodeId> {
     let (view, me) = (cx.view(), cx.me());
     let is_sound = |it: &NodeId| {
         !(health.unheard.contains(it) || cx.slow().contains(it) || cx.shut_off().contains(it))

@@ -474,6 +474,7 @@ impl Node {
             Message::AskRoom => self.tell_room(from),
             Message::Room(room) => self.keeper.on_room(cx, from, room),
             Message::Offer(offer) => self.keeper.on_offer(cx, from, offer),
+            Message::Shuffle(rooms) => self.keeper.on_shuffle(cx, rooms),
             Message::AskHeir => {
                 cx.set_load(from, Load::Stopping);
                 let groups = self.keeper.heir_to(cx);

@@ -39,6 +39,7 @@ impl Node {
     pub(crate) fn review_room(&mut self, health: &Health) {
         self.keeper.review_overdrafts(&mut self.cx, &health.unheard);
         self.keeper.review_moves(&mut self.cx, health);
+        self.keeper.review_shuffles(&mut self.cx, health);
         if self.keeper.review_offers(&self.cx) {
             let own = self.occupancy();
             self.keeper.take_an_offer(&mut self.cx, own);

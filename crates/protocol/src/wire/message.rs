@@ -227,6 +227,8 @@ pub enum Message {
 
     /// To a value's owner, from a host that has to pull it for a fetch. It is only a hint for later puts.
     Fetching(ValueId),
+    /// For a repair that has no room: move any group to one of these hosts, each with its room. One that can't tells the next.
+    Shuffle(Vec<(NodeId, u64)>),
 }
 
 /// How full a host is.

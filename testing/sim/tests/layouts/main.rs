@@ -2,6 +2,7 @@
 
 mod faults;
 mod packer;
+mod reach;
 mod scene;
 
 use std::time::Duration;
@@ -37,6 +38,8 @@ enum Ending {
     TooTight,
     Whole,
     Short,
+    /// Short, and no series of moves within the stores leads to an arrangement.
+    Blocked,
 }
 
 /// Fills the hosts until the rest could only just replace one of them, which then dies.
@@ -80,7 +83,8 @@ fn lose_a_host(seed: u64, memory: fn(u64) -> Memory) -> Ending {
     match (packer::fits(&scene.group_sizes(), copies, &rooms), is_whole) {
         (false, _) => Ending::TooTight,
         (true, true) => Ending::Whole,
-        (true, false) => Ending::Short,
+        (true, false) if scene.can_become_whole() => Ending::Short,
+        (true, false) => Ending::Blocked,
     }
 }
 
@@ -88,13 +92,14 @@ fn layouts() -> u64 {
     std::env::var("LAYOUTS").map_or(300, |count| count.parse().unwrap())
 }
 
-/// The seeds that stay short of a copy, though the packer has room for them.
-fn short_seeds(memory: fn(u64) -> Memory) -> Vec<u64> {
+/// The seeds that stay short of a copy, though the packer has room for them, each with how it ended.
+fn short_seeds(memory: fn(u64) -> Memory) -> Vec<(u64, Ending)> {
     let count = layouts();
     let endings: Vec<_> = (0..count).into_par_iter().map(|it| lose_a_host(it, memory)).collect();
-    let seeds = |ending| Vec::from_iter((0..count).filter(|it| endings[*it as usize] == ending));
-    let (judged, short) = (count - seeds(Ending::TooTight).len() as u64, seeds(Ending::Short));
-    println!("{} of {judged} stayed short", short.len());
+    let mut short = Vec::from_iter((0..).zip(endings).filter(|(_, it)| *it != Ending::TooTight));
+    let judged = short.len() as u64;
+    short.retain(|(_, ending)| *ending != Ending::Whole);
+    println!("{} of {judged} stayed short: {short:?}", short.len());
     assert!(judged > count / 3, "only {judged} layouts had an arrangement");
     short
 }
@@ -109,13 +114,29 @@ fn so_does_one_on_default_memory() {
     assert_eq!(short_seeds(by_default), []);
 }
 
-/// Bug 3981. Even so no value may be lost, and the moves must stop.
 #[test]
-#[should_panic(expected = "these stay short")]
-fn so_does_one_whose_job_has_no_memory_to_spare() {
+fn so_does_one_whose_job_has_no_memory_to_spare_if_any_moves_lead_there() {
     let seeds = short_seeds(with_none_to_spare);
     assert!(seeds.len() as u64 * 25 <= layouts(), "moves have got worse: {seeds:?}");
-    assert!(seeds.is_empty(), "these stay short: {seeds:?}");
+    assert!(seeds.iter().all(|(_, it)| *it == Ending::Blocked), "these stay short: {seeds:?}");
+}
+
+/// Bug 3981. The first and third hosts would have to swap groups, and neither has room for one more.
+#[test]
+#[should_panic(expected = "it stays short")]
+fn so_does_one_whose_job_has_no_memory_to_spare() {
+    let capacities = [26 * MB, 30 * MB, 38 * MB, 14 * MB];
+    let mut scene = Scene::new(0, Settings::default(), &capacities.map(with_none_to_spare), 0);
+    scene.boot(0..4);
+    for (machine, size) in [(0, 18), (1, 9), (2, 14)] {
+        assert!(scene.put(machine, size * MB, Some(machine + 1), seconds(1)));
+    }
+    scene.cluster.crash(3);
+    assert!(packer::fits(&scene.group_sizes(), 2, &[0, 1, 2].map(|it| capacities[it] * 9 / 10)));
+    assert!(!scene.can_become_whole());
+    scene.wait(seconds(90));
+    assert!(scene.places().iter().all(|machines| !machines.is_empty()), "a value was lost");
+    assert!(scene.is_whole(), "it stays short");
 }
 
 /// All but the last host are filled until they refuse puts, and then that one joins.

@@ -8,6 +8,8 @@ use moorings_protocol::{
 };
 use moorings_sim::cluster::{Cluster, Memory, Notice, Tag, Voters};
 
+use crate::reach;
+
 pub const MB: u64 = 1 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
@@ -123,6 +125,21 @@ impl Scene {
             machines.filter(|machine| self.cluster.has(*machine, handle.value)).collect()
         };
         self.values.iter().map(places).collect()
+    }
+
+    /// Whether any series of moves could make it whole, within the stores.
+    pub fn can_become_whole(&self) -> bool {
+        let running = self.running();
+        let host =
+            |it: &usize| (self.memory(*it).capacity, self.cluster.machines[*it].rack.as_deref());
+        let mut groups = BTreeMap::<GroupId, (u64, u32)>::new();
+        for ((handle, _), machines) in self.values.iter().zip(self.places()) {
+            let bits = machines.iter().map(|it| 1 << running.binary_search(it).unwrap()).sum();
+            groups.entry(handle.value.group()).or_insert((0, bits)).0 += handle.size;
+        }
+        let (hosts, groups) =
+            (Vec::from_iter(running.iter().map(host)), Vec::from_iter(groups.into_values()));
+        reach::can_become_whole(&hosts, &groups, self.cluster.settings.copies as u32)
     }
 
     pub fn is_whole(&self) -> bool {

@@ -147,6 +147,10 @@ def test_a_host_whose_answer_does_not_come_is_late_while_it_lives_and_then_silen
             kept.add(handles[-1].id)
         return len(handles) >= 8 and 0 < len(kept) < len(handles)
 
+    def is_shut_off():
+        """A host that can't dial finds that out by itself, after 3 to 7 s."""
+        return "so its copies don't count" in (tmp_path / "0.log").read_text()
+
     eventually(each_backs_up_some)
     ids = {h["address"].split(":")[0]: id for id, h in asked.worker.stats()["hosts"].items()}
     others = [ids[host.address] for host in hosts[1:]]
@@ -158,7 +162,8 @@ def test_a_host_whose_answer_does_not_come_is_late_while_it_lives_and_then_silen
     status = asked.worker.stats()
     assert [id for id, host in status["hosts"].items() if host["late"]] == others
     assert (status["values"], status["undescribed"]) == (len(kept), len(handles) - len(kept))
-    assert (status["under_replicated"], status["unavailable"]) == (0, 0)
+    assert status["under_replicated"] in (0, len(kept) * is_shut_off())
+    assert status["unavailable"] == 0
     assert f"{others[0]} is alive, but did not answer in time" in asked.ask("status")
     with pytest.raises(subprocess.CalledProcessError):
         asked.ask("expel", others[0], "--dead")
@@ -172,7 +177,7 @@ def test_a_host_whose_answer_does_not_come_is_late_while_it_lives_and_then_silen
     for value in listed["values"]:
         # The repair starts with the same verdict, and may be over already.
         living = {value["owner"], *value["backups"]} - {others[0]}
-        assert value["under_replicated"] == (len(living) < 2)
+        assert value["under_replicated"] in (len(living) < 2, len(living) - is_shut_off() < 2)
 
 
 @isolated

@@ -42,7 +42,7 @@ In all 2,000 seeds no value was lost, and nothing moved after 90 s.
 
 Three hosts have 26, 30 and 38 MiB. A group of 18 MiB is on the first two, one of 9 on the last two, and one of 14 only on the last.
 The hosts have 8, 3 and 15 MiB free. The 14 fits on neither of the first two, the 18 does not fit on the third, and the 9 does not fit on the first. So no first step exists.
-Yet all would fit with a tenth to spare, if the first and the third swapped the 18 for the 14 and the 9.
+Yet all would fit with a tenth to spare, if the first and the third swapped the 18 for the 9, and the first then took the 14.
 
 Each group there may be one value, and a copy is whole. To get out, a host must take memory that its job lacks, which gets a process killed, or drop a copy before its successor exists.
 That would put a second value one death from loss, on the strength of a plan that the next put can spoil. Seeds 851, 1352 and 1699 are of this kind, and 416 and 1317 would cost a group its second rack.

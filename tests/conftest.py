@@ -1,5 +1,6 @@
 import contextlib
 import fcntl
+import gc
 import os
 import signal
 import subprocess
@@ -38,6 +39,12 @@ def pytest_collection_modifyitems(items):
             if item.function in tried:
                 item.add_marker(pytest.mark.skip("needs 4 cores, or to be run alone"))
             tried.add(item.function)
+
+
+def pytest_collection_finish():
+    """Or each garbage collection in a test would spend 0.2 s of its limits on the other tests."""
+    gc.collect()
+    gc.freeze()
 
 
 def pytest_terminal_summary(terminalreporter, config):

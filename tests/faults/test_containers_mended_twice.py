@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 
 import moorings
-from support import demand
+from support import demand, eventually
 
 
 def keepers_of_the_field(cluster):
@@ -43,10 +43,13 @@ def scene(control=False):
             boxes.append(worker.recv(timeout=10).body)
         copies = [each.fetch()[0].fetch() for each in boxes[:2]]
         lose(cluster.nodes[:2], cluster, workers)
-        for _ in range(30):  # Until its backup is on a host that is free to die.
+
+        def publish_on_hosts_that_are_free_to_die():
             first.publish("state", boxes[0])
-            if not set(keepers := keepers_of_the_field(cluster)) & set(cluster.nodes[3:]):
-                break
+            keepers = keepers_of_the_field(cluster)
+            return not set(keepers) & set(cluster.nodes[3:]) and keepers
+
+        keepers = eventually(publish_on_hosts_that_are_free_to_die, 30)
         if not control:
             reader.lookup("state")
         lose(keepers, cluster, workers[1:])

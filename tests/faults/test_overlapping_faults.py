@@ -95,12 +95,14 @@ class Hosts(Cluster):
 
     def put_until(self, worker, value, is_wanted):
         """Puts it again until its backup is one that is wanted. Gives that and the handle."""
-        for _ in range(50):
+
+        def attempt():
             handle = worker.put(value)
             if is_wanted(backup := self.keepers(handle.id)[1]):
                 return backup, handle
             handle.drop()
-        raise AssertionError("no put had such a backup")
+
+        return eventually(attempt, 30)
 
 
 @pytest.fixture

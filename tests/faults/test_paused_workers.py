@@ -54,11 +54,12 @@ CALLER = """
     ],
 )
 def test_its_room_comes_back_and_it_harms_nobody_when_it_resumes(start, connect, call, expelled):
-    cluster = start(2, memory=MEMORY, expel_after=EXPEL_AFTER_SECONDS)
-    writer = connect(cluster.nodes[0])
     count = {"put": 0, "put_async": 0, "fetch_many": 300}.get(call, 1)
+    # Full hosts would move some of many values to the third, but not one that would fill it.
+    cluster = start(2, memory=MEMORY * (4 if count > 1 else 1), expel_after=EXPEL_AFTER_SECONDS)
+    writer = connect(cluster.nodes[0])
     handles = [writer.put(noise(SIZE // count)) for _ in range(count)]
-    host = cluster.add_node()  # so that it has none of them
+    host = cluster.add_node(memory=MEMORY)  # so that it has none of them
     with script(CALLER, host.address, call, SIZE) as caller:
         caller.stdout.readline()
         writer.send("caller", handles)

@@ -3,6 +3,7 @@
 import pytest
 
 from support import MB, await_stats
+from support.faults import kept_by
 from support.open_bugs import demand_soon, side_by_side
 
 
@@ -10,10 +11,7 @@ from support.open_bugs import demand_soon, side_by_side
 def test_status_warns_of_repairs_that_may_jam_beside_drafts(start, connect):
     def put_on(owner, backup, size):
         worker, aim = connect(owner), connect(backup)
-        for _ in range(1000):
-            if (handle := worker.put(bytes(size), to=aim.id)).hosts == [owner.id, backup.id]:
-                return handle
-            handle.drop()
+        return kept_by([owner, backup], lambda: worker.put(bytes(size), to=aim.id), 120)
 
     def attempt(order):
         *rest, x = sorted(start(4, memory="32MiB").nodes, key=lambda node: node.id)

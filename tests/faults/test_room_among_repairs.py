@@ -6,6 +6,7 @@ import time
 import pytest
 
 from support import MB, await_stats, eventually
+from support.faults import kept_by
 from support.open_bugs import demand_soon, publish_on, side_by_side, start_in_turn
 
 pytestmark = pytest.mark.slow
@@ -18,13 +19,7 @@ def fill_tightly(start, connect, order, small):
 
     def put_on(owner, backup, size):
         worker, aim = connect(owner), connect(backup)
-
-        def attempt():
-            handle = worker.put(bytes(size), to=aim.id)
-            return [handle] * (handle.hosts == [owner.id, backup.id])
-
-        # Puts avoid a backup for some seconds once it has been late.
-        return eventually(attempt, 120)
+        return kept_by([owner, backup], lambda: worker.put(bytes(size), to=aim.id), 120)
 
     *rest, x = sorted(start(4, memory="32MiB").nodes, key=lambda node: node.id)
     a, b, c = (rest[place] for place in order)

@@ -1,6 +1,7 @@
 """A good copy on a live host is neither destroyed nor withheld, and a bad one is not counted on."""
 
 import contextlib
+import functools
 import os
 import signal
 import subprocess
@@ -11,7 +12,7 @@ import pytest
 
 import moorings
 from support import MB, MOORINGS, arbiter, command, eventually
-from support.faults import Saved, leader, pause, paused
+from support.faults import Saved, kept_by, leader, pause, paused
 from support.network import cut_off, heal, isolated
 from support.open_bugs import begin, demand_soon, must_not_raise, publish_on, side_by_side
 from support.recoveries import assert_recovery_is_refused, is_frozen, salvage
@@ -127,7 +128,8 @@ def test_values_survive_a_death_10_s_after_their_spilled_backups_were_damaged(
     small = cluster.add_node(memory="16MiB", spill_directory=tmp_path / "spill")
     owner, reader, backup = map(connect, cluster.nodes)
     publish_on(cluster.nodes[0], small, "first", DATA)
-    values = [Saved.put(owner, 2 * MB, 60, backup.id).hand(owner, reader) for _ in range(20)]
+    put = functools.partial(Saved.put, owner, 2 * MB, 60, backup.id)
+    values = [kept_by([cluster.nodes[0], small], put).hand(owner, reader) for _ in range(20)]
     eventually(lambda: reader.stats()["spilled_bytes"] >= 4 * MB)
     damage_spilled_copies(small, tmp_path / "spill")
     time.sleep(10)

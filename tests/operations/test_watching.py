@@ -22,7 +22,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 import moorings
 from support import MB, MOORINGS, await_empty, command, eventually, leave_out, noise, script
-from support.faults import Saved, keepers, paused
+from support.faults import Saved, kept_by, paused
 
 MARKUP = "<img src=x onerror=document.title='taken'></script>"
 
@@ -196,8 +196,7 @@ def test_the_metrics_the_page_and_top_tell_unavailable_values_from_lost_ones(
 
     node, doomed = cluster.nodes[0], [cluster.add_node(), cluster.nodes[1]]
     writer, holder = connect(doomed[0]), connect(node)
-    tries = (Saved.put(writer, MB).hand(writer, holder) for _ in range(20))
-    saved = next(saved for saved in tries if keepers(saved.handle, cluster) == doomed)
+    saved = kept_by(doomed, lambda: Saved.put(writer, MB)).hand(writer, holder)
     assert counts() == [0, 0]
     for keeper in doomed:
         keeper.kill()
@@ -221,8 +220,7 @@ def test_what_only_a_published_name_holds_is_counted_when_unavailable_or_lost(cl
 
     node, doomed = cluster.nodes[0], [cluster.add_node(), cluster.nodes[1]]
     writer, publisher = connect(doomed[0]), connect(node)
-    tries = (Saved.put(writer, MB).hand(writer, publisher) for _ in range(20))
-    with next(saved for saved in tries if keepers(saved.handle, cluster) == doomed).handle as field:
+    with kept_by(doomed, lambda: Saved.put(writer, MB)).hand(writer, publisher).handle as field:
         publisher.publish("checkpoint", {"sst": field})
     eventually(lambda: publisher.stats()["handles"] == 0)
     for keeper in doomed:
@@ -242,8 +240,7 @@ def test_status_says_when_open_tickets_may_hold_more_than_it_counts(cluster, con
 
     node, doomed = cluster.nodes[0], [cluster.add_node(), cluster.nodes[1]]
     writer = connect(doomed[0])
-    tries = (writer.put(noise(MB)) for _ in range(20))
-    writer.dumps(next(handle for handle in tries if keepers(handle, cluster) == doomed))
+    writer.dumps(kept_by(doomed, lambda: writer.put(noise(MB))))
     assert seen() == (False, False)
     for keeper in doomed:
         keeper.kill()
@@ -258,8 +255,7 @@ def test_status_says_at_least_while_the_keepers_of_an_open_ticket_are_silent(clu
 
     node, doomed = cluster.nodes[0], [cluster.add_node(), cluster.nodes[1]]
     writer, maker = connect(doomed[0]), connect(node)
-    tries = (Saved.put(writer, MB).hand(writer, maker) for _ in range(20))
-    with next(saved for saved in tries if keepers(saved.handle, cluster) == doomed).handle as field:
+    with kept_by(doomed, lambda: Saved.put(writer, MB)).hand(writer, maker).handle as field:
         maker.dumps(field)
     eventually(lambda: maker.stats()["handles"] == 0)
     assert says_at_least() == (False, False)

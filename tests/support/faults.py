@@ -73,6 +73,19 @@ def keepers(handle, cluster):
     return [by_id[id] for id in (value["owner"], *value["backups"])]
 
 
+def kept_by(nodes, put, seconds=30):
+    """Calls `put` until it gives a handle, or a `Saved`, that has these nodes as owner and backup.
+
+    Puts go round a host for some seconds after any stall, so no count of tries is sure to do.
+    """
+
+    def attempt():
+        made = put()
+        return [made] * (getattr(made, "handle", made).hosts == [node.id for node in nodes])
+
+    return eventually(attempt, seconds)[0]
+
+
 def leader(cluster, asked=None):
     """The node or the arbiter that leads the log, once `asked` knows of one that is running."""
     everyone = [node for node in (*cluster.nodes, cluster.arbiter) if node and node.running]

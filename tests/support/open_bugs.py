@@ -13,7 +13,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import moorings
-from support import RECLAIM_SECONDS, WrongAnswer, command, eventually
+from support import RECLAIM_SECONDS, WrongAnswer, command
+from support.faults import kept_by
 from support.network import shell
 
 
@@ -80,12 +81,7 @@ def run_apart(source, *arguments, seconds=120, python=sys.executable):
 def publish_on(owner, backup, name, value):
     """Publishes a handle to a value that these two nodes keep."""
     with moorings.connect(owner.address) as worker, moorings.connect(backup.address) as aim:
-
-        def attempt():
-            handle = worker.put(value, to=aim.id)
-            return [handle] if handle.hosts == [owner.id, backup.id] else []
-
-        worker.publish(name, *eventually(attempt, 30))
+        worker.publish(name, kept_by([owner, backup], lambda: worker.put(value, to=aim.id)))
 
 
 @contextlib.contextmanager

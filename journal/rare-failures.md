@@ -116,3 +116,35 @@ Seven of the checker's runs once failed in a CI run, beside the load of up to 48
 `test_a_stop_gives_up_though_two_full_hosts_take_turns` failed in CI, and then in 3 of 48 runs side by side. In 14 of 128 traced runs the node ran for about 13 s after its patience was cut, which was the test's limit.
 In all 14 the groups had uneven sizes, and a small one was handed over 6 s in. A stop rightly counts from its last progress, and the test counted from the cut.
 It now gives the same 13 s from the later of the cut and the last fall in the node's stored bytes. The scene is as it was.
+
+## Scenes that took a backup for granted
+
+CI failed at `assert home not in away`, in `test_a_ticket_that_is_given_up_while_its_keepers_are_away_ends_when_they_return`. We first suspected that the backup had moved to an emptier host. It can't have: a host with 1 MiB is not laden.
+But each join gives every host a group with the joiner, and the test put its value after three joins. A first put takes the oldest group only to break a tie, and goes round its backup if that is 140 ms late. The value is now put before the joins.
+
+To find the rest of that kind, we read each test that asks for a value's keepers or puts after a join, and ran tests on a build that breaks such ties the other way.
+
+| scene | what was wrong | now |
+| --- | --- | --- |
+| Four in `test_watching.py`, `put_until` in `test_overlapping_faults.py`, `test_containers_mended_twice.py`, `test_repairs_beside_drafts.py` | They put until they had certain keepers, but only 20 to 1,000 times. After one stall, puts go round a host for 3 s, and all the tries can fit in that. | They try for 30 s or more, most through one helper, `kept_by`. |
+| `test_values_survive_a_death_10_s_after_their_spilled_backups_were_damaged` | It took each aimed put to land where it was aimed. | Each of the twenty does. |
+| `test_its_room_comes_back_and_it_harms_nobody_when_it_resumes[fetch_many-alone]` | Its third host must have none of 300 values, and the first two were full enough to move them there. | Those two have more room. |
+
+These were found by reading, and were not seen to fail. No assertion or limit of theirs has changed.
+
+## A host that found itself shut off
+
+`test_a_host_whose_answer_does_not_come_is_late_while_it_lives_and_then_silent` failed on busy cores: a value with two living keepers was listed as short of a backup.
+The test leaves one host no port to dial from. After 3 to 7 s that host finds that out, and its copies rightly count no more. With a sleep of 9 s in the test, it failed in the same way at once.
+The test now also takes that count, but only if the host's log says that it is shut off.
+
+## A collection that used up a grace
+
+Two cases of `test_an_interrupted_pickle_can_be_loaded_again_with_those_inside_it` failed on starved cores. An interrupted load holds its values for 3 s, and the test collects garbage and then sleeps for 1.5 s.
+With all the tests collected, pytest's process has 250,000 objects, and one collection takes 0.19 s of a core. They are now frozen before the first test, so a collection looks only at what tests have made since. The test still needs its process to run within 1.5 s.
+
+## More that was seen on starved cores only
+
+With 12 to 16 tests and a compiler on four cores, `test_40_000_awaited_calls_each_return_or_raise_unavailable` once overran its 30 s. Two tests of Dask timed out in a stall of 22 s that their logs show. None was changed.
+
+Two tests that pause processes failed in the same few seconds, as the shell that had started pytest ended. That orphans its process group, and the kernel then sends SIGHUP and SIGCONT to stopped processes there, as a small trial showed. Start a long run with `setsid`.

@@ -12,6 +12,7 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
 from types import SimpleNamespace
 from urllib.parse import urlsplit
@@ -166,6 +167,30 @@ def test_prometheus_can_read_the_metrics(cluster, a):
     cluster.nodes[2].kill()
     eventually(lambda: metric("host_up") == {first: 1, second: 1, third: 0})
     assert third not in metric("handoffs_total")
+
+
+def test_status_ls_why_and_the_metrics_show_a_stream_and_who_holds_it_up(cluster, a):
+    node, handle = cluster.nodes[0], a.put(b"day 0")
+    out = a.writer('the "sea"', keep=1, cursors=["fast", "slow"])
+    out.append(handle)
+    a.reader(out.name, cursor="fast").read().done()
+    lent = a.reader(out.name, cursor="slow").read()
+    waiting = threading.Thread(target=out.append, args=[None])
+    waiting.start()
+    try:
+        assert eventually(lambda: a.stats()["streams"][out.name]["held_up_by"], 60) == "slow"
+        for verb in "status", "ls":
+            shown = command(verb, node=node).stdout
+            assert re.search(r'the "sea" +1 +1 +wait +1 +1\n +fast +0 +0 *\n +slow +1 +1', shown)
+            assert 'wait for its cursor "slow"' in shown
+        assert out.name in command("why", handle.id, node=node).stdout
+        families = text_string_to_metric_families(request(node, "/metrics")[1])
+        (lags,) = (it.samples for it in families if it.name == "moorings_cursor_lag")
+        lags = {(it.labels["stream"], it.labels["cursor"]): it.value for it in lags}
+        assert lags == {(out.name, "fast"): 0, (out.name, "slow"): 1}
+    finally:
+        lent.done()
+        waiting.join()
 
 
 def test_the_page_and_the_metrics_show_the_voters_and_a_log_with_no_leader(cluster, tmp_path):

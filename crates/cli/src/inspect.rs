@@ -212,7 +212,7 @@ pub fn status(target: &Target) -> Result<()> {
         if let Some(advice) = advice {
             writeln!(out, "{advice}")?;
         }
-        Ok(())
+        Ok(crate::streams::table(out, &status.streams)?)
     })
 }
 
@@ -336,7 +336,7 @@ pub fn list(target: &Target, limit: usize) -> Result<()> {
             let (size, age) = (size(ticket.nbytes), age(ticket.age_s));
             writeln!(out, "{}\t{size}\t{age}", ticket.name.unwrap_or_default())?;
         }
-        Ok(())
+        Ok(crate::streams::table(out, &inventory.streams)?)
     })
 }
 

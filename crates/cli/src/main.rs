@@ -7,6 +7,7 @@ mod salvage;
 mod saves;
 mod secret;
 mod spelling;
+mod streams;
 mod watch;
 mod words;
 

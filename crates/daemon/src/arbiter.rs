@@ -98,6 +98,10 @@ impl Arbiter {
             Input::Membership(reply) => {
                 self.update_view().inspect(|view| _ = reply.send((NOBODY, view.clone())));
             }
+            Input::Streams(reply) => {
+                self.log
+                    .look_later(move |it| _ = reply.send(crate::admin::streams::describe_all(it)));
+            }
             Input::Read(reply) => {
                 self.last_read += 1;
                 self.readers.push((ReadId(self.last_read), reply));

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use moorings_protocol::{Holder, NodeId, WorkerId};
 use serde::{Deserialize, Serialize};
 
+pub use crate::admin::streams::{CursorStatus, StreamStatus};
 use crate::store::spare_room::SpareRoom;
 
 /// What an arbiter calls itself when it puts a question to members. No member has this id.
@@ -41,6 +42,7 @@ pub struct Status {
     pub lost_names: u64,
     /// The log has no leader or is in doubt, so what only names hold may be missing from all these.
     pub names_unread: bool,
+    pub streams: BTreeMap<String, StreamStatus>,
     pub hosts: BTreeMap<String, HostStatus>,
     pub absent: BTreeMap<String, AbsentKeeper>,
     pub repairs: Vec<Repair>,
@@ -267,6 +269,7 @@ pub struct Inventory {
     pub values: Vec<Value>,
     pub tickets: Vec<Ticket>,
     pub published: Vec<Ticket>,
+    pub streams: BTreeMap<String, StreamStatus>,
     /// The ids of some of the values that [`Status`] counts under the same names.
     pub undescribed: Vec<String>,
     pub unavailable: Vec<String>,

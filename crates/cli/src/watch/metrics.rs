@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use moorings_daemon::report::{BrokenPair, HostStatus, Status};
+use moorings_daemon::report::{BrokenPair, CursorStatus, HostStatus, Status, StreamStatus};
 
 /// A name, what it means, and how to read it. Counters are those whose names end in `_total`.
 type Metric<Of = HostStatus> = (&'static str, &'static str, fn(&Of) -> u64);
@@ -61,6 +61,19 @@ const FOR_HOSTS_THAT_ANSWERED: &[Metric] = &[
     ("bookkeeping_bytes_total", "Sent to keep holder lists.", |h| h.counts.bookkeeping_bytes),
 ];
 
+const FOR_EVERY_STREAM: &[Metric<StreamStatus>] = &[
+    ("stream_items", "Items that some cursor has yet to do.", |s| s.items),
+    ("stream_appended_total", "Items that the stream has had.", |s| s.appended),
+    ("stream_writers", "Open writers.", |s| s.writers),
+    ("stream_waiting_writers", "Writers that wait for room.", |s| s.waiting_writers),
+    ("stream_readers", "Open readers.", |s| s.readers),
+];
+
+const FOR_EVERY_CURSOR: &[Metric<CursorStatus>] = &[
+    ("cursor_lag", "Items that the cursor has yet to do.", |c| c.lag),
+    ("cursor_lent", "Items that the cursor's readers have.", |c| c.lent),
+];
+
 pub fn render(status: &Status) -> String {
     let mut text = String::new();
     for &(name, help, read) in FOR_THE_CLUSTER {
@@ -71,6 +84,7 @@ pub fn render(status: &Status) -> String {
     for_hosts(&mut text, status, FOR_HOSTS_THAT_ARE_UP, |host| host.reachable);
     // A zero for any other host would look like a counter that had been reset.
     for_hosts(&mut text, status, FOR_HOSTS_THAT_ANSWERED, HostStatus::has_answered);
+    for_streams(&mut text, status);
     let (name, cluster) = ("broken_pair", &status.cluster);
     if !status.broken_pairs.is_empty() {
         introduce(&mut text, name, "Two hosts that can't reach each other directly.");
@@ -88,12 +102,34 @@ fn for_hosts(text: &mut String, status: &Status, metrics: &[Metric], has: fn(&Ho
     for &(name, help, read) in metrics {
         introduce(text, name, help);
         for (id, host) in status.hosts.iter().filter(|(_, host)| has(host)) {
-            let address =
-                host.address.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+            let address = escaped(&host.address);
             let labels = format!(r#"cluster="{}",host="{id}",address="{address}""#, status.cluster);
             _ = writeln!(text, "moorings_{name}{{{labels}}} {}", read(host));
         }
     }
+}
+
+fn for_streams(text: &mut String, Status { cluster, streams, .. }: &Status) {
+    let labels = |stream| format!(r#"cluster="{cluster}",stream="{}""#, escaped(stream));
+    for &(name, help, read) in FOR_EVERY_STREAM.iter().filter(|_| !streams.is_empty()) {
+        introduce(text, name, help);
+        for (stream, status) in streams {
+            _ = writeln!(text, "moorings_{name}{{{}}} {}", labels(stream), read(status));
+        }
+    }
+    for &(name, help, read) in FOR_EVERY_CURSOR.iter().filter(|_| !streams.is_empty()) {
+        introduce(text, name, help);
+        for (stream, StreamStatus { cursors, .. }) in streams {
+            for (cursor, status) in cursors {
+                let labels = format!(r#"{},cursor="{}""#, labels(stream), escaped(cursor));
+                _ = writeln!(text, "moorings_{name}{{{labels}}} {}", read(status));
+            }
+        }
+    }
+}
+
+fn escaped(label: &str) -> String {
+    label.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n")
 }
 
 fn introduce(text: &mut String, name: &str, help: &str) {

@@ -6,4 +6,5 @@ pub mod out_of_reach;
 pub mod questions;
 pub mod salvage;
 pub mod scribes;
+pub mod streams;
 pub mod survey;

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use moorings_protocol::{GroupId, Missing, ValueId, View, published::Edition};
+use moorings_protocol::{GroupId, Missing, ValueId, View};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Reach {
@@ -47,10 +47,10 @@ impl Held {
         Self { values, ..Self::default() }
     }
 
-    pub fn add_name(&mut self, name: &str, edition: &Edition, group: GroupId) {
+    pub fn add_name(&mut self, name: &str, body: Option<ValueId>, group: GroupId) {
         self.names.insert(name.into());
         self.groups.insert(group);
-        self.values.extend(Some(edition.body.value).filter(|body| body.group() == group));
+        self.values.extend(body.filter(|body| body.group() == group));
     }
 
     /// How many values, at least.

@@ -57,6 +57,11 @@ impl Dispatcher {
             Input::Membership(reply) => {
                 self.host.node().inspect(|node| _ = reply.send((node.id(), node.view().clone())));
             }
+            Input::Streams(reply) => {
+                self.host
+                    .table()
+                    .inspect(|it| _ = reply.send(crate::admin::streams::describe_all(it)));
+            }
             Input::Ask { nodes, question, reply } => self.ask(&nodes, &question, &reply),
             Input::SoundOut(nodes, reply) => {
                 _ = reply.send(nodes.into_iter().map(|node| self.host.sound_out(node)).collect());

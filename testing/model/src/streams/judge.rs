@@ -211,6 +211,10 @@ impl Judge {
         Ok(())
     }
 
+    pub fn lag_of(&self, cursor: &str) -> u64 {
+        self.items.iter().filter(|item| item.to_do.contains_key(cursor)).count() as u64
+    }
+
     /// A cursor that has done all has been told of each item that it lacked, once.
     pub fn check_missed(&self) -> Result<(), Violation> {
         for (name, Cursor { untold, is_late, .. }) in &self.cursors {

@@ -444,6 +444,11 @@ impl Model for Streams {
     fn check(&self) -> Result<(), Violation> {
         let waiting = || self.players.iter().enumerate().filter(|(_, player)| player.is_waiting);
         waiting().try_for_each(|(index, _)| self.judge.check_waiting(index))?;
+        let mut cursors =
+            self.table.published.streams().get(NAME).into_iter().flat_map(|it| it.cursors());
+        if let Some((name, _)) = cursors.find(|(name, it)| it.lag() != self.judge.lag_of(name)) {
+            return Err(format!("operators are told a wrong lag of {name}"));
+        }
         let mut due = self.judge.tickets();
         due.extend(waiting().filter_map(|(_, player)| Some(player.offer?.1)));
         match (self.held(), self.table.published.intents().next()) {

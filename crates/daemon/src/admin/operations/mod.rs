@@ -295,25 +295,29 @@ impl<'a> Cluster<'a> {
         }
         let is_read = self.read_log();
         let found = self.log.look(|table| {
-            let editions = table.published.editions("").map(|(name, it)| (name.into(), it.clone()));
-            (Vec::<(String, _)>::from_iter(editions), table.is_in_doubt)
+            let editions = table
+                .published
+                .editions("")
+                .map(|(name, it)| (name.into(), it.ticket.clone(), Some(it.body.value)));
+            let items = table.published.streams().starting("").flat_map(|(name, stream)| {
+                stream.objects().filter_map(move |it| Some((name.into(), it.ticket.clone()?, None)))
+            });
+            (Vec::<(String, _, _)>::from_iter(editions.chain(items)), table.is_in_doubt)
         });
         let Some((editions, is_in_doubt)) = found else { return true };
-        for (name, edition) in &editions {
-            for value in
-                surveyed.tickets_without_bytes.get(&edition.ticket.id).into_iter().flatten()
-            {
+        for (name, ticket, body) in &editions {
+            for value in surveyed.tickets_without_bytes.get(&ticket.id).into_iter().flatten() {
                 for held in
                     [&mut surveyed.undescribed, &mut surveyed.unavailable, &mut surveyed.lost]
                 {
                     held.names.extend(held.values.contains(value).then(|| name.clone()));
                 }
             }
-            for &group in edition.ticket.groups.iter().chain([&edition.body.value.group()]) {
+            for &group in ticket.groups.iter().chain(&body.map(|it| it.group())) {
                 match reach(group) {
-                    Some(Reach::Undescribed) => surveyed.undescribed.add_name(name, edition, group),
-                    Some(Reach::Unavailable) => surveyed.unavailable.add_name(name, edition, group),
-                    Some(Reach::Lost) => surveyed.lost.add_name(name, edition, group),
+                    Some(Reach::Undescribed) => surveyed.undescribed.add_name(name, *body, group),
+                    Some(Reach::Unavailable) => surveyed.unavailable.add_name(name, *body, group),
+                    Some(Reach::Lost) => surveyed.lost.add_name(name, *body, group),
                     None => {}
                 }
             }
@@ -368,6 +372,7 @@ impl<'a> Cluster<'a> {
             unavailable_names: surveyed.unavailable.names.len() as u64,
             lost_names: surveyed.lost.names.len() as u64,
             names_unread,
+            streams: self.inbox.ask(Input::Streams).unwrap_or_default(),
             absent: absent.collect(),
             repairs: repairs.collect(),
             bytes_in_one_rack: spare_room::bytes_in_one_rack(view, &room),
@@ -432,6 +437,7 @@ impl<'a> Cluster<'a> {
             values,
             tickets,
             published,
+            streams: self.inbox.ask(Input::Streams).unwrap_or_default(),
             undescribed,
             unavailable,
             lost,

@@ -13,6 +13,8 @@ use super::{Kept, Party};
 pub struct Cursor {
     /// No item from this place on has been lent.
     pub(super) next: u64,
+    /// How many items it has yet to do.
+    pub(super) lag: u64,
     pub(super) lent: BTreeSet<u64>,
     pub(super) returned: BTreeMap<u64, History>,
     /// Items that were dropped after they had come back. The next loan tells of them.
@@ -31,8 +33,8 @@ pub(super) struct History {
 }
 
 impl Cursor {
-    pub(super) fn at(next: u64) -> Self {
-        Self { next, ..Self::default() }
+    pub(super) fn at(next: u64, lag: u64) -> Self {
+        Self { next, lag, ..Self::default() }
     }
 
     /// How many items its readers have.
@@ -40,8 +42,8 @@ impl Cursor {
         self.lent.len()
     }
 
-    pub(super) fn begun(&self) -> usize {
-        self.lent.len() + self.returned.len()
+    pub fn lag(&self) -> u64 {
+        self.lag
     }
 
     /// For the place of an item that the stream has.
@@ -62,6 +64,7 @@ impl Cursor {
     }
 
     pub(super) fn on_dropped(&mut self, place: u64) {
+        self.lag -= u64::from(self.owes(place));
         self.untold += self.returned.remove(&place).map_or(0, |history| history.missed + 1);
     }
 }

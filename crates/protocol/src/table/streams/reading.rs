@@ -122,6 +122,7 @@ impl Stream {
             old.into_iter().for_each(|old| change.discard(old));
         }
         reader.loans.remove(&loan);
+        cursor.lag -= 1;
         cursor.lent.remove(&place);
         self.items.entry(place).and_modify(|it| (it.owed, it.lent) = (it.owed - 1, it.lent - 1));
         self.review(place, change);

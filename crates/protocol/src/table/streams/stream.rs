@@ -87,10 +87,8 @@ impl Stream {
         self.readers.len()
     }
 
-    /// Each with how many items it has yet to do.
-    pub fn cursors(&self) -> impl Iterator<Item = (&str, &Cursor, usize)> {
-        let lag = |cursor: &Cursor| cursor.begun() + self.items.range(cursor.next..).count();
-        self.cursors.iter().map(move |(name, cursor)| (&**name, cursor, lag(cursor)))
+    pub fn cursors(&self) -> impl ExactSizeIterator<Item = (&str, &Cursor)> {
+        self.cursors.iter().map(|(name, cursor)| (&**name, cursor))
     }
 
     /// The first that has yet to do the oldest item.
@@ -164,7 +162,7 @@ impl Stream {
         let oldest = self.items.first_key_value().map_or(self.next_place, |(place, _)| *place);
         for name in names {
             if !self.cursors.contains_key(name) {
-                self.cursors.insert(name.clone(), Cursor::at(oldest));
+                self.cursors.insert(name.clone(), Cursor::at(oldest, self.items.len() as u64));
                 self.items.values_mut().for_each(|item| item.owed += 1);
             }
         }

@@ -135,6 +135,7 @@ impl Stream {
         let number = place.saturating_add(self.leap);
         self.items.insert(place, Item { kept, number, step, owed, lent: 0, plots: 0 });
         self.next_place += 1;
+        self.cursors.values_mut().for_each(|cursor| cursor.lag += 1);
         if let Some(step) = step {
             self.last_step = Some(step);
             self.writers.entry(writer).and_modify(|writer| writer.last = Some((step, number)));

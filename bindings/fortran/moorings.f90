@@ -89,6 +89,7 @@ module moorings
   end interface
 
   include "moorings_global_types.inc"
+  include "moorings_stream_types.inc"
 
 contains
 
@@ -466,6 +467,7 @@ contains
 
   include "moorings_kinds.inc"
   include "moorings_global.inc"
+  include "moorings_streams.inc"
 
   subroutine put(worker, elements, dtype, c_order, site, timeout, stat, to, handle, request)
     type(moorings_worker), intent(in) :: worker

@@ -219,6 +219,48 @@ typedef struct {
   moorings_pin pin;
 } moorings_array;
 
+// How a writer opens a stream. Zeros are the defaults.
+typedef struct {
+  // How many items the stream holds. 0 means 8.
+  uint32_t keep;
+  // When it is full, the oldest item goes. Otherwise an append waits.
+  bool drops;
+  // These are made, unless they exist.
+  const char *const *cursors;
+  size_t cursor_count;
+  // Readers wait for another writer once this has closed.
+  bool stays_open;
+  // Steps that the stream has had are skipped, and not refused.
+  bool resume;
+} moorings_stream_terms;
+
+// Adds items to a stream. Unless it is closed, its readers take it for dead when its worker goes.
+typedef struct {
+  uint64_t number;
+  // The stream's highest step when this was opened, if it had one.
+  bool has_last_step;
+  int64_t last_step;
+} moorings_writer;
+
+// Borrows a stream's items.
+typedef struct {
+  uint64_t number;
+} moorings_reader;
+
+// One item, on loan. It needs no freeing.
+typedef struct {
+  moorings_reader reader;
+  // False at the end of the stream.
+  bool found;
+  bool has_step;
+  // How often its cursor has lent it, from 1.
+  uint32_t attempt;
+  uint64_t number;
+  int64_t step;
+  // How many of the items just before this one its cursor, or a reader with none, never got.
+  uint64_t missed;
+} moorings_item;
+
 // A live worker.
 typedef struct {
   const char *id;
@@ -469,6 +511,71 @@ const char *moorings_last_error(void);
 
 // For layers on top of this one: makes `message` the last error, and returns MOORINGS_REFUSED.
 moorings_status moorings_refuse(const char *message);
+
+// Opens a stream for appending, and makes it if need be. `terms` may be null.
+moorings_status moorings_open_writer(moorings_worker worker,
+                                     const char *name,
+                                     const moorings_stream_terms *terms,
+                                     double timeout,
+                                     moorings_writer *writer);
+
+// Adds a body, and gives its number once it is confirmed, or -1 for a step that `resume` skips. `step`
+// may be null. A MOORINGS_TIMEOUT for room has added nothing. After any other the append goes on, and
+// moorings_flush_writer confirms it. The message says which it was.
+moorings_status moorings_append(moorings_writer writer,
+                                const moorings_body *body,
+                                const int64_t *step,
+                                double timeout,
+                                int64_t *number);
+
+// Returns once all that was appended is confirmed.
+moorings_status moorings_flush_writer(moorings_writer writer, double timeout);
+
+// Flushes and closes. After a failure it can be repeated.
+moorings_status moorings_close_writer(moorings_writer writer, double timeout);
+
+// Closes it as its worker's death would, without waiting. Doing so again does nothing.
+void moorings_abort_writer(moorings_writer writer);
+
+// Opens a stream for reading, even one that has yet to be made. A cursor's readers share its items, and
+// each may have `hold` at once. With a null `cursor` it gets the newest item each time.
+moorings_status moorings_open_reader(moorings_worker worker,
+                                     const char *name,
+                                     const char *cursor,
+                                     uint32_t hold,
+                                     double timeout,
+                                     moorings_reader *reader);
+
+// The next item, or at the end one that is not `found`. If a writer has died instead of closing, it
+// gives MOORINGS_PEER_GONE there, once. A reader with no cursor lets go of its last item.
+moorings_status moorings_next_item(moorings_reader reader, double timeout, moorings_item *item);
+
+// The body of an item that is on loan, with new handles.
+moorings_status moorings_item_body(const moorings_item *item,
+                                   double timeout,
+                                   moorings_message *message);
+
+// Ends a loan for good, and stores `state`, unless that is null, in the same atomic step. After a
+// failure it can be repeated.
+moorings_status moorings_done(const moorings_item *item,
+                              const moorings_body *state,
+                              double timeout);
+
+// Lets any reader of its cursor have the item again.
+moorings_status moorings_give_back(const moorings_item *item);
+
+// What the cursor had when this reader opened, or this has stored since, with new handles. It gives
+// MOORINGS_NOT_FOUND if there is none.
+moorings_status moorings_reader_state(moorings_reader reader, moorings_message *message);
+
+// Gives back all that it has. It is closed even if this fails.
+moorings_status moorings_close_reader(moorings_reader reader, double timeout);
+
+// Removes a stream's cursor, if it has that, with its state and its readers.
+moorings_status moorings_remove_cursor(moorings_worker worker,
+                                       const char *name,
+                                       const char *cursor,
+                                       double timeout);
 
 // Copies a contiguous array into the store, and returns once its backups have it.
 //

@@ -15,6 +15,7 @@ mod published;
 mod requests;
 mod saves;
 mod status;
+mod streams;
 mod tables;
 mod values;
 mod workers;

@@ -291,7 +291,7 @@ pub(crate) fn unpack(
     unpack_tagged(encoded, handles, sender, None)
 }
 
-fn only_for_python(outcome: &str) -> Error {
+pub(crate) fn only_for_python(outcome: &str) -> Error {
     Error {
         status: moorings_status::MOORINGS_BAD_MESSAGE,
         message: format!(

@@ -96,10 +96,10 @@ static PLANS: Table<(Worker, Plan)> = Table::new();
 static PINS: Table<Box<dyn Any + Send>> = Table::new();
 
 /// Nothing waits, and nothing is dropped, under a table's lock. No child is forked with it held.
-struct Table<T>(Mutex<FxHashMap<u64, T>>);
+pub(crate) struct Table<T>(Mutex<FxHashMap<u64, T>>);
 
 impl<T> Table<T> {
-    const fn new() -> Self {
+    pub const fn new() -> Self {
         Self(Mutex::new(FxHashMap::with_hasher(FxBuildHasher)))
     }
 
@@ -108,26 +108,26 @@ impl<T> Table<T> {
         step(&mut self.0.lock().unwrap_or_else(PoisonError::into_inner))
     }
 
-    fn insert(&self, item: T) -> u64 {
+    pub fn insert(&self, item: T) -> u64 {
         static NEXT: AtomicU64 = AtomicU64::new(1);
         let number = NEXT.fetch_add(1, Relaxed);
         self.with(|all| all.insert(number, item));
         number
     }
 
-    fn remove(&self, number: u64) -> Option<T> {
+    pub fn remove(&self, number: u64) -> Option<T> {
         self.with(|all| all.remove(&number))
     }
 }
 
 impl<T: Clone> Table<(Worker, T)> {
-    fn get(&self, number: u64) -> Result<(Worker, T)> {
+    pub fn get(&self, number: u64) -> Result<(Worker, T)> {
         let found = self.with(|all| all.get(&number).cloned());
         found
             .ok_or_else(|| refused("this team or plan was never made, or has been freed or closed"))
     }
 
-    fn remove_all_of(&self, worker: &Worker) {
+    pub fn remove_all_of(&self, worker: &Worker) {
         drop(self.with(|all| Vec::from_iter(all.extract_if(|_, it| it.0 == *worker))));
     }
 }
@@ -191,6 +191,7 @@ impl moorings_worker {
         drop(REQUESTS.with(|all| Vec::from_iter(all.extract_if(|_, it| it.worker == worker))));
         TEAMS.remove_all_of(&worker);
         PLANS.remove_all_of(&worker);
+        crate::streams::remove_all_of(&worker);
         Some((worker, handles))
     }
 }

@@ -7,6 +7,7 @@ from support import MB, await_empty, eventually, noise, takes
 from support.faults import keepers, paused
 
 HOSTS = 6  # So that some are not among a host's three ordinary backups.
+CHEAP = 256 << 10  # Whether a longer value is pushed depends on how quickly puts are saved.
 MOST_WASTED = 4  # For one value that was fetched.
 
 
@@ -41,7 +42,7 @@ class Line:
         return sum(bool(host["stored_bytes"]) for host in self.observer.stats()["hosts"].values())
 
 
-@pytest.mark.parametrize(("size", "encrypts"), [(40_000, False), (MB, True), (3 * MB + 5, False)])
+@pytest.mark.parametrize(("size", "encrypts"), [(40_001, True), (CHEAP, False), (CHEAP, True)])
 def test_the_bytes_come_unasked_once_the_line_has_been_fetched(start, connect, size, encrypts):
     line = Line(start(HOSTS, encrypt_values=encrypts), connect)
     line.read(line.hand_over(array := noise(size)), array)
@@ -55,25 +56,25 @@ def test_the_bytes_come_unasked_once_the_line_has_been_fetched(start, connect, s
 
 
 def test_a_line_that_is_not_fetched_moves_few_bytes_or_none(start, connect):
-    line, array = Line(start(HOSTS), connect), noise(MB)
+    line, array = Line(start(HOSTS), connect), noise(CHEAP)
 
-    def spare_megabytes_after(count):
+    def spares_after(count):
         handles = [line.hand_over(array) for _ in range(count)]
 
         def spare():
             hosts = line.observer.stats()["hosts"].values()
-            return sum(host["stored_bytes"] for host in hosts) // MB - 2 * count
+            return sum(host["stored_bytes"] for host in hosts) // CHEAP - 2 * count
 
         return handles, spare
 
-    handles, spare = spare_megabytes_after(3)
+    handles, spare = spares_after(3)
     eventually(lambda: spare() == 0)
     first, *others = handles
     for handle in others:
         handle.drop()
     line.read(first, array)
 
-    handles, spare = spare_megabytes_after(3 * MOST_WASTED)
+    handles, spare = spares_after(3 * MOST_WASTED)
     eventually(lambda: spare() == MOST_WASTED)
     for handle in handles:
         handle.drop()

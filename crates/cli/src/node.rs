@@ -125,7 +125,7 @@ pub struct Options {
     // 0.81, and one of 1 MB 0.94 and not 1.72. At 16 MB it gains little. Off, since the cores belong
     // to the simulation, and spinners that share one slow each other. Turn it on if each host has
     // two cores to spare, and one for each worker. See journal/polling.md.
-    /// Spin instead of sleeping, in this node and in its waiting workers. That takes two cores for
+    /// Spin instead of sleeping, in this node and in its waiting workers. That takes one core for
     /// good, and one for each worker during the first second of a wait.
     #[arg(long)]
     poll: bool,

@@ -75,6 +75,7 @@ impl Dispatcher {
                 self.vigil.note_end(self.now);
                 self.steering.on_done((worker, call), saved);
                 if let Ok(Outcome::Handle(handle @ Handle { is_body: false, .. })) = result {
+                    self.time_put(handle);
                     let group = self.view.as_ref().and_then(|view| view.group_of(handle.value));
                     for backup in group.into_iter().flat_map(|group| group.followers()) {
                         self.short_values.note_kept(backup, handle.size);

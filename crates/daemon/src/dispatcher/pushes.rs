@@ -6,6 +6,12 @@ use moorings_shm::Blob;
 use super::Dispatcher;
 
 impl Dispatcher {
+    pub(super) fn time_put(&mut self, saved: Handle) {
+        if let Some(put_at) = self.copies.origin(saved.value).map(|origin| origin.put_at) {
+            self.copies.pushes.note_saved(saved.size, self.now.saturating_sub(put_at));
+        }
+    }
+
     /// Just before these handles are sent to that host.
     #[inline]
     pub(super) fn push_with_message(&mut self, handles: &[Handle], to: NodeId) {

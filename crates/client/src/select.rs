@@ -105,7 +105,6 @@ impl Worker {
         wait: Wait,
     ) -> Result<Waited> {
         let session = self.session();
-        crate::session::trial::short(false);
         let is_due = || *filter == Filter::default() || is_in_doubt() || self.may_match(filter);
         self.wait_for_mail(wait, is_due, |is_imminent| {
             if is_in_doubt() {

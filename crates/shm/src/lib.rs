@@ -95,10 +95,3 @@ fn boottime_offset_ns() -> io::Result<i64> {
     };
     Ok(offsets.lines().find_map(parse).unwrap_or(0))
 }
-
-pub fn be_idle() { unsafe { let p: libc::sched_param = std::mem::zeroed(); libc::sched_setscheduler(0, libc::SCHED_IDLE, &p); } }
-pub fn on(word: &str) -> bool {
-    static V: std::sync::OnceLock<Vec<String>> = std::sync::OnceLock::new();
-    let v = V.get_or_init(|| std::env::var("TRIALS").unwrap_or_default().split(' ').map(String::from).collect());
-    v[(boottime().as_millis() / 700) as usize % v.len()].contains(word)
-}

@@ -97,7 +97,7 @@ pub(crate) struct WriterLine {
 #[cfg_attr(test, derive(Default))]
 #[repr(C, align(64))]
 pub(crate) struct ReaderLine {
-    pub read: AtomicU64,
+    read: AtomicU64,
     /// Where the worker sleeps, whichever end it has.
     pub signal: Signal,
 }

@@ -128,16 +128,13 @@ pub struct NodeSession {
 pub struct Sleeper {
     shared: Arc<Shared<Layout>>,
     which: usize,
-    written: u64,
 }
 
-impl Sleeper {
-    pub fn is_for_mail(&self) -> bool { self.which == DELIVERIES }
-    pub fn wake(&self) { Signal::notify_all(self.shared.signals_of(self.which)); }
-    pub fn has_run(&self) -> bool { self.shared.to_worker[self.which].reader.read.load(Relaxed) >= self.written }
+impl Drop for Sleeper {
+    fn drop(&mut self) {
+        Signal::notify_all(self.shared.signals_of(self.which));
+    }
 }
-
-
 
 impl NodeSession {
     /// Also gives the descriptor to pass to the worker. The lease starts out expired.
@@ -185,7 +182,7 @@ impl NodeSession {
     fn write_for_sleeper(&mut self, which: usize, bytes: &[u8]) -> (usize, Option<Sleeper>) {
         let len = self.write(which, bytes);
         let is_asleep = len > 0 && Signal::any_has_listeners(self.shared.signals_of(which));
-        (len, is_asleep.then(|| Sleeper { shared: self.shared.clone(), which, written: self.written[which] - len as u64 + 1 }))
+        (len, is_asleep.then(|| Sleeper { shared: self.shared.clone(), which }))
     }
 
     fn write(&mut self, which: usize, bytes: &[u8]) -> usize {

@@ -41,7 +41,6 @@ impl Session {
 
     /// `call` runs under the outbox's lock, so it may look at handles.
     pub fn send_call(&self, id: CallId, call: impl FnOnce() -> Result<Call>) -> Result<()> {
-        super::trial::short(true);
         self.request(|outbox| outbox.push(&Request::Call(id, call()?), true))
     }
 
@@ -65,7 +64,6 @@ impl Session {
         call: impl FnOnce() -> Result<Option<Call>>,
     ) -> Result<Option<Pending<'_>>> {
         let id = self.new_call_id();
-        super::trial::short(true);
         let sent = self.request(|outbox| {
             call()?.map(|call| outbox.push(&Request::Call(id, call), true)).transpose()
         })?;

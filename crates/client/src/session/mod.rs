@@ -19,7 +19,6 @@ mod peers;
 mod pins;
 mod spending;
 mod spin;
-pub(crate) mod trial;
 pub(crate) mod teams;
 pub(crate) mod unflushed;
 

@@ -27,9 +27,6 @@ const MOST_THREADS: usize = 4;
 
 pub struct Waker {
     sleepers: Vec<Sleeper>,
-    line: Arc<std::sync::Mutex<std::collections::VecDeque<(Instant, Sleeper)>>>,
-    idler: thread::Thread,
-    woken: std::collections::VecDeque<(Instant, Sleeper)>,
     /// The first is there from the start. Another starts when all have a batch waiting.
     threads: Vec<Thread>,
     /// When the loop will have made up for the wake-ups that it has made itself.
@@ -50,7 +47,7 @@ impl Thread {
         let left = waiting.clone();
         thread::Builder::new().name("waker".into()).spawn(move || {
             for sleeper in received.into_iter().flatten() {
-                sleeper.wake();
+                drop(sleeper);
                 left.fetch_sub(1, Relaxed);
             }
         })?;
@@ -64,17 +61,7 @@ impl Thread {
 
 impl Waker {
     pub fn start() -> io::Result<Self> {
-        let line: Arc<std::sync::Mutex<std::collections::VecDeque<(Instant, Sleeper)>>> = Default::default();
-        let its = line.clone();
-        let idler = thread::Builder::new().name("idler".into()).spawn(move || {
-            moorings_shm::be_idle();
-            loop {
-                let next = its.lock().unwrap().pop_front();
-                match next { Some((_, it)) => it.wake(), None => thread::park() }
-            }
-        })?.thread().clone();
         Ok(Self {
-            line, idler, woken: Default::default(),
             sleepers: Vec::new(),
             threads: vec![Thread::start()?],
             rested_at: Instant::now(),
@@ -87,25 +74,9 @@ impl Waker {
     }
 
     pub fn wake_all(&mut self) {
-        use moorings_shm::on;
-        let (idle, window) = (on("idle"), on("window"));
-        if let Ok(mut line) = self.line.try_lock() {
-            let now = Instant::now();
-            let limit = Duration::from_millis(if on("b20") { 20 } else if on("b10") { 10 } else if on("b2") { 2 } else { 4 });
-            if idle || window { line.extend(self.sleepers.extract_if(.., |it| it.is_for_mail()).map(|it| (now, it))); }
-            self.woken.retain(|(at, it)| now < *at + limit && !it.has_run());
-            while line.front().is_some_and(|(at, _)| *at + limit <= now || if window { self.woken.front().is_none_or(|(at, _)| on("grace") && now < *at + Duration::from_micros(150)) } else { !idle }) {
-                let (_, it) = line.pop_front().unwrap();
-                it.wake();
-                if window { self.woken.push_back((now, it)); }
-            }
-            let has = !line.is_empty();
-            drop(line);
-            if has && idle { self.idler.unpark(); }
-        }
         let is_few = self.sleepers.len() < LEAST_HANDED_OVER;
         if !self.is_loop_behind && (is_few || self.takes_time_for_them()) {
-            return self.sleepers.drain(..).for_each(|it| it.wake());
+            return self.sleepers.clear();
         }
         while !self.sleepers.is_empty() {
             let batch = Vec::from_iter(self.sleepers.drain(..BATCH.min(self.sleepers.len())));

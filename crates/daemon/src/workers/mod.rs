@@ -2,6 +2,7 @@
 
 pub mod call_handler;
 pub mod calls;
+mod crowding;
 pub mod inherited_pins;
 pub mod name_calls;
 pub mod names;
@@ -9,6 +10,7 @@ mod put_calls;
 pub mod session;
 mod shelves;
 mod stream_calls;
+mod wake_line;
 pub mod waker;
 pub mod watches;
 mod writing;

@@ -3,7 +3,7 @@
 //! It goes by what happens to them, since a count of the machine's threads says nothing about the cores
 //! that they may use. One wake-up at a time is watched, and judged when a later one is made.
 //!
-//! Invariant: a host is crowded only while messages overlap, and most are slow to be read. A lone message,
+//! Invariant: a host is crowded only while messages overlap, and over a quarter are slow to be read. A lone message,
 //! a conversation, and a worker that has stopped never make it so.
 
 use std::time::Duration;
@@ -13,15 +13,17 @@ use moorings_shm::Alarm;
 
 /// A worker that has a free core has read its message well within this.
 const PROMPT: Duration = Duration::from_micros(250);
-/// A host is crowded once so many more wake-ups have been slow than prompt. It remembers twice as many.
-const SLOW_OF_A_CROWD: u32 = 32;
+/// A slow wake-up adds this to the score, and any other takes one off. Many of those were slow too, but were judged late.
+const SLOW: u32 = 3;
+/// The score goes up to twice this.
+const SCORE_OF_A_CROWD: u32 = 32 * SLOW;
 /// All is forgotten after this long with no slow one.
 const MEMORY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Crowding {
     watched: Option<(Alarm, Time)>,
-    slow: u32,
+    score: u32,
     forgotten_at: Time,
 }
 
@@ -33,16 +35,22 @@ impl Crowding {
         self.watched.get_or_insert_with(|| (alarm.clone(), now));
     }
 
+    /// Or it would keep the rings of a worker that has gone.
+    pub fn forget_the_stale(&mut self, now: Time) {
+        self.watched.take_if(|(_, since)| *since + MEMORY <= now);
+    }
+
     pub fn is_crowded(&self, now: Time) -> bool {
-        self.slow >= SLOW_OF_A_CROWD && now < self.forgotten_at
+        self.score >= SCORE_OF_A_CROWD && now < self.forgotten_at
     }
 
     fn judge(&mut self, was_prompt: bool, now: Time) {
         if was_prompt {
-            self.slow = self.slow.saturating_sub(1);
+            self.score = self.score.saturating_sub(1);
         } else {
-            let earlier = if now < self.forgotten_at { self.slow } else { 0 };
-            (self.slow, self.forgotten_at) = ((earlier + 1).min(2 * SLOW_OF_A_CROWD), now + MEMORY);
+            let earlier = if now < self.forgotten_at { self.score } else { 0 };
+            self.score = (earlier + SLOW).min(2 * SCORE_OF_A_CROWD);
+            self.forgotten_at = now + MEMORY;
         }
     }
 }
@@ -59,10 +67,10 @@ mod tests {
     }
 
     #[test]
-    fn only_many_slow_wake_ups_in_a_row_make_a_crowd_and_it_is_soon_forgotten() {
-        assert_eq!(crowds(1, |n| n % 3 == 0), [true, false]);
-        assert_eq!(crowds(1, |n| n % 3 != 0), [false, false]);
-        assert_eq!(crowds(1, |n| n > 950), [false, false]);
+    fn only_many_slow_wake_ups_make_a_crowd_and_it_is_soon_forgotten() {
+        assert_eq!(crowds(1, |n| n % 2 == 0), [true, false]);
+        assert_eq!(crowds(1, |n| n % 5 != 0), [false, false]);
+        assert_eq!(crowds(1, |n| n > 900), [false, false]);
         assert_eq!(crowds(200, |_| false), [false, false]);
     }
 }

@@ -31,7 +31,7 @@ use moorings_shm::Alarm;
 const LONGEST_WAIT: Duration = Duration::from_millis(20);
 /// If every wait is that long for this time, no core ever comes free, and the line closes for [`REST`].
 const PATIENCE: Duration = Duration::from_millis(100);
-const REST: Duration = Duration::from_secs(10);
+const REST: Duration = Duration::from_secs(2);
 /// The thread ends after this long with no use, since a process that dies has to wait for it to get a core.
 const UNUSED_FOR: Duration = Duration::from_secs(2);
 const PLACES: usize = 1024;

@@ -82,6 +82,7 @@ impl Waker {
 
     pub fn tick(&mut self, now: Time) {
         self.now = now;
+        self.crowding.forget_the_stale(now);
         self.line.tend(now);
     }
 

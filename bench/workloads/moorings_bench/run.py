@@ -214,8 +214,11 @@ class Run:
             for i, p in list(self.crew.pids.items())
             if i % self.stage.hosts not in self.stage.victims
         ]
+        at_s = time.monotonic() - origin
+        # First, since a full machine takes seconds over the rest, and the load may end meanwhile.
+        stats = self.observer.stats() if self.observer else None
         sample = {
-            "at_s": time.monotonic() - origin,
+            "at_s": at_s,
             "node_cpu_s": [cpu_seconds(node.pid) for node in nodes],
             "machine_cpu_s": busy_seconds(),
             "machine_s": machine_seconds(),

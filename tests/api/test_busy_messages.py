@@ -23,7 +23,7 @@ ECHO = """
         worker.send(message.sender, message.body)
 """
 
-# Sixteen workers share one core. Each passes a count on, and gives it back after the last hop.
+# Sixteen workers share one core. Each passes a count on, and sometimes makes a put.
 CROWD = """
     import os, sys, time, moorings
     os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
@@ -31,6 +31,8 @@ CROWD = """
     worker = moorings.connect(sys.argv[1], name=f"crowd {place}")
     while (body := worker.recv().body) is not None:
         home, hops = body
+        if hops % 10 == 0:
+            worker.put(bytes(1000)).drop()
         until = time.thread_time() + 0.0005
         while time.thread_time() < until:
             pass

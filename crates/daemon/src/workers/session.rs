@@ -314,7 +314,7 @@ impl Session {
 
     /// Writes what fits. Returns whether the mailbox is full, if that has changed.
     pub fn write(&mut self, body_limit: u64, waker: &mut Waker) -> Option<bool> {
-        waker.add(self.notices.write(|bytes| self.shared.write_notices(bytes)));
+        waker.add_caller(self.notices.write(|bytes| self.shared.write_notices(bytes)));
         waker.add_receiver(self.deliveries.write(|bytes| self.shared.write_deliveries(bytes)));
         while let Some(&(end, size)) = self.bodies.front()
             && end <= self.shared.deliveries_read()

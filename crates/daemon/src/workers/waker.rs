@@ -28,11 +28,14 @@ const BATCH: usize = 16;
 const BETWEEN_OWN: Duration = Duration::from_micros(100);
 const SAVED_UP: Duration = Duration::from_millis(10);
 const MOST_THREADS: usize = 4;
+/// The line costs CPU, and gains only for calls. So it is used for this long after a worker has slept through one.
+const AFTER_A_CALL: Duration = Duration::from_secs(1);
 
 pub struct Waker {
     alarms: Vec<Alarm>,
     /// The time of this turn.
     now: Time,
+    has_calls_until: Time,
     crowding: Crowding,
     line: WakeLine,
     /// The first is there from the start. Another starts when all have a batch waiting.
@@ -72,6 +75,7 @@ impl Waker {
         Ok(Self {
             alarms: Vec::new(),
             now: Time::ZERO,
+            has_calls_until: Time::ZERO,
             crowding: Crowding::default(),
             line: WakeLine::default(),
             threads: vec![Thread::start()?],
@@ -91,15 +95,19 @@ impl Waker {
         self.line.next_due()
     }
 
-    pub fn add(&mut self, sleeper: Option<Sleeper>) {
-        self.alarms.extend(sleeper.map(Sleeper::into_alarm));
+    /// For a worker that has been given answers or other notices.
+    pub fn add_caller(&mut self, sleeper: Option<Sleeper>) {
+        let Some(alarm) = sleeper.map(Sleeper::into_alarm) else { return };
+        self.has_calls_until = self.now + AFTER_A_CALL;
+        self.alarms.push(alarm);
     }
 
     /// For a worker that has been given messages.
     pub fn add_receiver(&mut self, sleeper: Option<Sleeper>) {
         let Some(alarm) = sleeper.map(Sleeper::into_alarm) else { return };
         self.crowding.note(&alarm, self.now);
-        if !(self.crowding.is_crowded(self.now) && self.line.join(&alarm, self.now)) {
+        let should_wait = self.now < self.has_calls_until && self.crowding.is_crowded(self.now);
+        if !(should_wait && self.line.join(&alarm, self.now)) {
             self.alarms.push(alarm);
         }
     }

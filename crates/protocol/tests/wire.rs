@@ -197,7 +197,7 @@ fn message(kind: usize, n: u64, list: &[u64]) -> Option<Message> {
         Message::AskOpened(group),
         Message::Hail,
         Message::Hailed,
-        Message::Fetching(value(n)),
+        Message::Fetching { value: value(n), is_fed: n.is_multiple_of(2) },
         Message::Short(Short::Wanted { value: value(n), token: n }),
         Message::Short(Short::Given { value: value(n), token: n, bytes: b"tide"[..].into() }),
     ];

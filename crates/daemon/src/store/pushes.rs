@@ -72,7 +72,7 @@ impl Pushes {
 
     #[inline]
     pub fn note_frame(&mut self, from: NodeId, frame: &Frame) {
-        if let Some(Message::Fetching(value)) = frame.message {
+        if let Some(Message::Fetching { value, .. }) = frame.message {
             self.note_fetched(value, from);
         }
     }

@@ -488,7 +488,9 @@ impl Node {
             }
             Message::Hail => cx.tell(from, Message::Hailed),
             Message::Hailed => self.puts.on_hailed(cx, from),
-            Message::Fetching(value) => self.puts.on_fetching(cx, from, value),
+            Message::Fetching { value, is_fed } => {
+                self.puts.on_fetching(cx, (!is_fed).then_some(from), value)
+            }
             Message::Pulling => self.puts.on_pulling(cx, from),
             Message::Progress(word) => cx.emit(Event::Progress { from, word }),
             Message::NoRoom(value) => self.on_refusal(from, value),

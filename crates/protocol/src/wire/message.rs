@@ -225,8 +225,12 @@ pub enum Message {
     /// To the owner: this backup gets no room until a put of the sender's own is saved, which can't give way.
     GiveWay(ValueId),
 
-    /// To a value's owner, from a host that has to pull it for a fetch. It is only a hint for later puts.
-    Fetching(ValueId),
+    /// To a value's owner, from a host that fetches it and does not keep it. It is only a hint for later puts.
+    Fetching {
+        value: ValueId,
+        /// So many hosts feed the sender that it should not become their backup.
+        is_fed: bool,
+    },
     /// For a repair that has no room: move any group to one of these hosts, each with its room. One that can't tells the next.
     Shuffle(Vec<(NodeId, u64)>),
 }

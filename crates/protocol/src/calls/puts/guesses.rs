@@ -32,7 +32,7 @@ const MOST_NEIGHBOURS: usize = 6;
 /// Guesses take no more than one part in this many of a store.
 const PARTS_OF_A_STORE: u64 = 4;
 
-/// A host that takes in far more than it puts, from more hosts than this, says nothing of its fetches. Their
+/// A host that takes in far more than it puts, from more hosts than this, asks not to be guessed at. Their
 /// puts would all wait for its one link, where other backups let them go on.
 const MOST_FEEDERS: usize = 4;
 
@@ -64,8 +64,8 @@ fn series((worker, _): CallKey, size: u64) -> Option<Series> {
 }
 
 impl Puts {
-    /// That host lacked the value when it fetched it.
-    pub fn on_fetching(&mut self, cx: &mut Context, host: NodeId, value: ValueId) {
+    /// A host that does not keep the value has fetched it. It is named if it may become a backup.
+    pub fn on_fetching(&mut self, cx: &mut Context, host: Option<NodeId>, value: ValueId) {
         self.guesses.on_fetched(cx, host, value, &mut self.aims);
     }
 }
@@ -118,9 +118,16 @@ impl Guesses {
         }
     }
 
-    fn on_fetched(&mut self, cx: &mut Context, host: NodeId, value: ValueId, aims: &mut Aims) {
+    fn on_fetched(
+        &mut self,
+        cx: &mut Context,
+        host: Option<NodeId>,
+        value: ValueId,
+        aims: &mut Aims,
+    ) {
         let habit = self.remembered.get(&value).and_then(|series| self.habits.get_mut(series));
         if habit.is_some_and(|habit| habit.note_fetched(value, host))
+            && let Some(host) = host
             && !self.ordinary.contains(&host)
             && (self.neighbours.len() < MOST_NEIGHBOURS || self.neighbours.contains(&host))
             && !cx.is_laden(host)
@@ -143,15 +150,14 @@ fn for_guesses(cx: &Context, host: NodeId) -> Option<u64> {
 
 /// As a consumer.
 impl Guesses {
-    /// This host must pull the value for a fetch.
+    /// A worker here fetches the value, which this host does not keep.
     pub fn report(&mut self, cx: &mut Context, handle: Handle) {
         let Some(owner) = self.take_in(cx, handle) else { return };
         if self.feeders.len() > MOST_FEEDERS {
             self.feeders.retain(|_, at| cx.now() < *at + FEEDERS_COUNT_FOR);
         }
-        if self.feeders.len() <= MOST_FEEDERS && cx.view().copies > 1 {
-            cx.tell(owner, Message::Fetching(handle.value));
-        }
+        let is_fed = self.feeders.len() > MOST_FEEDERS;
+        cx.tell(owner, Message::Fetching { value: handle.value, is_fed });
     }
 
     /// For a fetch, or as a backup. Gives the value's owner, if guesses are made for such a value.

@@ -45,7 +45,8 @@ enum Reader {
     /// The guessed host, for as long as no other speaks.
     Presumed(NodeId),
     Said(NodeId),
-    Several,
+    /// Several hosts, or one that should not be a backup.
+    NoGuess,
 }
 
 impl Reader {
@@ -69,7 +70,7 @@ impl Reader {
                     -1
                 }
             }
-            (Some(_), _, _, Self::Several) | (_, Some(_), Self::Several, _) => -1,
+            (Some(_), _, _, Self::NoGuess) | (_, Some(_), Self::NoGuess, _) => -1,
             _ => 0,
         }
     }
@@ -100,18 +101,17 @@ impl Habit {
     }
 
     /// Says whether a steady pattern had foretold it.
-    pub fn note_fetched(&mut self, value: ValueId, host: NodeId) -> bool {
+    pub fn note_fetched(&mut self, value: ValueId, host: Option<NodeId>) -> bool {
         let Some(put) = self.puts.iter_mut().find(|put| put.value == Some(value)) else {
             return false;
         };
-        put.reader = match put.reader {
-            Reader::Said(first) if first != host => Reader::Several,
-            Reader::Several => Reader::Several,
-            _ => Reader::Said(host),
+        put.reader = match (put.reader, host) {
+            (Reader::NoGuess, _) | (_, None) => Reader::NoGuess,
+            (Reader::Said(first), Some(host)) if first != host => Reader::NoGuess,
+            (_, Some(host)) => Reader::Said(host),
         };
         self.has_news = true;
-        put.guess == Some(host)
-            && put.reader == Reader::Said(host)
+        put.guess.is_some_and(|guess| put.reader == Reader::Said(guess))
             && self.period.is_some_and(|(_, score)| score >= STEADY_SCORE)
     }
 
@@ -133,7 +133,7 @@ impl Habit {
 
     fn next_reader(&self, period: usize) -> Option<NodeId> {
         let mut earlier = self.puts.iter().skip(period - 1).step_by(period).map(|put| put.reader);
-        earlier.find(|reader| reader.known().is_some() || *reader == Reader::Several)?.known()
+        earlier.find(|reader| reader.known().is_some() || *reader == Reader::NoGuess)?.known()
     }
 }
 
@@ -150,7 +150,7 @@ mod tests {
             let backup = guess.unwrap_or(NodeId(1 + serial as u32 % 3));
             habit.note_saved(CallId(serial), value, &[backup]);
             for reader in readers.into_iter().map(NodeId).filter(|reader| *reader != backup) {
-                habit.note_fetched(value, reader);
+                habit.note_fetched(value, Some(reader));
             }
             guess.map(|host| host.0)
         };

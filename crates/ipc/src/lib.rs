@@ -161,8 +161,6 @@ pub struct Pin {
     pub row: u64,
     pub offset: u64,
     pub len: u64,
-    /// It is fresh room, and the store counts on its writer to bring in the whole of its last huge page.
-    pub has_rest: bool,
 }
 
 /// From worker to node. A request that names a handle which the worker does not hold is garbage.

@@ -74,7 +74,7 @@ use crate::{
     descriptors::Opened,
     janitor::Leftovers,
     keyed::Keyed,
-    mapping::{HUGE_PAGE_BYTES, Mapping, READ_WRITE},
+    mapping::{Mapping, READ_WRITE},
     stripes, sums, uncached,
 };
 
@@ -243,15 +243,6 @@ impl<P> Writable<P> {
     /// Gives up all but the first `len` bytes. `None` if there are fewer.
     pub fn truncate(mut self, len: u64) -> Option<Self> {
         self.0.truncate(len).then_some(self)
-    }
-
-    /// For when the node has set the rest of that page aside. It is only a hint, and changes no byte.
-    pub fn bring_in_last_huge_page(&self) {
-        let Stretch { arena, offset, len, .. } = &self.0;
-        let end = (*offset as usize + len).next_multiple_of(HUGE_PAGE_BYTES);
-        if (HUGE_PAGE_BYTES..=arena.mapping.len()).contains(&end) {
-            arena.mapping.try_huge_page(end - HUGE_PAGE_BYTES);
-        }
     }
 
     /// All of it. The pin stays in reach, so that a writer can tell the node how far it has come.

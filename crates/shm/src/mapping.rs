@@ -157,7 +157,7 @@ impl Mapping {
         }
     }
 
-    pub fn try_huge_page(&self, offset: usize) {
+    fn try_huge_page(&self, offset: usize) {
         static PAUSED_UNTIL_S: AtomicU64 = AtomicU64::new(0);
         static EXCESS_US: AtomicU64 = AtomicU64::new(0);
         let began = boottime();

@@ -202,22 +202,6 @@ fn warm_pages_that_a_long_value_cannot_use_are_traded_for_those_that_it_takes() 
 }
 
 #[test]
-fn the_rest_of_a_cold_values_huge_page_is_counted_and_is_lent_only_once_that_is_written() {
-    let warmth = Warmth { lasts: Duration::from_secs(1), ..Warmth::default() };
-    let store = Store::with_warmth(1000 * MIB, warmth).unwrap();
-    let first = store.allocate(7 * MIB, Room::Saved).unwrap();
-    assert_eq!((store.usage().used, store.usage().warm), (7 * MIB, MIB));
-    let second = store.allocate(7 * MIB, Room::Saved).unwrap();
-    assert_eq!(second.offset(), first.offset() + 8 * MIB);
-    first.prefaulter().prefault(0..7 * MIB);
-    assert_eq!(resident(&store), 8 * MIB);
-    let third = store.allocate(MIB, Room::Saved).unwrap();
-    assert_eq!(third.offset(), first.offset() + 7 * MIB);
-    drop((first, second, third));
-    within(30, || store.usage().warm <= 4_000_000 && resident(&store) <= 4_000_000);
-}
-
-#[test]
 fn freed_pages_wait_for_the_next_value_and_are_back_within_10_s() {
     let store = Store::new(200 * MIB).unwrap();
     drop(saved(&store, 200 * MIB));

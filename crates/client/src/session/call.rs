@@ -73,7 +73,7 @@ impl Session {
     /// A fetch that is answered already, if the node has laid out a pin for this value.
     pub fn fetch_from_shelf(&self, value: ValueId) -> Option<Pending<'_>> {
         let (pin, [row, offset, len]) = self.shared.shelf().take(value.to_bits())?;
-        let (id, pin) = (self.new_call_id(), Pin { id: pin, row, offset, len, has_rest: false });
+        let (id, pin) = (self.new_call_id(), Pin { id: pin, row, offset, len });
         self.notices().answers.insert(id, Ok(Outcome::Pinned(pin)));
         Some(Pending { session: self, id, undo: Undo::Nothing, state: State::Open })
     }

@@ -112,12 +112,8 @@ impl Session {
         // SAFETY: the node gives these addresses to nobody else until they are unpinned, and reads
         // only what it is told has been written. It may take the pages of an expelled worker's put,
         // and the worst that comes of that is a wrong checksum for a put that has failed.
-        let room = unsafe { arena.writable(pin.offset, pin.len, loan) }
-            .ok_or_else(|| nonsense("a value's address"))?;
-        if pin.has_rest {
-            room.bring_in_last_huge_page();
-        }
-        Ok(room)
+        unsafe { arena.writable(pin.offset, pin.len, loan) }
+            .ok_or_else(|| nonsense("a value's address"))
     }
 
     fn lend(self: &Arc<Self>, pin: Pin) -> Result<(Arc<Arena>, Loan)> {

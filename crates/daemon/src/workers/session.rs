@@ -217,9 +217,9 @@ impl Session {
 
     /// Lends the worker part of a blob.
     pub fn pin(&mut self, blob: Arc<Blob>, start: u64, len: u64, purpose: PinUse) -> Pin {
-        let (offset, has_rest) = (blob.offset() + start, blob.has_rest());
+        let offset = blob.offset() + start;
         let pinned = Pinned::on_offer(blob, &self.marks, &self.pin_table);
-        let pin = Pin { id: self.pin_ids.begin(), row: pinned.row.number(), offset, len, has_rest };
+        let pin = Pin { id: self.pin_ids.begin(), row: pinned.row.number(), offset, len };
         self.pins.insert(pin.id, (pinned, purpose));
         pin
     }

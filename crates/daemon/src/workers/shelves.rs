@@ -34,7 +34,7 @@ impl Workers {
     pub fn shelve(&mut self, worker: WorkerId, value: ValueId, blob: Arc<Blob>) {
         self.clear_place_of(worker, value);
         let (key, size) = (value.to_bits(), blob.len());
-        if let Some(Pin { id, row, offset, len, .. }) = self.lend(worker, blob, 0, size) {
+        if let Some(Pin { id, row, offset, len }) = self.lend(worker, blob, 0, size) {
             self.sessions[&worker].shared.shelf().lay(key, (id, [row, offset, len]));
             self.shelves.by_place.insert((worker, Shelf::place_of(key)), (value, id));
             self.shelves.by_value.insert((value, worker));

@@ -14,18 +14,13 @@ use std::{
 };
 
 use super::{Room, Store};
-use crate::{
-    mapping::HUGE_PAGE_BYTES,
-    sums::{GUARDED_BYTES, Kept, PIECE_BYTES},
-};
+use crate::sums::{GUARDED_BYTES, Kept, PIECE_BYTES};
 
 struct Lease {
     store: Store,
     offset: u64,
     len: u64,
     is_draft: bool,
-    /// The rest of its last huge page, for as long as that is set aside to be brought in with it.
-    rest_bytes: AtomicU64,
     /// No slice of a [`Blob`] reaches beyond this. It is short of `len` only for room that was lent.
     readable: AtomicU64,
     sums: OnceLock<Box<Kept>>,
@@ -39,18 +34,6 @@ impl Lease {
         (len >= PIECE_BYTES).then(|| &**self.sums.get_or_init(|| Kept::new(len).into()))
     }
 
-    fn rest(&self, bytes: u64) -> Range<u64> {
-        let end = (self.offset + self.len).next_multiple_of(HUGE_PAGE_BYTES as u64);
-        end - bytes..end
-    }
-
-    /// Its first writer has brought the rest in, or never will.
-    fn open_rest(&self) {
-        if let bytes @ 1.. = self.rest_bytes.swap(0, Relaxed) {
-            self.store.shared().open_rest(self.rest(bytes));
-        }
-    }
-
     fn pointer(&self) -> *mut [u8] {
         self.store.shared().file.pointer(self.offset, self.len)
     }
@@ -58,7 +41,6 @@ impl Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        self.open_rest();
         if let Some(fence) = self.fence.take() {
             self.store.shared().clear_soon(fence);
         } else if self.len > 0 && self.is_draft {
@@ -154,11 +136,10 @@ macro_rules! stretch {
 stretch!(BlobMut Blob);
 
 impl BlobMut {
-    pub(super) fn new(store: Store, offset: u64, len: u64, rest_bytes: u64, room: Room) -> Self {
+    pub(super) fn new(store: Store, offset: u64, len: u64, room: Room) -> Self {
         Self(Arc::new(Lease {
             store,
             is_draft: room == Room::Cold,
-            rest_bytes: rest_bytes.into(),
             offset,
             len,
             readable: len.into(),
@@ -194,7 +175,6 @@ impl BlobMut {
 
     /// Ends the writing.
     pub fn freeze(self) -> Blob {
-        self.0.open_rest();
         Blob(self.0)
     }
 
@@ -223,7 +203,6 @@ impl Blob {
     ///
     /// Nobody may write to those bytes again.
     pub unsafe fn note_written(&self, len: u64) {
-        self.0.open_rest();
         self.0.readable.fetch_max(len.min(self.0.len), Release);
     }
 
@@ -235,11 +214,6 @@ impl Blob {
     pub unsafe fn written_part(&self, part: Range<usize>) -> Prefix {
         assert!(part.start <= part.end && part.end as u64 <= self.0.len);
         Prefix { lease: self.0.clone(), start: part.start, end: part.end, grew_at: Instant::now() }
-    }
-
-    /// Whether its writer should [bring in the rest](crate::Writable::bring_in_last_huge_page) of its last huge page.
-    pub fn has_rest(&self) -> bool {
-        self.0.rest_bytes.load(Relaxed) > 0
     }
 
     pub fn is_whole(&self) -> bool {
@@ -315,7 +289,6 @@ impl Filling {
             (Arc::ptr_eq(&finished.lease, &lease) && finished.start == start).then_some(*end)
         });
         assert_eq!(end, Some(lease.len as usize), "these are not the stripes of one stretch");
-        lease.open_rest();
         Blob(lease)
     }
 }
@@ -366,12 +339,9 @@ impl Prefix {
 impl Prefaulter {
     /// Makes this part of the blob resident and mapped, without changing it.
     pub fn prefault(&self, part: Range<u64>) {
-        let Lease { store, offset, len, rest_bytes, .. } = &*self.0;
+        let Lease { store, offset, len, .. } = &*self.0;
         let end = part.end.min(*len);
-        if part.start < end && end == *len && rest_bytes.load(Relaxed) > 0 {
-            store.shared().file.prefault(offset + part.start..self.0.rest(0).end);
-            self.0.open_rest();
-        } else if part.start < end {
+        if part.start < end {
             store.shared().file.prefault(offset + part.start..offset + end);
         }
     }

@@ -24,10 +24,6 @@ use crate::{
 const SHARES_OF_A_CORE: u32 = 100;
 const LONGEST_SAVING: Duration = Duration::from_secs(60);
 
-/// Of a huge page's worth. A huge one costs a tenth of this, but several times as much where a virtual machine
-/// gives its free ones back to its host.
-const COST_IN_SMALL_PAGES: Duration = Duration::from_millis(2);
-
 /// A stretch is taken for warm if pages this far apart are.
 const SAMPLED_EVERY_BYTES: usize = 512 << 10;
 
@@ -137,13 +133,10 @@ impl MappedFile {
         .map_err(|error| io::Error::other(format!("no memory for the reserve ({error}): lower it")))
     }
 
-    /// Brings in one huge page's worth that nobody waits for yet. If it tried to make that huge, says whether
-    /// it cost less than small pages usually do.
-    pub fn warm(&self, pages: &Range<u64>, allowance: &mut Allowance) -> Option<bool> {
-        let mut tried = None;
-        allowance.spend_on(|| tried = Some(self.mapping.make_huge_page(pages.start as usize)));
+    /// Brings in one huge page's worth that nobody waits for yet.
+    pub fn warm(&self, pages: &Range<u64>, allowance: &mut Allowance) {
+        self.make_huge(pages, allowance);
         let _ = self.mapping.populate_small(pages.start as usize..pages.end as usize);
-        tried.map(|(took, is_made)| is_made && took < COST_IN_SMALL_PAGES)
     }
 
     pub fn make_huge(&self, pages: &Range<u64>, allowance: &mut Allowance) {

@@ -33,12 +33,7 @@ impl Host {
         self.reclaim();
         let usage = self.map.usage();
         let fits = usage.used + len.next_multiple_of(PAGE) <= usage.capacity;
-        let in_huge_pages = self.map.allocate_in_huge_pages(len, Room::Saved);
-        if let Some((offset, rest_bytes @ 1..)) = in_huge_pages {
-            let end = offset + len.next_multiple_of(PAGE);
-            self.map.finish_rest(end..end + rest_bytes);
-        }
-        let offset = in_huge_pages.map(|it| it.0).or_else(|| self.map.allocate(len, Room::Saved));
+        let offset = self.map.allocate(len, Room::Saved);
         assert_eq!(
             offset.is_some(),
             fits,
@@ -70,7 +65,7 @@ impl Host {
     /// What the background thread does.
     fn reclaim(&mut self) {
         if let Some(pages) = self.map.begin_warming() {
-            self.map.finish_warming(pages, None);
+            self.map.finish_warming(pages);
         }
         while let Some(pages) = self.map.begin_punch() {
             self.map.finish_punch(pages);

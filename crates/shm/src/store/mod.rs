@@ -151,16 +151,15 @@ impl Store {
     /// page long, and otherwise on a multiple of 64 bytes.
     pub fn allocate(&self, len: u64, room: Room) -> Option<BlobMut> {
         if len == 0 {
-            return Some(BlobMut::new(self.clone(), 0, 0, 0, room));
+            return Some(BlobMut::new(self.clone(), 0, 0, room));
         }
         let mut state = self.shared().lock();
-        let place = state.space_map.allocate_in_huge_pages(len, room);
-        let place = place.or_else(|| Some((state.space_map.allocate(len, room)?, 0)));
-        state.refused |= place.is_none();
+        let offset = state.space_map.allocate(len, room);
+        state.refused |= offset.is_none();
         if state.space_map.wants_warming() || state.space_map.has_excess() {
             self.shared().wake_reclaimer.notify_one();
         }
-        place.map(|(offset, rest_bytes)| BlobMut::new(self.clone(), offset, len, rest_bytes, room))
+        Some(BlobMut::new(self.clone(), offset?, len, room))
     }
 
     pub fn usage(&self) -> Usage {
@@ -237,12 +236,6 @@ impl Shared {
         announce_room(state);
     }
 
-    fn open_rest(&self, pages: Range<u64>) {
-        let mut state = self.lock();
-        state.space_map.finish_rest(pages);
-        self.on_pool_grown(state);
-    }
-
     fn unfence(&self, pages: Range<u64>) {
         let mut state = self.lock();
         state.space_map.reopen(pages);
@@ -298,9 +291,9 @@ impl Shared {
                 state = self.lock();
             } else if let Some(pages) = state.space_map.begin_warming() {
                 drop(state);
-                let was_cheap = self.file.warm(&pages, &mut allowance);
+                self.file.warm(&pages, &mut allowance);
                 state = self.lock();
-                state.space_map.finish_warming(pages, was_cheap);
+                state.space_map.finish_warming(pages);
             } else if let Some(pages) = state.space_map.begin_punch() {
                 drop(state);
                 self.file.punch(&pages).expect(PUNCHABLE);

@@ -18,8 +18,6 @@ const BYTES_PUNCHED_IN_A_SWEEP: u64 = 2 << 30;
 const HUGE_PAGE_BYTES: u64 = crate::mapping::HUGE_PAGE_BYTES as u64;
 /// A store smaller than this warms nothing ahead of need.
 const LEAST_CAPACITY_TO_WARM: u64 = 256 << 20;
-/// From this size, a huge page is quicker to bring in than a value's share of it in small ones.
-const LEAST_BYTES_FOR_A_HUGE_PAGE: u64 = HUGE_PAGE_BYTES / 4;
 /// A value that needs this much cold memory has the pool give as much back first.
 const LEAST_BYTES_TO_TRADE: u64 = 32 << 20;
 
@@ -49,8 +47,6 @@ pub(super) struct SpaceMap {
     set_aside: u64,
     /// A small value has left the pool without a whole huge page.
     wants_warming: bool,
-    /// A bit for each of the last eight that were warmed, if it cost more than small pages.
-    dear_pages: u8,
     pub promotion: Promotion,
     /// For each slot size, the pages that have room, each with a bit for every vacant slot.
     vacancies: [BTreeMap<u64, u64>; SLOT_SIZES],
@@ -76,7 +72,6 @@ impl SpaceMap {
             stuck: Stretches::default(),
             set_aside: 0,
             wants_warming: false,
-            dear_pages: 0,
             promotion: Promotion::default(),
             vacancies: Default::default(),
         }
@@ -116,49 +111,6 @@ impl SpaceMap {
         Some(page + u64::from(vacant.trailing_zeros()) * slots.bytes(self.page_bytes))
     }
 
-    /// The same for a value that would get mostly cold pages, in huge ones instead. Also gives the rest of the last,
-    /// which is set aside until [`Self::finish_rest`]. Whoever writes the value first brings that in with it.
-    pub fn allocate_in_huge_pages(&mut self, len: u64, room: Room) -> Option<(u64, u64)> {
-        let (bytes, capacity) =
-            (len.checked_next_multiple_of(self.page_bytes)?, self.budget.capacity());
-        let is_worth_it = (LEAST_BYTES_FOR_A_HUGE_PAGE..=capacity).contains(&bytes)
-            && capacity >= LEAST_CAPACITY_TO_WARM
-            && !matches!(room, Room::Cold | Room::Warm)
-            && !self.is_memory_short;
-        let usual = is_worth_it.then(|| self.place(bytes))??;
-        let whole = bytes.next_multiple_of(HUGE_PAGE_BYTES);
-        let start = match bytes > 2 * HUGE_PAGE_BYTES {
-            true => usual,
-            false if self.dear_pages.count_ones() >= 2 => return None,
-            false if self.warm.overlap(&(usual..usual + bytes)) > bytes / 2 => return None,
-            false => self.low_place(whole)?,
-        };
-        let rest = start + bytes..start + whole;
-        let is_possible = start.is_multiple_of(HUGE_PAGE_BYTES)
-            && self.budget.used() + self.usage().warm + whole <= capacity
-            && self.free.overlap(&(start..rest.end)) == whole
-            && self.warm.overlap(&rest) == 0;
-        (is_possible && self.budget.admits(bytes, room))
-            .then(|| self.take_at(start..rest.start, room))??;
-        self.promotion.note_huge(&(start..rest.end));
-        if !rest.is_empty() {
-            self.set_aside(rest);
-        }
-        Some((start, whole - bytes))
-    }
-
-    pub fn finish_rest(&mut self, pages: Range<u64>) {
-        self.set_aside -= pages.end - pages.start;
-        self.reopen(pages);
-    }
-
-    /// The start of so many bytes of whole huge pages. Small values that live long must not be scattered over
-    /// all the addresses.
-    fn low_place(&self, bytes: u64) -> Option<u64> {
-        let start = self.free.shortest_of_at_least(bytes + HUGE_PAGE_BYTES)?.start;
-        Some(start.next_multiple_of(HUGE_PAGE_BYTES)).filter(|at| *at < 2 * self.budget.capacity())
-    }
-
     /// Takes back what [`Self::allocate`] gave for the same `len`.
     pub fn release(&mut self, offset: u64, len: u64) {
         let Some(slots) = Slots::for_len(len) else {
@@ -186,11 +138,7 @@ impl SpaceMap {
         }
         let cold = (room == Room::Cold).then(|| self.cold_place(bytes)).flatten();
         let start = cold.or_else(|| self.place(bytes))?;
-        self.take_at(start..start + bytes, room)
-    }
-
-    fn take_at(&mut self, pages: Range<u64>, room: Room) -> Option<u64> {
-        let (start, bytes) = (pages.start, pages.end - pages.start);
+        let pages = start..start + bytes;
         let warm_bytes = self.warm.overlap(&pages);
         if room == Room::Warm && warm_bytes < bytes / 2 {
             return None;
@@ -357,15 +305,16 @@ impl SpaceMap {
     /// values don't wait for fresh pages.
     pub fn begin_warming(&mut self) -> Option<Range<u64>> {
         std::mem::take(&mut self.wants_warming).then_some(())?;
-        let start = self.low_place(HUGE_PAGE_BYTES)?;
+        let start = self.free.shortest_of_at_least(2 * HUGE_PAGE_BYTES)?.start;
+        let start = start.next_multiple_of(HUGE_PAGE_BYTES);
+        // Small values that live long must not be scattered over all the addresses.
+        let is_low = start < 2 * self.budget.capacity();
         let has_room =
             self.budget.used() + self.usage().warm + HUGE_PAGE_BYTES <= self.budget.capacity();
-        has_room.then(|| self.set_aside(start..start + HUGE_PAGE_BYTES))
+        (is_low && has_room).then(|| self.set_aside(start..start + HUGE_PAGE_BYTES))
     }
 
-    pub fn finish_warming(&mut self, pages: Range<u64>, was_cheap: Option<bool>) {
-        self.dear_pages =
-            was_cheap.map_or(self.dear_pages, |it| self.dear_pages << 1 | u8::from(!it));
+    pub fn finish_warming(&mut self, pages: Range<u64>) {
         self.finish_punch(pages.clone());
         self.promotion.note_huge(&pages);
         self.add_to_pool(pages, 0);

@@ -224,3 +224,33 @@ fn nor_for_those_that_other_hosts_pull_from_the_same_keeper() {
     let (waited, needed) = wait_for_a_repair(4);
     assert!(waited < needed + 20, "it shares its source's link: {waited} s for {needed}");
 }
+
+/// Every host has a copy of every value, which fills 84% of its store. Half of those are spares.
+fn full_of_spares() -> Scene {
+    let mut scene = Scene::new(1, 4, 1000 * MB, Settings::default());
+    for turn in 0..12 {
+        scene.put(turn % 4, 70 * MB, None, true);
+        scene.finish();
+    }
+    for (handle, owner) in std::mem::take(&mut scene.saved) {
+        for machine in (0..4).filter(|machine| *machine != owner) {
+            let (from, to) = (scene.workers[owner], scene.workers[machine]);
+            scene.cluster.call(owner, |it| it.send(from, to, vec![handle], Vec::new())).unwrap();
+            scene.wait(LOOK_EVERY);
+            let call = scene.begin();
+            scene.cluster.call(machine, |node| node.fetch(to, call, handle)).unwrap();
+            scene.finish();
+        }
+    }
+    assert!((0..4).all(|machine| scene.cluster.used_bytes(machine) == 840 * MB));
+    scene
+}
+
+#[test]
+fn a_backup_whose_spares_can_make_way_does_not_send_a_long_put_elsewhere() {
+    let mut scene = full_of_spares();
+    scene.put(0, 300 * MB, None, true);
+    scene.finish();
+    assert!(scene.failures.is_empty() && scene.cluster.refusals > 0);
+    assert_eq!(scene.cluster.refusals_heard.len(), 0);
+}

@@ -14,7 +14,7 @@ from .timing import starts
 
 LONG, HUGE = "long", "huge"
 BYTES_PER_S = 100e6  # Of each host's long values.
-FILL = 0.75  # While no huge value needs room. The mean is about 70%.
+FILL = 0.75  # While no huge value needs room. The mean is 60 to 65%.
 COPIES = 3  # The owner's, the backup's and the consumer's.
 LONGEST_SHARE = 8  # A long value has up to this part of the largest huge one.
 HUGE_EVERY_S = 8.0

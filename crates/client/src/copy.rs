@@ -45,7 +45,8 @@ pub(crate) fn copy_in(
     let wait = if wait.spares_copies { wait.without_deadline() } else { wait };
     let (whole, loan) = room.whole();
     if len > stripes::LONGEST_UNCUT_BYTES {
-        return copy_in_pieces(whole, &loan.session, parts, wait, follower);
+        let on_progress = follower.map_or::<OnProgress, _>(&|_, _| (), |(told, _)| told);
+        return copy_in_pieces(whole, &loan.session, parts, wait, on_progress);
     }
     let on_written = |so_far: &[u8]| {
         if let Some((on_progress, sum_of)) = follower {
@@ -63,9 +64,8 @@ fn copy_in_pieces(
     session: &Session,
     parts: &[&[u8]],
     wait: Wait,
-    follower: Option<(OnProgress, SumOf)>,
+    on_progress: OnProgress,
 ) -> Result<()> {
-    let on_progress = follower.map_or::<OnProgress, _>(&|_, _| (), |(told, _)| told);
     let len = total_len(parts) as usize;
     let (pieces, per_stripe) = (cut_into_pieces(parts), stripes::len_for(len) / PIECE_BYTES);
     let mut in_turn = Vec::from_iter(whole.split(PIECE_BYTES).zip(&pieces).enumerate());
@@ -78,14 +78,7 @@ fn copy_in_pieces(
         let mut progress = progress.lock().expect("copying does not panic");
         on_progress(progress.note(index, written), None);
     };
-    let write = |index: usize, place: Piece, piece: &[&[u8]]| match index % per_stripe {
-        n if follower.is_some() => place.write(piece, |so_far| {
-            let end = (index * PIECE_BYTES + so_far.len()) as u64;
-            on_progress(end..end, so_far.chunks(sums::PIECE_BYTES).last().map(follower.unwrap().1));
-            if n == 0 || so_far.len() == total_len(piece) as usize {
-                note(index, so_far.len())
-            }
-        }),
+    let write = |index, place: Piece, piece: &[&[u8]]| match index % per_stripe {
         // A connection is waiting for these bytes. After them the copy stays ahead of it.
         0 => place.write(piece, |so_far| note(index, so_far.len())),
         _ => place.write_uncached(piece).map(|()| note(index, total_len(piece) as usize)),

@@ -148,3 +148,8 @@ With all the tests collected, pytest's process has 250,000 objects, and one coll
 With 12 to 16 tests and a compiler on four cores, `test_40_000_awaited_calls_each_return_or_raise_unavailable` once overran its 30 s. Two tests of Dask timed out in a stall of 22 s that their logs show. None was changed.
 
 Two tests that pause processes failed in the same few seconds, as the shell that had started pytest ended. That orphans its process group, and the kernel then sends SIGHUP and SIGCONT to stopped processes there, as a small trial showed. Start a long run with `setsid`.
+
+## A search for a scene that never ended
+
+`test_contents_do_not_wait_for_a_silent_host_that_once_saw_their_container` once spun for 300 s. It put 1 MiB and two tiny containers until the last had a backup of its own.
+But a put goes to the backup that has been sent the fewest bytes, so two tiny ones part only if two backups are level, and a hedge can end that. It now puts 1 MiB between tries of the outer container alone, which gives each backup its turn.

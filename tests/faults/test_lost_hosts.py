@@ -377,13 +377,18 @@ def test_a_machine_that_sleeps_expels_no_host(start, connect):
 def test_contents_do_not_wait_for_a_silent_host_that_once_saw_their_container(start, connect):
     cluster = start(6, carry_limit=1)
     a = connect(cluster.nodes[0])
-    while True:
-        inner = a.put(noise(MB))
-        middle = a.put([inner])
+    inner = a.put(noise(MB))
+    middle = a.put([inner])
+
+    def wrap_with_another_backup():
         outer = a.put([middle])
-        _, bystander = keepers(outer, cluster)
-        if bystander not in keepers(inner, cluster) + keepers(middle, cluster):
-            break
+        _, backup = keepers(outer, cluster)
+        if backup not in keepers(inner, cluster) + keepers(middle, cluster):
+            return outer, backup
+        outer.drop()
+        a.put(noise(MB)).drop()  # Backups take turns by the bytes that they have been sent.
+
+    outer, bystander = eventually(wrap_with_another_backup, 30)
     inner.drop()
     outer.drop()
     time.sleep(5)

@@ -31,6 +31,7 @@ These stayed short 20 s after the death, in the simulator. Seeds from 1,000 on h
 
 The last row is for seed 210. An owner remembers for a minute that a host had no room for its group, and refused the one move that led on. An ordinary offer still waits that minute, since offers can come for ever.
 In all 2,000 seeds no value was lost, and nothing moved after 90 s.
+On real nodes, `test_groups_are_shuffled_in_a_job_with_no_memory_to_spare` lays out seed 30. It passed 36 of 36 times on busy cores, in at most 10 s with its set-up.
 
 | not built | why |
 | --- | --- |

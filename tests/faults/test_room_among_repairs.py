@@ -1,12 +1,13 @@
 """Several groups that need a new keeper, on hosts that have just enough room between them."""
 
+import functools
 import itertools
 import time
 
 import pytest
 
 from support import MB, await_stats, eventually
-from support.faults import kept_by
+from support.faults import Saved, declare_dead, kept_by
 from support.open_bugs import demand_soon, publish_on, side_by_side, start_in_turn
 
 pytestmark = pytest.mark.slow
@@ -114,3 +115,23 @@ def test_a_repair_takes_no_memory_that_its_job_lacks(start, connect):
     assert status["hosts"][cluster.nodes[2].id]["used_bytes"] < 32 * MB
     cluster.add_node()
     eventually(lambda: len(held[0].hosts) == 2 and not worker.stats()["under_replicated"], 30)
+
+
+def test_groups_are_shuffled_in_a_job_with_no_memory_to_spare(start, connect):
+    """The small group must fill the second host, so that a larger one can leave that."""
+    sizes = [{"memory": size * MB, "job_memory": size * MB} for size in (38, 27, 25, 18)]
+    first, second, third, doomed = nodes = start_in_turn(start, sizes)
+    workers = {node: connect(node) for node in nodes}
+
+    def put_on(owner, backup, size):
+        put = functools.partial(Saved.put, workers[owner], size * MB, 30, workers[backup].id)
+        return kept_by([owner, backup], put, 120)
+
+    held = [put_on(first, doomed, 17), put_on(third, second, 16), put_on(first, third, 6)]
+    doomed.kill()
+    declare_dead(doomed.id, first)
+    eventually(lambda: len({*held[0].handle.hosts} - {doomed.id}) == 2, 90)
+    await_stats(workers[first], under_replicated=0)
+    assert first.id in held[1].handle.hosts, "no other host has room for both large values"
+    for saved in held:
+        saved.check(timeout=30)

@@ -6,7 +6,7 @@ use std::{
 };
 
 use moorings_client::{Wait, Worker};
-use moorings_streams::{Contents, Item, Reader, Terms, WhenFull, Writer};
+use moorings_streams::{Contents, Item, Reader, STEP_MARK, Terms, WhenFull, Writer};
 
 use crate::{
     arguments::{items, required, text, wait},
@@ -258,6 +258,10 @@ pub unsafe extern "C" fn moorings_item_body(
 }
 
 fn open(contents: &Contents, wait: Wait) -> Result<moorings_message> {
+    if contents.payload().first() == Some(&STEP_MARK) {
+        let message = "this item is a team's step, whose fields only Python can read".into();
+        return Err(Error { status: moorings_status::MOORINGS_BAD_MESSAGE, message });
+    }
     body::decode(contents.payload()).ok_or_else(|| only_for_python("is in the stream"))?;
     unpack(contents.payload().to_vec(), contents.hold_all(wait)?, "")
 }

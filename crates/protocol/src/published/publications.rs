@@ -223,6 +223,13 @@ impl Publications {
             {
                 self.spent.push(id);
             }
+            // Its node would otherwise hear only with the feed's next round.
+            HostEvent::Effect(table::Effect::Published(Effect::Answered(party, Some(by)))) => {
+                let index = host.table().map_or(0, |table| table.index);
+                if let Some(node) = host.node_mut().filter(|node| node.id() == by) {
+                    self.progress.has_applied(party.worker.node, index, node);
+                }
+            }
             HostEvent::Snapshot => self.asked_to_linger.clear(),
             HostEvent::View(ref view) => {
                 self.progress.on_view(view);

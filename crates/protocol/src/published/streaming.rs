@@ -112,7 +112,7 @@ impl Streaming {
             HostEvent::Result(op, table::OpResult::Published(OpResult::Stream { answer, .. })) => {
                 self.ops.remove(&op).into_iter().for_each(|it| self.reply(host, it, Ok(answer)));
             }
-            HostEvent::Effect(table::Effect::Published(Effect::Answered(party))) => {
+            HostEvent::Effect(table::Effect::Published(Effect::Answered(party, _))) => {
                 self.wake(host, party);
             }
             HostEvent::Snapshot => {

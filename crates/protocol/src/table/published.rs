@@ -116,8 +116,8 @@ pub enum Effect {
     /// The name meant nothing before.
     Appeared(String),
     Linger(String, Duration),
-    /// It may have been waiting, and no longer is.
-    Answered(Party),
+    /// It may have been waiting, and no longer is, by an operation of this node's if of any.
+    Answered(Party, Option<NodeId>),
     /// A stream has let go of this ticket, by an operation of this node's.
     Discarded(TicketId, NodeId),
 }
@@ -344,7 +344,7 @@ impl Published {
         let mut after = Aftermath { flaw: self.flaw, ..Aftermath::default() };
         let outcome = change(&mut self.streams, &mut after);
         let discarded = by.iter().flat_map(|by| after.discards.iter().map(|it| (it.1.id, *by)));
-        let news = after.answered.into_iter().map(Effect::Answered);
+        let news = after.answered.into_iter().map(|party| Effect::Answered(party, by));
         let news = news.chain(discarded.map(|(id, by)| Effect::Discarded(id, by)));
         effects.extend(news.map(super::Effect::Published));
         self.discards.extend(after.discards.into_iter().map(|discard| (discard.1.id, discard)));

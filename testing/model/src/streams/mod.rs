@@ -271,7 +271,7 @@ impl Streams {
     /// Those that wait hear only through an effect, as their nodes do.
     fn spread(&mut self, effects: Vec<table::Effect>) -> Result<(), Violation> {
         for effect in effects {
-            if let table::Effect::Published(Effect::Answered(party)) = effect
+            if let table::Effect::Published(Effect::Answered(party, _)) = effect
                 && let index = party.worker.node.0 as usize - 1
                 && self.players[index].is_waiting
             {

@@ -22,7 +22,7 @@ Teams and saves had been built outside the simulated core, and most of the bugs 
 | `missed` and the leap after doubt | Items have a place, which has no gaps, and a number, which can leap. | One number. A reader would be told that it had missed four billion items. |
 | An item that comes back to a stream that drops | It stays until the next append. | Dropping it at once to keep the bound. If its cursor had done the newest, no later item would tell of the loss. |
 | `timeout=0` | Each step that waits only for the cluster has a second. | The deadline as given. Such a read could never succeed, since a loan takes an entry. |
-| Saves | Refused, and `salvage` lists each stream as left out. | Holding streams needs a new version of the format, which is not built yet. |
+| Saves | Refused, and `salvage` lists each stream as left out. A checkpointed job that ends with one salvages its other names, which a refusal alone would have lost. | Holding streams needs a new version of the format, which is not built yet. |
 
 ## Checks
 
@@ -44,3 +44,28 @@ Neither found a fault in the table. Both first failures were the checks' own. Th
 And `EndItemAtFirstDone` went unnoticed with `keep=1`, where the only item is the newest, which stays anyway.
 
 ## Speed
+
+All is from four shared cores of a machine with a load of 50 to 100, in a build with no link-time optimisation. There a put of 1 KB takes 147 µs of CPU in all. Each figure is from one run of 4 s, and repeats differed by up to 8%.
+`moorings bench queue` has 64 writers and 16 readers on four nodes. Each item is put, appended, read, fetched and done.
+
+| change | items a second | µs of the nodes' CPU for each |
+| --- | --- | --- |
+| at first | 1,155 to 1,252 | 1,635 to 1,783 |
+| ending a node's discards together, every 20 ms | 1,254 | 1,657 |
+| and telling a waiting party's node to catch up | 1,314 | 1,539 |
+| the same on 16 nodes | 533 | 5,538 |
+
+The aim of 5,000 is not shown. The four cores were full, so eight times as many might reach it, but that has not been run. Nor has a stream on 512 hosts.
+Neither change moved the rate by more than the noise. The profile is flat: applying a stream's rules is 0.2% of it, and the kernel a third, mostly in waking threads.
+The cost is that of five operations for each item (intent, append, read, done, and the end of its discard), each of which every node receives and applies twice, in its log's thread and its loop.
+
+With one writer and one reader on six nodes, an append takes 2.5 ms, as a publish does, a read 1.2 and a `done` 0.8. An item of 10,000 handles is appended in 32 ms, and read with all of them in 24.
+
+**A wrong guess.** An idle reader was expected to hear of an item as soon as its writer did. It took 24 ms, since its node is fed at once only for 50 ms after it has asked for something.
+The intent's entry began a round of the feed, and the append's had to wait for the next. The node that causes an answer now asks the waiting party's node to catch up, and it takes 6 ms, of which 5 are the append.
+
+## Not tried
+
+- Noting a writer's next intent along with its last append, which would save a round of the log and of the keepers.
+- One entry for a `done` and the next read. The read must then be known to follow.
+- Feeding a busy stream's entries only to the nodes that have a party. Today every host pays for every item.

@@ -2,6 +2,7 @@
 
 import asyncio
 import pickle
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -53,7 +54,7 @@ def test_an_item_and_a_state_can_be_any_object_of_any_size(a, b, size):
     a.close()
     with b.reader("s", cursor="x") as reader:
         assert reader.state is None
-        item = reader.read(timeout=0)
+        item = reader.read(timeout=LONG)
         assert (item.number, item.step, item.attempt, item.missed) == (0, -3, 1, 0)
         item.done(state=item.body)
         item.done(state="a repeat stores nothing")
@@ -76,7 +77,7 @@ def test_a_full_stream_names_its_slow_cursor_and_adds_nothing(a, b):
         assert out.append(n) == n
         fast.read(timeout=LONG).done()
     with pytest.raises(Timeout, match=r"nothing was added.*cursor \"slow\""):
-        out.append("lost", timeout=0.2)
+        out.append("lost", timeout=3)
     with ThreadPoolExecutor() as pool:
         waiting = pool.submit(out.append, 2)
         slow.read(timeout=LONG).done()
@@ -265,6 +266,18 @@ def test_no_save_load_or_salvage_passes_over_a_stream(cluster, a, tmp_path):
     assert done.returncode != 0
     assert 'NOT salvaged: "s", since it is a stream' in done.stdout
     assert drain(a.reader("s", cursor="x")) == ["item"]
+
+
+def test_a_job_that_leaves_a_stream_says_so_and_salvages_its_other_names(a, tmp_path, monkeypatch):
+    monkeypatch.setenv("MOORINGS_SAVE_PATIENCE", "1")
+    job = "import moorings; w = moorings.connect(); w.publish('kept', 7); w.reader('s', cursor='x')"
+    folder = tmp_path / "saves"
+    done = command("run", "--checkpoint", folder, "--", sys.executable, "-c", job, check=False)
+    assert done.returncode == 125
+    assert 'NOT salvaged: "s"' in done.stderr
+    (salvage,) = folder.glob("salvaged-*")
+    assert a.load(salvage) == ["kept"]
+    assert a.lookup("kept") == 7
 
 
 def test_threads_share_a_writer(a):

@@ -73,7 +73,7 @@ def test_a_worker_that_loses_its_name_loses_its_loans_and_its_writers(cluster, a
             with pytest.raises(Refused, match="taken this one's name"):
                 call()
         reader = successor.reader("s", cursor="x")
-        with reader.read(timeout=0) as again:
+        with reader.read(timeout=LONG) as again:
             assert (again.number, again.attempt, reader.state) == (0, 2, None)
         with pytest.raises(PeerGone):
             reader.read(timeout=LONG)

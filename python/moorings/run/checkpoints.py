@@ -78,7 +78,8 @@ class Checkpoint:
     def save(self, savers: Callable[[], Iterable[Saver]], arbiter: KeptArbiter) -> None:
         """Only Ctrl-C stops it. A batch system's signals leave time in which it may finish.
 
-        If the log is lost or in doubt, the names are salvaged first, as the SIGKILL may be near.
+        If the log is lost or in doubt, or has a stream, which no save can hold, the names are
+        salvaged first, as the SIGKILL may be near.
         """
         code = salvaged = None
         with making_do(arbiter.address):
@@ -122,7 +123,9 @@ class Checkpoint:
             pause_seconds = min(2 * pause_seconds, LONGEST_PAUSE_SECONDS)
 
 
-def state_of_log(arbiter: KeptArbiter, is_first_try: bool) -> Literal["sound", "lost", "in doubt"]:
+def state_of_log(
+    arbiter: KeptArbiter, is_first_try: bool
+) -> Literal["sound", "lost", "in doubt", "has streams"]:
     """A first try gives a recovery its time. It asks nothing, as that waits for any silent host."""
     deadline = time.monotonic() + (RECOVERY_SECONDS if is_first_try else 0)
     while arbiter._is_recovering:
@@ -135,7 +138,9 @@ def state_of_log(arbiter: KeptArbiter, is_first_try: bool) -> Literal["sound", "
         status = json.loads(_native.status(arbiter.address, ANSWER_SECONDS))
     except (Error, OSError):
         return "lost"
-    return "in doubt" if status["in_doubt"] else "sound"
+    if status["in_doubt"]:
+        return "in doubt"
+    return "has streams" if status["streams"] else "sound"
 
 
 @contextlib.contextmanager

@@ -59,6 +59,9 @@ A fragmented machine, on which huge pages are slow but are made, was not tried.
 **A store trades warm pages for cold ones.** A value of 2 GB needs one stretch, so it took fresh memory beside a pool of smaller gaps. Now as much of the pool goes back at once, and the kernel hands those same pages out again.
 On that machine clearing pages fell from 42% and 23% of four cores to 10%, and a GiB took 3.43 s for 4.34. On the quiet machine, which keeps its memory, it changed nothing that showed. It also lowers the peak.
 
+**What it costs elsewhere,** in one pair each on four busy cores, with the other work of that day. An eighth of `counts` took 3.6 cores in both builds, and its p99 was 70 ms before and 42 after.
+`full` on three nodes of 1 GiB with `--encrypt-values` took 3.81 s for a GiB before, and 2.66 after.
+
 ## What lost
 
 **A huge page for each cold value from 512 KiB** ("Give a cold value of half a megabyte or more its own huge page", removed in the next commit). It was meant for a burst after a rest.

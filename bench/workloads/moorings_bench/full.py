@@ -39,7 +39,7 @@ def draw(options: Namespace, hosts: int, span: tuple, rng) -> list[Exchange]:
             found.append(Exchange(kind, start, int(size), offset, producer, ((consumer,),)))
         return found
 
-    small = starts(rng, options.exchanges, *span)
+    small = starts(rng, options.exchanges, span[0], 0) + starts(rng, options.exchanges, 0, span[1])
     ratio = max(options.largest / LONGEST_SHARE / MB, 2)
     long = starts(rng, hosts * BYTES_PER_S / (MB * (ratio - 1) / math.log(ratio)), *span)
     # One size from each equal step of the logarithm, so that every run has the same bytes in all.

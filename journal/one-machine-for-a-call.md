@@ -18,6 +18,14 @@ Each input returns a `Next`, on which the driver acts. `daemon/workers/put_calls
 
 A put that gets its room at once is now entered in one table once. Before, it was entered, put in the line, taken out of both, and entered again.
 
+The CPU of the maker's loop, in microseconds for each, on two nodes that shared four busy cores. The builds are this change's and its parent's, and ran in turn. The noise is as large as any gain, but nothing got dearer.
+
+| | before | after |
+| --- | --- | --- |
+| a put of 1 KB, 200 at a time | 32.0, 29.2, 26.9, 28.1 | 27.3, 29.3, 26.6, 25.1 |
+| a put of 300 KB | 458, 455, 371, 385 | 438, 373, 330, 336 |
+| a handoff | 2.7, 2.7, 2.4, 2.5 | 2.6, 2.5, 2.8, 1.9 |
+
 ## One wait for room
 
 A put has one `since`, which it keeps through every state. Before, a put that was made again in a view with a backup got a new 20 s.
@@ -72,5 +80,6 @@ The root must pull again whatever it had of a put that was saved elsewhere. When
 - The random trials with faults have no capped links, since their judge wants everything healed within 15 s.
 - A fetch's and a long body's deadlines come from `Progress`, but their states and a fetch's wait for room are still the daemon's. A fetch still has two engines.
 - The worker still has the loop that copies a value again after giving way, since only it has the bytes.
+- A put that one backup refuses makes another attempt even while an earlier one is being pulled.
 - A drain and a stop are still two machines.
 - [Bug 5353](bugs/5353-an-awaited-repair-shares-its-links.md).

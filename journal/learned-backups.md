@@ -36,7 +36,7 @@ A new group needs a score of 4, and a guess that has just proved right. Random c
 - **Room.** A host says that it is laden only when it is half full of backups, and a round trip late. So each owner also keeps to its part of a quarter of the consumer's store.
   With `Flaw::GuessBeyondShare`, a putter that keeps its values takes more than that, and the test notices.
 - **A host that many feed is not learned.** Its link would take every feeder's put in turn, and a model's ranks would wait for that, where other backups let them go on at once.
-  Only the consumer can see this in time, since all feeders ask for their groups in the same view. So it keeps quiet once it takes in over three times what it puts, from more than four hosts.
+  Only the consumer can see this in time, since all feeders ask for their groups in the same view. So it asks not to be guessed at once it takes in over three times what it puts, from more than four hosts.
 - **Six neighbours** for each node, beyond its three ordinary backups. They are not given up while both hosts stay.
 
 ## The odds of loss
@@ -51,3 +51,56 @@ With two copies, two deaths within the time of a repair lose something if some v
 
 The bound is nine pairs for each host, or 31% here: three times what it was. The expected amount that is lost does not change, since each value still has one fatal pair. Losses become likelier and smaller.
 Neighbours in a grid are more likely than others to share a switch or a power supply, so `--rack` matters more than it did. Opening all those groups took one or two views.
+
+## What it gained
+
+`moorings bench burst --duration 5` with 512 ranks, on 32 idle cores (AMD EPYC), the commit before and the commit after in turn:
+
+| | before | after |
+| --- | --- | --- |
+| p99, ms | 175, 157, 155 | 122, 136, 123 |
+| the nodes' CPU in a step, s | 1.89, 1.85, 1.81 | 1.26, 1.27, 1.22 |
+| the workers', s | 1.79, 1.73, 1.72 | 1.49, 1.62, 1.55 |
+
+Two transfers on sockets took 70 ms, timed once. So the ratio fell from 2.3 to 1.8, and **the target of 1.5 is missed.** The fourth step is the first that is quick.
+
+One exchange at a time (`bench/compare/ratios.py`), on four cores of a busy machine, in ms. One build ran with and without guesses, and it already [pushed values with their first message](fewer-hops.md).
+
+| | 1 MB | 16 MB | 256 MB |
+| --- | --- | --- | --- |
+| one socket | 0.35, 0.30, 0.35 | 4.9, 4.4, 4.8 | 85, 80, 89 |
+| MPI over TCP | 0.27, 0.23, 0.27 | 4.4, 3.8, 4.4 | 80, 69, 81 |
+| ADIOS2's SST | 0.56, 0.61, 0.62 | 9.4, 8.7, 8.9 | 357, 339, 344 |
+| without guesses | 2.07, 1.70, 1.49 | 10.7, 9.9, 10.0 | 111, 115, 118 |
+| with guesses | 1.13, 1.19, 1.27 | 6.7, 5.8, 6.0 | 62, 76, 65 |
+| target | 2.5 of a socket, and under SST | 0.6 of MPI | 0.5 of MPI |
+| reached | 3.4, and 2.0 of SST | 1.4 | 0.8 |
+
+Guesses take 30 to 45% off, and **all three targets are missed** there. Four cores leave the stripes no room to run side by side, so the last two columns need timing on more.
+The run on 32 cores gave no figure for them, since that machine had no `mpirun`.
+
+## What it costs
+
+On the same four cores, without guesses and then with, in turn:
+
+| | without | with |
+| --- | --- | --- |
+| `burst` with new neighbours in each step, 64 ranks and a 16 KB tile: the nodes' µs for an exchange | 259, 280, 270 | 267, 294, 336 |
+| the workers' µs, which only show the noise | 345, 359, 339 | 334, 369, 412 |
+| steady `burst` with `--encrypt-values`: p50 in ms | 85, 77 | 58, 69 |
+| `counts` with 8 nodes and 40 workers: cores for a node | 0.151, 0.139 | 0.121, 0.138 |
+
+Against the workers, the nodes lost about 3% with random consumers. Each put searched for a period again, since each had been reported. A full memory with no pattern is now searched at every 16th put. That was not timed.
+
+## Many hosts feeding one
+
+`bench/fan_in.py` has 16 hosts feed four ranks on one. On the 32 cores, in GB a second, one run each, before values were pushed:
+
+| | sockets | plain | with `to=` |
+| --- | --- | --- | --- |
+| 1 MB | 8.2 | 2.7 | 5.6 |
+| 16 MB | 11.2 | 6.0 | 8.1 |
+
+The target is 3 GB a second, so **plain puts of 1 MB miss it.** Such a host is not learned, on purpose. We infer that each of its ranks waits out one pull after another, which a push with the message should hide.
+That showed a fault in our first rule: a host that many fed said nothing at all, and pushes are earned by the same message. It now speaks, and asks not to be guessed at.
+On four cores, where the feeders' own work is the limit, plain puts then had 72% of the rate of aimed ones, against 57% in an earlier build, in one run each. It has not been timed again on 32.

@@ -9,7 +9,7 @@ import numpy as np
 from adios2 import bindings as adios2
 from pair import Consumer, Work, main, produce
 
-# Preloading is on by default for one reader, and makes SST slower at these sizes.
+# With its default of preloading, SST was as a rule no faster, and less steady.
 SETTINGS = {
     "DataTransport": "WAN",
     "ControlTransport": "sockets",

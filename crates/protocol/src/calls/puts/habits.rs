@@ -14,6 +14,9 @@ use crate::{CallId, NodeId, ValueId};
 const LENGTH: usize = 64;
 const LONGEST_PERIOD: usize = 16;
 
+/// A full memory with no pattern is searched again only after so many puts, since that takes microseconds.
+const PUTS_BETWEEN_SEARCHES: u8 = 16;
+
 /// A pair of puts that contradicts a period cancels this many that bear it out.
 const WEIGHT_OF_A_CONTRADICTION: i32 = 3;
 
@@ -27,6 +30,7 @@ pub(super) struct Habit {
     /// With its score.
     period: Option<(usize, i32)>,
     has_news: bool,
+    puts_before_a_search: u8,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -79,8 +83,12 @@ impl Reader {
 impl Habit {
     /// Gives the guess for a new put, and the value that is forgotten to make room for it.
     pub fn begin(&mut self, call: CallId) -> (Option<NodeId>, Option<ValueId>) {
-        if std::mem::take(&mut self.has_news) {
+        self.puts_before_a_search = self.puts_before_a_search.saturating_sub(1);
+        if self.puts_before_a_search == 0 && std::mem::take(&mut self.has_news) {
             self.period = self.best_period();
+            if self.period.is_none() && self.puts.len() == LENGTH {
+                self.puts_before_a_search = PUTS_BETWEEN_SEARCHES;
+            }
         }
         let guess = self.period.and_then(|(period, _)| self.next_reader(period));
         let oldest = (self.puts.len() == LENGTH).then(|| self.puts.pop_back()).flatten();
@@ -178,6 +186,13 @@ mod tests {
             let guesses = guesses((0..100).flat_map(|_| [vec![5], others.clone()]));
             assert_eq!(guesses[4..], [Some(5), None].repeat(98));
         }
+    }
+
+    #[test]
+    fn a_pattern_that_follows_a_long_time_of_none_is_found() {
+        let readers = (10..210).chain([5, 6].repeat(100));
+        let guesses = guesses(readers.map(|host| vec![host]));
+        assert_eq!(guesses[280..], [Some(5), Some(6)].repeat(60));
     }
 
     #[test]

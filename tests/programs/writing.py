@@ -22,7 +22,8 @@ class Alarm(Exception):
 
 def interrupt_a_write(_, frame):
     """Anywhere else, only the program could know whether its call had returned."""
-    if any(it.f_globals["__name__"] == "moorings._steps" for it, _ in traceback.walk_stack(frame)):
+    calls = {moorings.TeamWriter.write.__code__, moorings.TeamWriter.flush.__code__}
+    if any(it.f_code in calls for it, _ in traceback.walk_stack(frame)):
         raise Alarm
 
 

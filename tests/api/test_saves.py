@@ -99,6 +99,31 @@ def test_the_committed_save_of_texts_opens(a, b):
     assert b.fetch_many(handles) == list(map(str, handles)) == sample_save.TEXTS
 
 
+def test_the_committed_save_of_a_step_opens_as_a_new_one_does(a, b, c, folder):
+    sample_save.publish_step(a, c)
+    a.save(folder)
+    for save in folder, sample_save.STEP_SAVE:
+        for name in a.published():
+            a.unpublish(name)
+        a.load(save)
+        sample_save.check_step(b)
+
+
+def test_the_committed_save_of_a_step_is_as_specified():
+    names = (sample_save.STEP_SAVE / "names.bin").read_bytes().decode("latin-1")
+    manifest = json.loads((sample_save.STEP_SAVE / "manifest.json").read_bytes())
+    start = names.index('{"moorings.GlobalArray":2,"dtype":"<f8"')
+    form, _ = json.JSONDecoder().raw_decode(names, start)
+    whole, values = np.zeros(form["shape"]), manifest["names"][0]["handles"][2:]
+    for tile, packed, value in zip(form["tiles"], form["packed"], values, strict=True):
+        data = np.load(sample_save.STEP_SAVE / manifest["values"][value]["file"])
+        part = np.ndarray(
+            tile["shape"], form["dtype"], data, packed["start"], order=packed["order"][0]
+        )
+        whole[tuple(map(slice, tile["offset"], np.add(tile["offset"], tile["shape"])))] = part
+    assert whole.ravel().tolist() == list(range(12))
+
+
 def test_a_texts_mark_is_an_empty_layout_to_the_first_readers_of_version_3(a, folder):
     a.publish("text", a.put("sea"))
     a.save(folder)

@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tempfile
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -27,6 +28,8 @@ RUN = VERSION_1.with_name("version-3-run")
 SALVAGED = VERSION_1.with_name("version-3-salvaged")
 # One name, for a list of handles to `TEXTS`.
 TEXTS_SAVE, TEXTS = VERSION_1.with_name("version-3-texts"), ["sjø", "", "tide" * 20]
+# What `publish_step` publishes.
+STEP_SAVE = VERSION_1.with_name("version-3-step")
 PLAIN = {"none": None, "truth": (True, False), 7: [-(2**63), 0.25, "sjø", b"\0\xff"]}
 BEYOND_PLAIN = [np.float32(1.5), datetime.date(1999, 12, 31), {1, 2}, range(3), slice(1, None)]
 
@@ -125,6 +128,37 @@ def check(worker):
 
     for field in look("global"), look("global/put").fetch():
         assert field[:].tolist() == [[1, -1, -1], [1, 2, 2]]
+
+
+def publish_step(worker, other):
+    """The fields of a team's step, whose tiles are only parts of their ranks' values."""
+    teams = [moorings.Team(it, [worker.id, other.id]) for it in (worker, other)]
+
+    def write(team):
+        own = np.asarray(np.arange(12.0).reshape(4, 3)[2 * team.rank :][:2], order="CF"[team.rank])
+        fields = {
+            "ice": moorings.Tile(np.array([team.rank + 1], ">i2"), 2 * team.rank, 3, fill_value=-1),
+            "sst": moorings.Tile(own, (2 * team.rank, 0), (4, 3)),
+            "land": moorings.Tile(np.zeros(0, "u1"), 0, 2, fill_value=9),
+        }
+        with team.writer("stream", cursors=["out"]) as out:
+            out.write(fields)
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(write, teams))
+    with worker.reader("stream", cursor="out") as reader, reader.read() as item:
+        worker.publish("step", item.body)
+        worker.publish("step/pickled", (np.arange(2), item.body))
+        worker.publish("step/put", worker.put(item.body))
+    worker.unpublish("stream")
+
+
+def check_step(worker):
+    look = worker.lookup
+    for body in look("step"), look("step/pickled")[1], look("step/put").fetch():
+        assert_same(body["ice"][:], np.array([1, -1, 2], ">i2"))
+        assert_same(body["sst"][:], np.asfortranarray(np.arange(12.0).reshape(4, 3)))
+        assert_same(body["land"][:], np.array([9, 9], "u1"))
 
 
 def publish_tensors():

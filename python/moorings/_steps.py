@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from types import NoneType
 from typing import TYPE_CHECKING, Any, NoReturn, Self
 
-from . import _global_array, _native, _pickling, _streams
+from . import _global_array, _native, _streams
 from ._global_array import lengths
 from ._plans import _or_error
 from ._worker import _site
@@ -162,8 +162,10 @@ def _nothing(*_: object) -> None:
 
 
 def _described(key: str, tile: Tile) -> tuple[Any, ...]:
+    import numpy
+
     array: Any = tile.array
-    if type(array) is not _pickling.array_type():
+    if type(array) is not numpy.ndarray:
         array = _global_array.plain(array, f"the tile of {key!r}")
     dtype, offset, shape, fill = array.dtype, tile.offset, tile.shape, tile.fill_value
     if dtype.kind not in "biufcmMSU" or dtype.metadata:
@@ -171,7 +173,12 @@ def _described(key: str, tile: Tile) -> tuple[Any, ...]:
             f"the tile of {key!r} has dtype {dtype}, which a step can't describe; "
             "write each of its parts as a field of numbers, times or text"
         )
-    if type(offset) is type(shape) is tuple and isinstance(fill, (NoneType, int, float)):
+    if (
+        type(offset) is type(shape) is tuple
+        # Other integers, such as a tensor of one element, may have changed since the last step.
+        and {*map(type, offset + shape)} <= {int, numpy.intp}
+        and isinstance(fill, (NoneType, int, float))
+    ):
         # Its text tells -0.0 from 0.0.
         return key, array, *_known_place(dtype, offset, shape, fill, fill == 0 and str(fill))
     return key, array, *_place(dtype, offset, shape, fill)

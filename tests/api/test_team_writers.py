@@ -4,6 +4,7 @@ import asyncio
 import copy
 import itertools
 import random
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -13,7 +14,9 @@ import moorings
 import moorings.aio
 from api.test_teams import SECONDS, on_each
 from moorings import Tile
-from support import await_empty
+from support import await_empty, eventually
+from support.faults import paused
+from support.open_bugs import raising_once
 from support.tilings import offset_of, random_boxes, random_field, random_slice, random_view
 
 
@@ -167,6 +170,65 @@ def test_a_full_stream_holds_the_model_up_and_a_repeat_adds_its_step_once(teams,
         write_rows(writers, 5)
         close(writers)
         assert reading.result() == list(range(6))
+
+
+def test_a_rank_with_no_tile_can_not_give_its_next_values_as_a_repeat(teams):
+    writer, *_others = open_writers(teams)
+    for day in 0, 1:
+        writer.write({"day": day}, timeout=SECONDS)
+    for _ in range(2):
+        with pytest.raises(moorings.Timeout):
+            writer.write({"day": 2}, timeout=0)
+        with pytest.raises(moorings.Refused, match="repeat it"):
+            writer.write({"day": 3}, timeout=0)
+
+
+def test_a_signal_while_rank_0s_values_are_pickled_only_interrupts_the_write(teams, a):
+    class Signals:
+        def __reduce__(self):
+            signal.raise_signal(signal.SIGUSR1)
+            return int, ()
+
+    writers, fields = open_writers(teams), row(0, 0) | {"day": Signals()}
+    with raising_once(ZeroDivisionError()):
+        with pytest.raises(ZeroDivisionError):
+            writers[0].write(fields, step=0)
+        writers[0].write(fields, step=0, timeout=SECONDS)
+    write_rows(writers, 0)
+    close(writers)
+    assert steps_in(a.reader("ocean", cursor="out")) == [0]
+
+
+def test_a_write_that_timed_out_while_it_took_another_workers_handle_is_repeated(cluster, teams, b):
+    writers, fields = open_writers(teams), row(0, 0) | {"mask": b.put(np.ones(9000))}
+    with paused(cluster.nodes[1].pid), pytest.raises((moorings.Timeout, moorings.Unavailable)):
+        writers[0].write(fields, step=0, timeout=0.1)
+    writers[0].write(fields, step=0, timeout=SECONDS)
+    write_rows(writers, 0)
+    close(writers)
+    assert steps_in(b.reader("ocean", cursor="out")) == [0]
+
+
+def test_an_offset_that_changes_in_place_moves_its_tile(a):
+    class Counter:  # Like a tensor of one element, it is hashed by its identity.
+        def __index__(self):
+            return self.value
+
+    offset = Counter()
+    with moorings.Team(a, [a.id]).writer("ocean", cursors=["out"]) as out:
+        for offset.value in 0, 1:
+            out.write({"x": Tile(np.ones(1), (offset,), (2,), fill_value=0)})
+    items = a.reader("ocean", cursor="out", hold=2)
+    assert [items.read().body["x"][...].tolist() for _ in range(2)] == [[1, 0], [0, 1]]
+
+
+def test_a_rank_that_is_skipping_old_steps_hears_of_a_death(teams):
+    write_rows(writers := open_writers(teams), 100)
+    close(writers)
+    writers = open_writers(teams, resume=True)
+    teams[2].worker.close()
+    with pytest.raises(moorings.PeerGone, match="rank 2"):
+        eventually(lambda: writers[1].write(row(1, 0), step=0), SECONDS)
 
 
 def test_a_model_that_resumes_skips_its_old_steps_and_fences_the_last_team(teams, a):

@@ -66,6 +66,12 @@ fn cause_of(py: Python, error: &PyErr) -> client::Error {
     client::Error::new(kind, error.value(py).to_string())
 }
 
+/// Pickling runs Python code, in which a signal's handler may raise anything.
+fn is_from_a_handler(py: Python, error: &PyErr) -> PyResult<bool> {
+    let error = error.clone_ref(py).into_value(py);
+    py.import("moorings._signals")?.call_method1("is_from_a_handler", (error,))?.extract()
+}
+
 /// `given`, `finish`, `timeout` and `is_async`.
 pub type Request<'py> = (Bound<'py, PyAny>, Py<PyAny>, Bound<'py, PyAny>, bool);
 
@@ -85,7 +91,9 @@ pub fn collective<'py, A: Send + 'static, T: Send + 'static, R: for<'any> IntoPy
     let own = match given.is_instance_of::<PyBaseException>() {
         true => Err(PyErr::from_value(given.clone())),
         false => match parse(&given) {
-            Err(error) if is_interruption(py, &error) => return Err(error),
+            Err(error) if is_interruption(py, &error) || is_from_a_handler(py, &error)? => {
+                return Err(error);
+            }
             parsed => parsed.map_err(|error| Refused::new_err(error.to_string())),
         },
     };

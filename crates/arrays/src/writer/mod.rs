@@ -23,7 +23,7 @@ use self::{gatherer::Gatherer, layout::RankLayout};
 use crate::{
     Dims, Ready, Region, Source,
     calls::{Given, Kept, Series},
-    round::{Backup, Line, may_pass, open},
+    round::{Backup, Line, may_pass, open, unless_passing},
 };
 
 const MOST_STEPS_ON_THEIR_WAY: u64 = 2;
@@ -135,9 +135,11 @@ impl TeamWriter {
     ///
     /// After a timeout, an interruption or `Unavailable`, the next call must be the same, and carries this one on.
     pub fn write<'a>(&self, own: Result<Step<'a>>, wait: Wait) -> Result<Ready<'a, ()>> {
-        let own = own.and_then(|own| Ok((layout_of(&own)?, own)));
+        // A rank that only ran out of time for its arguments has not begun the call.
+        let own = unless_passing(own)?.and_then(|own| Ok((layout_of(&own)?, own)));
         let given = own.as_ref().map(|(layout, own)| Given {
-            arguments: layout.clone(),
+            // Rank 0 may have no tile, and then only its other values tell one step from the next.
+            arguments: [layout, &crc32fast::hash(&own.plain.0).to_le_bytes()[..]].concat(),
             step: own.step,
             tiles: own.tiles.iter().map(|it| it.elements.clone()).collect(),
             significant: Vec::new(),
@@ -148,8 +150,11 @@ impl TeamWriter {
         }
         self.calls.attempt("write", None, given, wait, |line, writing: &mut Writing| {
             let (layout, own) = own.as_ref().map_err(Error::clone)?;
-            if !writing.is_sent && self.is_new(&state, own.step)? {
-                self.hear(&mut state, |it| it.unconfirmed < MOST_STEPS_ON_THEIR_WAY, line.wait)?;
+            let must_send = !writing.is_sent && self.is_new(&state, own.step)?;
+            // A step that is skipped must hear of the writer's end too.
+            let may_go_on = |it: &State| !must_send || it.unconfirmed < MOST_STEPS_ON_THEIR_WAY;
+            self.hear(&mut state, may_go_on, line.wait)?;
+            if must_send {
                 self.send(line, writing, own, if *layout == state.layout { &[] } else { layout })?;
                 state.layout.clone_from(layout);
                 state.own_last_step = own.step.or(state.own_last_step);

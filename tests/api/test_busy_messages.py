@@ -1,11 +1,9 @@
 """Many messages at once, among threads, and to a worker that dies."""
 
-import contextlib
 import itertools
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -22,47 +20,6 @@ ECHO = """
         message = worker.recv()
         worker.send(message.sender, message.body)
 """
-
-# Sixteen workers share one core. Each passes a count on, and sometimes makes a put.
-CROWD = """
-    import os, sys, time, moorings
-    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
-    place = next((place for place in range(1, 16) if os.fork() == 0), 0)
-    worker = moorings.connect(sys.argv[1], name=f"crowd {place}")
-    while (body := worker.recv().body) is not None:
-        home, hops = body
-        if hops % 10 == 0:
-            worker.put(bytes(1000)).drop()
-        until = time.thread_time() + 0.0005
-        while time.thread_time() < until:
-            pass
-        worker.send(home if hops == 49 else f"crowd {(place + 1) % 16}", (home, hops + 1))
-    for _ in range(15 if place == 0 else 0):
-        assert os.wait()[1] == 0
-"""
-
-
-def test_a_crowd_on_one_core_is_woken_in_turn_and_sleeps_through_no_message(cluster, a):
-    def has_usher():
-        with contextlib.suppress(OSError):
-            threads = Path(f"/proc/{cluster.nodes[1].pid}/task").glob("*/comm")
-            return any(thread.read_text() == "usher\n" for thread in threads)
-
-    def play_a_round():
-        for place in range(0, 16, 2):
-            a.send(f"crowd {place}", (a.id, 0), timeout=PATIENCE)
-        assert [a.recv(timeout=PATIENCE).body for _ in range(8)] == 8 * [(a.id, 50)]
-
-    with script(CROWD, cluster.nodes[1].address) as crowd:
-        deadline = time.monotonic() + PATIENCE
-        while not has_usher():
-            assert time.monotonic() < deadline
-            play_a_round()
-        for _ in range(5):
-            play_a_round()
-        for place in range(16):
-            a.send(f"crowd {place}", None, timeout=PATIENCE)
-        assert crowd.wait(PATIENCE) == 0
 
 
 def test_a_worker_that_is_killed_amid_handoffs_leaves_nothing_held(cluster, a):

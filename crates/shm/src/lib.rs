@@ -45,20 +45,10 @@ pub use pins::PinIds;
 pub use private::{Private, has_spare_mapping};
 pub use ring::{Corrupt, RING_BYTES, Signal};
 use rustix::time::{ClockId, clock_gettime};
-pub use session::{Alarm, Inlet, NodeSession, Outlet, Sleeper, WorkerEnds, WorkerSession};
+pub use session::{Inlet, NodeSession, Outlet, Sleeper, WorkerEnds, WorkerSession};
 pub use shelf::Shelf;
 pub use store::{Blob, BlobMut, Fence, Room, Store, Usage};
 pub use turns::{Haste, ask_for_short_turns};
-
-/// From now on this thread runs only when a core has next to nothing else to do. It needs no privilege,
-/// and can't be undone. The thread must hold no lock that another needs.
-pub fn run_only_on_free_cores() {
-    // SAFETY: the structure is plain integers, which the call only reads.
-    unsafe {
-        let priority: libc::sched_param = std::mem::zeroed();
-        libc::syscall(libc::SYS_sched_setscheduler, 0, libc::SCHED_IDLE, &raw const priority);
-    }
-}
 
 /// Time since this host booted. Unlike `Instant`, it runs on while the host is suspended, and
 /// processes in one time namespace can compare readings.

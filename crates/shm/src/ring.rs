@@ -58,33 +58,29 @@ impl Signal {
         }
     }
 
+    /// Whether a change that has been made needs [`notify`](Self::notify), now or later.
+    pub(crate) fn any_has_listeners(signals: [&Self; 2]) -> bool {
+        fence(SeqCst);
+        signals.iter().any(|signal| signal.0.load(Relaxed) & 1 == 1)
+    }
+
     /// Call this after making the change.
     pub fn notify(&self) {
-        let [key] = Self::keys([self]);
-        self.wake_listeners_with(key);
+        Self::notify_all([self]);
     }
 
-    /// The first half of [`notify`](Self::notify). The second may come later.
-    pub(crate) fn keys<const N: usize>(signals: [&Self; N]) -> [u32; N] {
+    pub(crate) fn notify_all<const N: usize>(signals: [&Self; N]) {
         fence(SeqCst);
-        signals.map(|signal| signal.0.load(Relaxed))
+        signals.into_iter().for_each(Self::wake_listeners);
     }
 
-    pub(crate) fn has_listeners(key: u32) -> bool {
-        key & 1 == 1
-    }
-
-    /// If the key has changed, somebody else has woken them.
-    pub(crate) fn wake_listeners_with(&self, key: u32) {
-        if Self::has_listeners(key)
+    fn wake_listeners(&self) {
+        let key = self.0.load(Relaxed);
+        if key & 1 == 1
             && self.0.compare_exchange(key, key.wrapping_add(1), SeqCst, Relaxed).is_ok()
         {
-            self.wake_sleepers();
+            let _ = futex::wake(&self.0, futex::Flags::empty(), i32::MAX as u32);
         }
-    }
-
-    pub(crate) fn wake_sleepers(&self) {
-        let _ = futex::wake(&self.0, futex::Flags::empty(), i32::MAX as u32);
     }
 }
 
@@ -131,11 +127,6 @@ fn split(position: u64, len: usize) -> (usize, usize) {
 }
 
 impl Ring {
-    /// As the reader says, which may be anything.
-    pub fn bytes_read(&self) -> u64 {
-        self.reader.read.load(Relaxed)
-    }
-
     pub fn room(&self, written: u64) -> Result<usize, Corrupt> {
         Ok(RING_BYTES - distance(self.reader.read.load(Acquire), written)?)
     }

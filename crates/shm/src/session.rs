@@ -125,52 +125,14 @@ pub struct NodeSession {
 }
 
 /// A worker that sleeps although it has something to read. Dropping this wakes it, with a system call.
-pub struct Sleeper(Option<Alarm>);
-
-impl Sleeper {
-    /// Leaves the waking to the caller.
-    pub fn into_alarm(mut self) -> Alarm {
-        self.0.take().expect("only this takes it")
-    }
+pub struct Sleeper {
+    shared: Arc<Shared<Layout>>,
+    which: usize,
 }
 
 impl Drop for Sleeper {
     fn drop(&mut self) {
-        self.0.iter().for_each(Alarm::ring);
-    }
-}
-
-/// The wake-up that one write needs. It may be rung late, more than once, and by any thread.
-#[derive(Clone)]
-pub struct Alarm {
-    shared: Arc<Shared<Layout>>,
-    which: usize,
-    /// Of the ring's two signals, just after the write.
-    keys: [u32; 2],
-    /// Where the write began.
-    position: u64,
-}
-
-impl Alarm {
-    /// Does nothing if the sleepers have been woken since the write.
-    pub fn ring(&self) {
-        self.signals().for_each(|(signal, key)| signal.wake_listeners_with(key));
-    }
-
-    /// The same, even if another thread has stopped in the middle of ringing it.
-    pub fn insist(&self) {
-        self.ring();
-        self.signals().for_each(|(signal, _)| signal.wake_sleepers());
-    }
-
-    /// Whether the worker has run, and read what was written.
-    pub fn was_heard(&self) -> bool {
-        self.shared.to_worker[self.which].bytes_read() > self.position
-    }
-
-    fn signals(&self) -> impl Iterator<Item = (&Signal, u32)> {
-        let signals = self.shared.signals_of(self.which).into_iter().zip(self.keys);
-        signals.filter(|(_, key)| Signal::has_listeners(*key))
+        Signal::notify_all(self.shared.signals_of(self.which));
     }
 }
 
@@ -218,10 +180,9 @@ impl NodeSession {
     }
 
     fn write_for_sleeper(&mut self, which: usize, bytes: &[u8]) -> (usize, Option<Sleeper>) {
-        let (position, len) = (self.written[which], self.write(which, bytes));
-        let keys = if len > 0 { Signal::keys(self.shared.signals_of(which)) } else { [0; 2] };
-        let alarm = || Alarm { shared: self.shared.clone(), which, keys, position };
-        (len, keys.into_iter().any(Signal::has_listeners).then(|| Sleeper(Some(alarm()))))
+        let len = self.write(which, bytes);
+        let is_asleep = len > 0 && Signal::any_has_listeners(self.shared.signals_of(which));
+        (len, is_asleep.then(|| Sleeper { shared: self.shared.clone(), which }))
     }
 
     fn write(&mut self, which: usize, bytes: &[u8]) -> usize {

@@ -186,7 +186,7 @@ impl Dispatcher {
         if has_work_left || self.links.has_backlog() || self.workers.have_work(wake) {
             return Time::ZERO;
         }
-        self.workers.waker.next_tick().into_iter().fold(self.upkeep.due_at(), Time::min)
+        self.upkeep.due_at()
     }
 
     fn next_timer(&self) -> Time {
@@ -314,7 +314,6 @@ impl Dispatcher {
 
     fn tick(&mut self) {
         self.now = awake_time();
-        self.workers.waker.tick(self.now);
         self.host.note_running(boottime());
         self.step(Step::Tick);
     }

@@ -2,7 +2,6 @@
 
 pub mod call_handler;
 pub mod calls;
-mod crowding;
 pub mod inherited_pins;
 pub mod name_calls;
 pub mod names;
@@ -10,7 +9,6 @@ mod put_calls;
 pub mod session;
 mod shelves;
 mod stream_calls;
-mod wake_line;
 pub mod waker;
 pub mod watches;
 mod writing;

@@ -16,7 +16,7 @@ use std::{
 use moorings_ipc::{Delivery, Failure, FailureKind, Notice, Pin, frame};
 use moorings_protocol::{CallId, Handles, WorkerId};
 use moorings_shm::{
-    Blob, Fence, NodeSession, PinIds, PinTable, Sleeper, Wake, boottime, cpu_time_of, socket,
+    Blob, Fence, NodeSession, PinIds, PinTable, Wake, boottime, cpu_time_of, socket,
     sums::{PIECE_BYTES, Sum},
 };
 use moorings_transport::Stripes;
@@ -97,15 +97,14 @@ impl Backlog {
         (self.bytes.len() - self.start) as u64
     }
 
-    fn write(&mut self, write: impl FnOnce(&[u8]) -> (usize, Option<Sleeper>)) -> Option<Sleeper> {
-        let (len, sleeper) = write(&self.bytes[self.start..]);
+    fn write(&mut self, write: impl FnOnce(&[u8]) -> usize) {
+        let len = write(&self.bytes[self.start..]);
         self.start += len;
         self.written_ever += len as u64;
         if self.start as u64 > self.len() {
             self.bytes.drain(..take(&mut self.start));
             self.bytes.shrink_to((2 * self.bytes.len()).max(4096));
         }
-        sleeper
     }
 }
 
@@ -314,8 +313,12 @@ impl Session {
 
     /// Writes what fits. Returns whether the mailbox is full, if that has changed.
     pub fn write(&mut self, body_limit: u64, waker: &mut Waker) -> Option<bool> {
-        waker.add_caller(self.notices.write(|bytes| self.shared.write_notices(bytes)));
-        waker.add_receiver(self.deliveries.write(|bytes| self.shared.write_deliveries(bytes)));
+        let mut note_sleeper = |(len, sleeper)| {
+            waker.add(sleeper);
+            len
+        };
+        self.notices.write(|bytes| note_sleeper(self.shared.write_notices(bytes)));
+        self.deliveries.write(|bytes| note_sleeper(self.shared.write_deliveries(bytes)));
         while let Some(&(end, size)) = self.bodies.front()
             && end <= self.shared.deliveries_read()
         {

@@ -3,7 +3,6 @@
 //! A wake-up is a system call and an interrupt, and costs more than all else that the node does for
 //! a message. So a loop that has many to make hands them to other threads. One that has time makes
 //! them itself, since waking such a thread costs as much as waking a worker, and makes each later.
-//! On a crowded host, receivers are woken from a [`WakeLine`] instead.
 
 use std::{
     io,
@@ -16,10 +15,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use moorings_protocol::Time;
-use moorings_shm::{Alarm, Sleeper};
-
-use super::{crowding::Crowding, wake_line::WakeLine};
+use moorings_shm::Sleeper;
 
 const LEAST_HANDED_OVER: usize = 4;
 /// What one thread takes on at a time, the loop included. It lasts about 50 µs.
@@ -28,16 +24,9 @@ const BATCH: usize = 16;
 const BETWEEN_OWN: Duration = Duration::from_micros(100);
 const SAVED_UP: Duration = Duration::from_millis(10);
 const MOST_THREADS: usize = 4;
-/// The line costs CPU, and gains only for calls. So it is used for this long after a worker has slept through one.
-const AFTER_A_CALL: Duration = Duration::from_secs(1);
 
 pub struct Waker {
-    alarms: Vec<Alarm>,
-    /// The time of this turn.
-    now: Time,
-    has_calls_until: Time,
-    crowding: Crowding,
-    line: WakeLine,
+    sleepers: Vec<Sleeper>,
     /// The first is there from the start. Another starts when all have a batch waiting.
     threads: Vec<Thread>,
     /// When the loop will have made up for the wake-ups that it has made itself.
@@ -47,18 +36,18 @@ pub struct Waker {
 }
 
 struct Thread {
-    batches: mpsc::Sender<Vec<Alarm>>,
+    batches: mpsc::Sender<Vec<Sleeper>>,
     waiting: Arc<AtomicUsize>,
 }
 
 impl Thread {
     fn start() -> io::Result<Self> {
-        let (batches, received) = mpsc::channel::<Vec<Alarm>>();
+        let (batches, received) = mpsc::channel::<Vec<Sleeper>>();
         let waiting = Arc::new(AtomicUsize::new(0));
         let left = waiting.clone();
         thread::Builder::new().name("waker".into()).spawn(move || {
-            for alarm in received.into_iter().flatten() {
-                alarm.ring();
+            for sleeper in received.into_iter().flatten() {
+                drop(sleeper);
                 left.fetch_sub(1, Relaxed);
             }
         })?;
@@ -73,53 +62,24 @@ impl Thread {
 impl Waker {
     pub fn start() -> io::Result<Self> {
         Ok(Self {
-            alarms: Vec::new(),
-            now: Time::ZERO,
-            has_calls_until: Time::ZERO,
-            crowding: Crowding::default(),
-            line: WakeLine::default(),
+            sleepers: Vec::new(),
             threads: vec![Thread::start()?],
             rested_at: Instant::now(),
             is_loop_behind: false,
         })
     }
 
-    pub fn tick(&mut self, now: Time) {
-        self.now = now;
-        self.crowding.forget_the_stale(now);
-        self.line.tend(now);
-    }
-
-    /// When [`Self::tick`] is next needed.
-    pub fn next_tick(&self) -> Option<Time> {
-        self.line.next_due()
-    }
-
-    /// For a worker that has been given answers or other notices.
-    pub fn add_caller(&mut self, sleeper: Option<Sleeper>) {
-        let Some(alarm) = sleeper.map(Sleeper::into_alarm) else { return };
-        self.has_calls_until = self.now + AFTER_A_CALL;
-        self.alarms.push(alarm);
-    }
-
-    /// For a worker that has been given messages.
-    pub fn add_receiver(&mut self, sleeper: Option<Sleeper>) {
-        let Some(alarm) = sleeper.map(Sleeper::into_alarm) else { return };
-        self.crowding.note(&alarm, self.now);
-        let should_wait = self.now < self.has_calls_until && self.crowding.is_crowded(self.now);
-        if !(should_wait && self.line.join(&alarm, self.now)) {
-            self.alarms.push(alarm);
-        }
+    pub fn add(&mut self, sleeper: Option<Sleeper>) {
+        self.sleepers.extend(sleeper);
     }
 
     pub fn wake_all(&mut self) {
-        self.line.set_going();
-        let is_few = self.alarms.len() < LEAST_HANDED_OVER;
+        let is_few = self.sleepers.len() < LEAST_HANDED_OVER;
         if !self.is_loop_behind && (is_few || self.takes_time_for_them()) {
-            return self.alarms.drain(..).for_each(|alarm| alarm.ring());
+            return self.sleepers.clear();
         }
-        while !self.alarms.is_empty() {
-            let batch = Vec::from_iter(self.alarms.drain(..BATCH.min(self.alarms.len())));
+        while !self.sleepers.is_empty() {
+            let batch = Vec::from_iter(self.sleepers.drain(..BATCH.min(self.sleepers.len())));
             let thread = self.least_busy();
             thread.waiting.fetch_add(batch.len(), Relaxed);
             _ = thread.batches.send(batch);
@@ -127,7 +87,7 @@ impl Waker {
     }
 
     fn takes_time_for_them(&mut self) -> bool {
-        let (now, count) = (Instant::now(), self.alarms.len());
+        let (now, count) = (Instant::now(), self.sleepers.len());
         let has_time = count <= BATCH && self.rested_at < now + SAVED_UP;
         if has_time {
             self.rested_at = self.rested_at.max(now) + BETWEEN_OWN * count as u32;

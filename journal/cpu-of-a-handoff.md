@@ -3,7 +3,8 @@
 ## The problem
 
 `counts` fills 30 cores of 32 with 200,000 handoffs a second, which is 150 µs each. The p99 of its 1 MB exchange was to be halved by making a handoff cheaper.
-**No handoff is cheaper now.** This page says why little is left to cut there, and what was built instead: a node lets messages, and not transfers, do the waiting.
+**No handoff is cheaper now.** This page says why little is left to cut there. It also has a design that let messages, and not transfers, do the waiting.
+**That gained nothing at full load on a quiet machine, and was removed.**
 
 ## How it was measured
 
@@ -78,6 +79,8 @@ The window also leaves cores idle behind one slow worker, so it lost. A line who
 
 ## The line
 
+It is in "Wake a crowded host's receivers as its cores come free" and the commits after that, until "Remove the line of wake-ups, which gained nothing at full load".
+
 Some work has to wait, and the only choice is which. So on a crowded host a message goes into its ring as always, but its receiver's wake-up goes to the `usher`, a thread that the kernel runs only
 when a core has next to nothing else to do. Answers to calls are never in that line. The kernel's queue gets shorter, and the steps of a put or a fetch share their core with fewer others.
 
@@ -92,22 +95,52 @@ An exchange with one message gains, and one with four is level.
 | After 100 ms of only such waits, the line closes for 2 s. | Beside programs that never rest it could only add delay. With 10 s, the benchmark's set-up closed it for much of a run. |
 | The thread takes no lock that the loop needs, and ends when unused. | A starved thread must hold nobody up. A node that is killed while it exists still needs a core for it. |
 
-| as kept, but for the second rule, and with the new path of puts | exchange: p50, ms | p90 | p99 | over three relays: p50 | p99 | workers' wait, µs |
+| as built, but for the second rule, and with the new path of puts | exchange: p50, ms | p90 | p99 | over three relays: p50 | p99 | workers' wait, µs |
 | --- | --- | --- | --- | --- | --- | --- |
 | no line | 31.4 | 46.8 | 78 | 49.3 | 98 | 2,151 |
 | **the line** | 26.5 | 42.6 | 60 | 48.3 | 91 | 1,647 |
 
 Beside four programs that never rest, 32 workers made 6,400 handoffs a second. Their p50 and p99 were 0.95 and 8.9 ms before, and 0.77 and 7.8 with the line and no spinning, in one run each. We did not check whether the line opened.
 
-FULL
+## The line at full load
+
+These are on 32 cores, with the variants in turns within one run, and 60 exchanges of each kind a second (40 in `ensemble`). The build had the new path of puts. No run had an error, and all passed the gate.
+
+| a quiet machine | exchanges | p50, ms | p99 | over three relays: p99 | workers' wait, µs | loops' |
+| --- | --- | --- | --- | --- | --- | --- |
+| `counts` on 60 nodes, at 199,875 a second: no line | 1,044 | 13.6 | 36.3 | 54 | 429 | 312 |
+| the line | 1,009 | 13.3 | 36.4 | 54 | 420 | 308 |
+| on 4 nodes, at 200,306: no line | 405 | 6.6 | 11.7 | 21 | 152 | 114 |
+| the line | 417 | 6.7 | 12.4 | 19 | 150 | 114 |
+| `ensemble`, at 202,906: no line | 270 | 57 | 181 | 335 | 2,416 | 753 |
+| the line | 282 | 43 | 194 | 324 | 2,524 | 670 |
+
+`ensemble` had only 4 s to warm up, and the CPU counted in its two rows differs too much to be right, so trust those least. On 60 nodes the workers' main threads took 15.7 cores in 189,000 runs a second, which is 79 µs a handoff.
+The loops took 12.7 in 118,000, which is 64.
+
+The rows are so alike that the line may seldom have opened, and we did not count that. So one more run forced it open. **Its cores waited 253 s for their host,** and it made 194,054 a second.
+
+| a starved machine, 575 exchanges in each row | p50, ms | p90 | p99 | workers' wait, µs | workers' cores |
+| --- | --- | --- | --- | --- | --- |
+| no line | 42.6 | 106 | 248 | 1,438 | 14.3 |
+| no line, and ordinary turns | 41.7 | 106 | 198 | 1,391 | 14.1 |
+| the line, as built | 40.8 | 118 | 290 | 957 | 13.2 |
+| a line that never closes | 36.1 | 83 | 166 | 854 | 13.1 |
+| the same, for every message | 31.1 | 80 | 169 | 653 | 13.1 |
+
+**The wrong guess** was that the small load stands for the full one. Its workers wait four times as long as its loops, and at full load on a quiet machine the two wait about alike. The kernels differed too: 7.3 and 6.18.
+The line helps a machine that is far over its limit, and most without the rules that protect other loads. That does not pay for 300 lines, slower messages and a thread that can starve.
+A line for every message has not been run on a quiet machine, and is the one experiment left.
 
 ## The gap in `ensemble`'s counts
 
 Its workers once counted 200,144 handoffs a second, and its nodes 189,191. The benchmark noted the time, read a thousand files in `/proc`, and only then asked the nodes. The load ends a second after the last sample's time,
-so on a full machine that sample can miss the end. It now asks the nodes first. That cause is from reading the code, and the gap was not reproduced. Carried handles are not counted by nodes either.
+so on a full machine that sample can miss the end. It now asks the nodes first. **That did not close the gap:** the run above had 202,906 and 173,408, while `counts` agreed within 0.3%.
+Nodes don't count carried handles, and `ensemble` repeats notices whose small values it has fetched, so that is our next guess. It is untested.
 
 ## Missed
 
+- **The p99 of `counts` and `ensemble`** gained nothing from this work.
 - **Bound ranks.** With one rank on each of four hosts, 200 handoffs a second from each added 5.8 ms to a step, under a profiler. Ten sent and ten received add 13 runs of the loop, of about 120 µs each.
   A fifth of the loop is in `epoll`, a sixth in `sendto`, and the rest has no peak. The line does nothing for ranks that never sleep.
 - **One node's single handoffs** are as they were.

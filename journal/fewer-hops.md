@@ -72,6 +72,23 @@ Stolen time moves these far more than any switch does, and the rate was missed i
 - **The loop gains nothing at this load,** and the load's own fetches took 3.9 ms with it and 2.9 without. So a loop with this much mail now leaves transfers to the threads.
 - Short turns take a tenth off the p99, beside any handoff's, in all three rounds. We had expected a half, since a worker's waking is the dearest. But a worker that has just copied a megabyte has used up its share, and no short turn gives that back.
 
+**Bound ranks got worse at first.** These are single runs of `bound` with four ranks on four shared cores, whose p99 is of few exchanges:
+
+| | p99, ms | ms lost in a step |
+| --- | --- | --- |
+| before | 3.3, 3.4 | 4.50, 4.45 |
+| all the changes | 11.3, 5.9 | 5.06, 4.97 |
+| but for short turns | 6.7 | 5.12 |
+| but spinning as before | 8.8 | 4.22 |
+| but for the loop | 4.5 | 4.99 |
+| but for pushes and quiet progress | 5.6 | 5.41 |
+| **with no short turns, and spinning** | 4.8 | 4.75 |
+
+A rank that sleeps lets its core halt, and one with short turns can only pass its own node. So a worker that is bound to one core has the last row. **Its p99 may still be worse than before,** and the loop is the suspect. That needs a quiet machine.
+In the same two rounds, one exchange of 1 MB took 2,494 and 2,491 µs before, and 2,654 and 2,066 with all the changes. There the node never found idle cores, so nobody spun.
+
+The kept rule for a loop with much mail, `counts` on four nodes, `burst`, and the ratio to one socket have not been timed on a quiet machine.
+
 ## The roofline, and where the rest goes
 
 The floor is this design's roofline on a full machine: 3.8 ms at the median and 9.8 at p99 in the run where we took 12.3 and 32. Our median there, with the put's 7.0 ms divided in the proportions of a trace on five cores:

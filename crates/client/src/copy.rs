@@ -106,6 +106,11 @@ fn copy_in_pieces(
     })
 }
 
+/// Then that core is as a rule its own, and only its node competes for it.
+pub(crate) fn is_bound_to_a_core() -> bool {
+    cores() == 1
+}
+
 /// Finding out reads several files, which would hold up every copy.
 fn cores() -> usize {
     static CORES: AtomicUsize = AtomicUsize::new(0);

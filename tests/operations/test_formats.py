@@ -10,8 +10,8 @@ from support import ROOT
 # Where each version is, the crates whose types it covers, and the digest of those under it.
 # A digest that has been released never changes: raise the version, and replace the pair.
 FORMATS = {
-    "between hosts": ("transport/src/handshake.rs", "*", (40, "ce51f74dc34263a7")),
-    "on a host": ("ipc/src/lib.rs", "arrays client ipc saves types", (27, "8159e4bca4413da2")),
+    "between hosts": ("transport/src/handshake.rs", "*", (41, "6153e8620cd5bc84")),
+    "on a host": ("ipc/src/lib.rs", "arrays client ipc saves types", (28, "d5030ab23ee25108")),
 }
 # Saves have a version and samples of their own.
 STORED = "saves/src/manifest.rs"

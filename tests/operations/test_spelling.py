@@ -180,9 +180,9 @@ def test_the_reserve_is_brought_in_before_linux_5_14():
     run_child(use_a_reserve_on_linux_4)
 
 
-def put_where_asking_for_a_protection_key_kills():
-    load, equals, answer, allow, kill, pkey_alloc = 0x20, 0x15, 6, 0x7FFF_0000, 0x8000_0000, 330
-    checks = [(load, 0, 0, 0), (equals, 0, 1, pkey_alloc)]
+def put_where_a_system_call_kills(number):
+    load, equals, answer, allow, kill = 0x20, 0x15, 6, 0x7FFF_0000, 0x8000_0000
+    checks = [(load, 0, 0, 0), (equals, 0, 1, number)]
     filter_system_calls([*checks, (answer, 0, 0, kill), (answer, 0, 0, allow)])
     with moorings.LocalCluster(2) as cluster:
         value = bytes(range(256)) * 40_000
@@ -190,4 +190,8 @@ def put_where_asking_for_a_protection_key_kills():
 
 
 def test_a_worker_runs_under_a_filter_that_kills_for_a_protection_key():
-    run_child(put_where_asking_for_a_protection_key_kills)
+    run_child(put_where_a_system_call_kills, 330)
+
+
+def test_a_worker_and_its_node_run_under_a_filter_that_kills_for_sched_setattr():
+    run_child(put_where_a_system_call_kills, 314)

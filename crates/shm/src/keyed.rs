@@ -14,7 +14,10 @@ use rustix::{
     process::{Resource, getrlimit},
 };
 
-use crate::mapping::{Mapping, READ_WRITE};
+use crate::{
+    are_system_calls_filtered,
+    mapping::{Mapping, READ_WRITE},
+};
 
 const PKEY_DISABLE_ACCESS: libc::c_ulong = 1;
 
@@ -61,9 +64,7 @@ fn key() -> Option<u32> {
     // No lock, which a fork could leave taken.
     static KEY: AtomicU32 = AtomicU32::new(0);
     if KEY.load(Relaxed) == 0 {
-        // A filter of system calls may kill whoever asks, as systemd's usual one does.
-        // SAFETY: it only reads a setting.
-        if unsafe { libc::prctl(libc::PR_GET_SECCOMP) } > 0 {
+        if are_system_calls_filtered() {
             return None;
         }
         // SAFETY: no memory has the new key.

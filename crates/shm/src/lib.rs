@@ -74,6 +74,12 @@ fn cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
+/// Such a filter may kill whoever makes an unusual call, as systemd's do.
+fn are_system_calls_filtered() -> bool {
+    // SAFETY: it only reads a setting.
+    unsafe { libc::prctl(libc::PR_GET_SECCOMP) > 0 }
+}
+
 /// The kernel fixes this inode number.
 const HOSTS_TIME_NAMESPACE: u64 = 0xEFFF_FFFA;
 

@@ -71,8 +71,8 @@ class Writer(_Writer):
     ) -> int | None:
         """Adds an object, with its handles, and returns its number once it is confirmed.
 
-        It returns None for a step that `resume` skips. A `Timeout` for room has added nothing.
-        After any other the append goes on, and `flush` confirms it.
+        It returns None for a step that `resume` skips. A `Timeout` says either "nothing was added",
+        as when there was no room, or "The append goes on", and `flush` then confirms it.
         """
         number: int | None = self._native.append(obj, step, (timeout, False))
         return number
@@ -130,20 +130,30 @@ class AsyncWriter(_Writer):
 
 
 class _Item(_Local):
-    number: int
-    """Its place in the stream, from 0."""
-    step: int | None
-    attempt: int
-    """How often its cursor has lent it, from 1."""
-    missed: int
-    """How many of the items just before this one its cursor, or its plot, never got."""
-
     _is_async = False
 
     def __init__(self, native: _native.StreamItem) -> None:
-        self.number, self.step, self.attempt, self.missed = native.facts()
         self._native = native
         self._body = _ABSENT
+
+    @property
+    def number(self) -> int:
+        """Its place in the stream, from 0."""
+        return self._native.facts()[0]
+
+    @property
+    def step(self) -> int | None:
+        return self._native.facts()[1]
+
+    @property
+    def attempt(self) -> int:
+        """How often its cursor has lent it, from 1."""
+        return self._native.facts()[2]
+
+    @property
+    def missed(self) -> int:
+        """How many of the items just before this one its cursor, or its plot, never got."""
+        return self._native.facts()[3]
 
     @property
     def body(self) -> Any:

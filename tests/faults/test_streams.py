@@ -143,6 +143,52 @@ def test_calls_that_time_out_for_want_of_a_log_take_effect_once(cluster, a, b):
     assert b.reader("s", cursor="x").state == 1
 
 
+@pytest.mark.parametrize("has_handle", [False, True])
+def test_a_done_whose_caller_gives_up_goes_on_and_the_next_read_has_its_state(
+    cluster, a, b, has_handle
+):
+    fill(a, 2)
+    reader, state = b.reader("s", cursor="x"), ("one", has_handle and b.put(noise(1000)))
+    item = reader.read(timeout=LONG)
+    with paused(leader(cluster).pid):
+        with pytest.raises(Timeout), item:
+            item.done(state=state, timeout=0)
+        del item
+    assert reader.read(timeout=LONG).number == 1
+    assert reader.state[0] == "one"
+
+
+def test_no_flush_returns_once_an_append_that_went_on_has_been_refused(cluster, a):
+    out = a.writer("s", cursors=["x"])
+    out.append("later", step=2)
+    with paused(leader(cluster).pid), pytest.raises(Timeout, match="The append goes on"):
+        out.append("earlier", step=1, timeout=0)
+    for _ in range(2):
+        with pytest.raises(Refused, match=r"has yet to be added.*must rise"):
+            out.flush(timeout=LONG)
+
+
+@pytest.mark.filterwarnings("ignore:don't restart another node yet")
+def test_an_append_that_goes_on_outlasts_doubt(start, connect):
+    cluster = start(3, voters=3, copies=3)
+    survivor, *dead = cluster.nodes
+    worker = connect(survivor)
+    out, handle = worker.writer("s", cursors=["x"]), worker.put(noise(100_000))
+    for node in dead:
+        node.kill()
+    with pytest.raises(Timeout, match="The append goes on"):
+        out.append(handle, timeout=0)
+    force_recovery(survivor, dead)
+    for _ in range(2):
+        with pytest.raises(moorings.Error, match="has yet to be added"):
+            out.flush(timeout=LONG)
+    command("recover", "--accept", node=survivor)
+    for node in dead:
+        node.restart()
+    out.close(timeout=LONG)
+    assert [(it.body.id, it.done()) for it in worker.reader("s", cursor="x")] == [(handle.id, None)]
+
+
 def test_a_counter_that_is_killed_again_and_again_counts_each_item_once(cluster, a):
     source = """
         import sys, moorings

@@ -2,7 +2,10 @@
 //!
 //! Each call that can wait takes `is_async`, and then gives a [`Call`] in place of its result.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use moorings_client::{self as client, ErrorKind, Wait};
 use moorings_streams::{self as streams, Contents, STEP_MARK, Terms, WhenFull};
@@ -127,17 +130,15 @@ impl StreamReader {
     fn read(&self, py: Python, how: How) -> PyResult<Py<PyAny>> {
         let read = |reader: &Arc<streams::Reader>, wait: Wait| {
             let Some(item) = reader.read(wait)? else { return Ok(None) };
-            let unseen = Unseen(Some(item.clone()));
+            let unseen = Unseen(item.clone(), AtomicBool::new(true));
             match load(&item, wait.for_at_least(std::time::Duration::from_secs(1))) {
                 Err(error) if error.kind == ErrorKind::Interrupted => Err(error),
-                contents => Ok(Some((unseen, StreamItem { item, contents }))),
+                contents => Ok(Some(StreamItem { item, contents, unseen })),
             }
         };
         run(py, self.0.worker(), how, self.0.clone(), read, |read| {
-            read.map(|(mut unseen, item)| {
-                unseen.0 = None;
-                item
-            })
+            // A plot may read only to wait for the next item.
+            read.inspect(|it| it.unseen.1.store(!it.item.is_a_plots(), Relaxed))
         })
     }
 
@@ -150,12 +151,21 @@ impl StreamReader {
     }
 }
 
-/// A loan that the program has yet to be given.
-struct Unseen(Option<streams::Item>);
+/// A loan, and whether the program has yet to use it. A signal or a cancellation can take a read's
+/// result away at any point before that, and nothing else could then end the loan.
+struct Unseen(streams::Item, AtomicBool);
+
+impl Unseen {
+    fn see(&self) {
+        self.1.store(false, Relaxed);
+    }
+}
 
 impl Drop for Unseen {
     fn drop(&mut self) {
-        self.0.iter().for_each(streams::Item::unread);
+        if *self.1.get_mut() {
+            self.0.unread();
+        }
     }
 }
 
@@ -163,17 +173,20 @@ impl Drop for Unseen {
 pub struct StreamItem {
     item: streams::Item,
     contents: client::Result<Arc<Contents>>,
+    unseen: Unseen,
 }
 
 #[pymethods]
 impl StreamItem {
     /// Its number, step, attempt and missed.
     fn facts(&self) -> (u64, Option<i64>, u32, u64) {
+        self.unseen.see();
         (self.item.number(), self.item.step(), self.item.attempt(), self.item.missed())
     }
 
     /// One that `read` could not load is tried again, unless that would hold up an event loop.
     fn body(&self, py: Python, is_async: bool) -> PyResult<Py<PyAny>> {
+        self.unseen.see();
         let contents = match &self.contents {
             Err(_) if !is_async => blocking(py, None, |wait| load(&self.item, wait))?,
             contents => contents.clone().map_err(raise)?,
@@ -184,6 +197,7 @@ impl StreamItem {
     /// `state` is in a tuple, since `None` can be stored too.
     fn done(&self, py: Python, state: Option<(Bound<PyAny>,)>, how: How) -> PyResult<Py<PyAny>> {
         let (bytes, handles) = state.map(|(it,)| body::encode(&it)).transpose()?.unzip();
+        self.unseen.see();
         let item = self.item.clone();
         let done = move |handles: &Vec<_>, wait: Wait| {
             with_own_in_task(item.worker(), handles, wait, |handles| {

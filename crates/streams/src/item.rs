@@ -1,9 +1,12 @@
 //! One loan.
+//!
+//! Invariant: a `done` that has been sent goes on, whatever becomes of its caller and its [`Item`]. Its reader
+//! hears the outcome before it reads or does another, so its state is never behind the table's.
 
 use std::sync::Arc;
 
 use moorings_client::{
-    ErrorKind, Handle, Result, Wait, Worker,
+    Error, ErrorKind, Handle, Result, Wait, Worker,
     layers::{Contents, Stowed, StreamCall, refused},
 };
 use moorings_types::{
@@ -17,16 +20,24 @@ use crate::{
     turn::{Turns, lock},
 };
 
+const OTHER_DONE: &str = "another thread's `done`";
+
 /// A cursor's stays lent until it is done or given back, or its reader closes. A plot's stays until its
 /// last clone is dropped.
 #[derive(Clone)]
 pub struct Item(Arc<Lent>);
 
 struct Lent {
-    stage: Turns<Stage>,
+    progress: Arc<Progress>,
     reader: Arc<Shared>,
     loan: Loan,
     object: (Object, Option<TicketId>),
+}
+
+pub(crate) struct Progress {
+    /// The read that got the loan.
+    read: u64,
+    stage: Turns<Stage>,
 }
 
 enum Stage {
@@ -44,7 +55,7 @@ impl Item {
         object: (Object, Option<TicketId>),
     ) -> Self {
         Self(Arc::new(Lent {
-            stage: Turns::new(Stage::Lent),
+            progress: Arc::new(Progress { read: loan.read, stage: Turns::new(Stage::Lent) }),
             reader: reader.clone(),
             loan,
             object,
@@ -53,6 +64,10 @@ impl Item {
 
     pub fn worker(&self) -> &Worker {
         &self.0.reader.party.worker
+    }
+
+    pub fn is_a_plots(&self) -> bool {
+        self.0.reader.is_plot
     }
 
     pub fn number(&self) -> u64 {
@@ -78,47 +93,30 @@ impl Item {
         Contents::open(self.worker(), &self.0.object, wait)
     }
 
-    /// Stores any state in the same step. If the wait runs out, a repeat takes up the same request.
+    /// Stores any state in the same step. If the wait runs out, a repeat takes up the same request, and
+    /// so does the reader's next `read` or `done`.
     pub fn done(&self, state: Option<(&[u8], &[&Handle])>, wait: Wait) -> Result<()> {
-        let Shared { party, is_plot, state: stored } = &*self.0.reader;
-        if *is_plot {
+        let Lent { reader, progress, .. } = &*self.0;
+        if reader.is_plot {
             let why = "a reader with no cursor can't store a state; open it with a cursor";
             return state.map_or(Ok(()), |_| Err(refused(why)));
         }
-        let mut stage = self.0.stage.take("another thread's `done`", for_cluster(wait))?;
-        loop {
-            let call = match &mut *stage {
-                Stage::Done => return Ok(()),
-                Stage::GivenBack => return Err(party.explain(Answer::Refused(Refusal::NotLent))),
-                Stage::Doing(call, _) => call,
-                Stage::Lent => {
-                    party.check()?;
-                    let stow = |(payload, handles)| Stowed::new(self.worker(), payload, handles);
-                    *stage = self.send(state.map(stow).transpose()?, wait)?;
-                    continue;
-                }
-            };
-            let reply = call.reply(LOG, for_cluster(wait))?.map(|reply| reply.answer);
-            let Stage::Doing(_, stowed) = std::mem::replace(&mut *stage, Stage::Lent) else {
-                unreachable!("it was a moment ago")
-            };
-            match (reply, stowed) {
-                (Ok(Answer::Done), stowed) => {
-                    *stage = Stage::Done;
-                    let new = stowed.map(|it| Arc::new(it.into_contents()));
-                    drop(new.and_then(|new| lock(stored).replace(new)));
-                }
-                (Ok(other), _) => return Err(party.explain(other)),
-                // This host may have the last bytes of such a value.
-                (Err(error), Some(mut stowed)) if error.kind == ErrorKind::ValueLost => {
-                    if !stowed.mend(for_cluster(wait))? {
-                        return Err(error);
-                    }
-                    *stage = self.send(Some(stowed), wait)?;
-                }
-                (Err(error), _) => return Err(error),
+        let mut stage = progress.stage.take(OTHER_DONE, for_cluster(wait))?;
+        match *stage {
+            Stage::Done => return Ok(()),
+            Stage::GivenBack => {
+                return Err(reader.party.explain(Answer::Refused(Refusal::NotLent)));
+            }
+            Stage::Doing(..) => {}
+            Stage::Lent => {
+                reader.party.check()?;
+                // Or an earlier state could overtake this one.
+                reader.finish_dones(wait)?;
+                let stow = |(payload, handles)| Stowed::new(self.worker(), payload, handles);
+                *stage = reader.send(progress.read, state.map(stow).transpose()?, wait)?;
             }
         }
+        reader.finish(progress, &mut stage, wait)
     }
 
     /// Lets any reader of the cursor have it, without waiting. It does nothing once `done` has been sent.
@@ -130,7 +128,8 @@ impl Item {
 
     /// Whether it has been neither done nor given back here.
     pub fn is_open(&self) -> bool {
-        self.0.stage.try_take().is_none_or(|it| matches!(*it, Stage::Lent | Stage::Doing(..)))
+        let stage = self.0.progress.stage.try_take();
+        stage.is_none_or(|it| matches!(*it, Stage::Lent | Stage::Doing(..)))
     }
 
     /// For a binding whose program will never see it. That counts as no attempt.
@@ -139,17 +138,75 @@ impl Item {
     }
 
     fn end_loan(&self, request: Request) {
-        if let Some(mut stage) = self.0.stage.try_take().filter(|it| matches!(**it, Stage::Lent)) {
+        let stage = self.0.progress.stage.try_take();
+        if let Some(mut stage) = stage.filter(|it| matches!(**it, Stage::Lent)) {
             *stage = Stage::GivenBack;
             self.0.reader.party.tell(request);
         }
     }
+}
 
-    fn send(&self, mut state: Option<Stowed>, wait: Wait) -> Result<Stage> {
-        let party = &self.0.reader.party;
+impl Shared {
+    /// Those whose callers could not wait. The item of one that has failed is given back.
+    pub(crate) fn finish_dones(&self, wait: Wait) -> Result<()> {
+        let unfinished = lock(&self.unfinished).clone();
+        for progress in unfinished {
+            let mut stage = progress.stage.take(OTHER_DONE, for_cluster(wait))?;
+            if !matches!(*stage, Stage::Doing(..)) {
+                continue;
+            }
+            let outcome = self.finish(&progress, &mut stage, wait);
+            if let (Err(Error { kind, message }), Stage::Lent) = (&outcome, &*stage) {
+                *stage = Stage::GivenBack;
+                self.party.tell(Request::GiveBack(progress.read));
+                let what = "an earlier `done` failed, so its item was given back";
+                return Err(Error::new(*kind, format!("{what}: {message}")));
+            }
+            outcome?;
+        }
+        Ok(())
+    }
+
+    /// Hears the outcome of a `done` that has been sent, or else lists it as unfinished.
+    fn finish(&self, progress: &Arc<Progress>, stage: &mut Stage, wait: Wait) -> Result<()> {
+        let outcome = self.await_done(progress.read, stage, wait);
+        let mut unfinished = lock(&self.unfinished);
+        unfinished.retain(|it| it.read != progress.read);
+        unfinished.extend(matches!(stage, Stage::Doing(..)).then(|| progress.clone()));
+        outcome
+    }
+
+    fn await_done(&self, read: u64, stage: &mut Stage, wait: Wait) -> Result<()> {
+        while let Stage::Doing(call, _) = stage {
+            let reply = call.reply(LOG, for_cluster(wait))?.map(|reply| reply.answer);
+            let Stage::Doing(_, stowed) = std::mem::replace(stage, Stage::Lent) else {
+                unreachable!("it was a moment ago")
+            };
+            match (reply, stowed) {
+                (Ok(Answer::Done), stowed) => {
+                    *stage = Stage::Done;
+                    let new = stowed.map(|it| Arc::new(it.into_contents()));
+                    drop(new.and_then(|new| lock(&self.state).replace(new)));
+                }
+                (Ok(other), _) => return Err(self.party.explain(other)),
+                // This host may have the last bytes of such a value.
+                (Err(error), Some(mut stowed)) if error.kind == ErrorKind::ValueLost => {
+                    if !stowed.mend(for_cluster(wait))? {
+                        return Err(error);
+                    }
+                    *stage = self.send(read, Some(stowed), wait)?;
+                }
+                (Err(error), _) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn send(&self, read: u64, mut state: Option<Stowed>, wait: Wait) -> Result<Stage> {
+        let party = &self.party;
         let packed = state.as_mut().map(|it| it.pack(&party.name, false, for_cluster(wait)));
         let (object, handles) = packed.transpose()?.unzip();
-        let request = Request::Done { loan: self.0.loan.read, state: object };
+        let request = Request::Done { loan: read, state: object };
         Ok(Stage::Doing(party.ask(request, handles.unwrap_or_default())?, state))
     }
 }

@@ -12,6 +12,7 @@ use moorings_types::streams::{Answer, Reply, Request};
 
 use crate::{
     Item,
+    item::Progress,
     party::{LOG, Party, for_cluster},
     turn::{Turns, lock},
 };
@@ -24,6 +25,8 @@ pub struct Reader {
 
 /// With its items.
 pub(crate) struct Shared {
+    /// The `done`s that go on without their callers. Before `party`, so that they are abandoned first.
+    pub unfinished: Mutex<Vec<Arc<Progress>>>,
     pub party: Party,
     pub is_plot: bool,
     pub state: Mutex<Option<Arc<Contents>>>,
@@ -64,7 +67,8 @@ impl Reader {
                     expired = object;
                 }
                 state => {
-                    let shared = Shared { party, is_plot, state: Mutex::new(state?.map(Arc::new)) };
+                    let state = Mutex::new(state?.map(Arc::new));
+                    let shared = Shared { unfinished: Mutex::default(), party, is_plot, state };
                     return Ok(Self {
                         shared: Arc::new(shared),
                         reads: Turns::new(Reads::default()),
@@ -84,6 +88,7 @@ impl Reader {
         let party = &self.shared.party;
         party.check()?;
         let mut reads = self.reads.take("another read by the same reader", wait)?;
+        self.shared.finish_dones(wait)?;
         reads.last += 1;
         let reply =
             self.ask(&reads, wait).inspect_err(|_| party.tell(Request::Unread(reads.last)))?;

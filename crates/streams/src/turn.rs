@@ -25,9 +25,18 @@ impl<T> Turns<T> {
     }
 
     pub fn take(&self, what: &str, wait: Wait) -> Result<Turn<'_, T>> {
+        self.take_when(|| true, what, wait)
+    }
+
+    pub fn take_when(
+        &self,
+        is_due: impl Fn() -> bool,
+        what: &str,
+        wait: Wait,
+    ) -> Result<Turn<'_, T>> {
         let mut timer = wait.start();
         loop {
-            match self.try_take() {
+            match is_due().then(|| self.try_take()).flatten() {
                 Some(turn) => return Ok(turn),
                 None => sleep(timer.next_sleep(what)?.min(LOOK_EVERY))?,
             }

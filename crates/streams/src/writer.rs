@@ -3,10 +3,14 @@
 //! Invariants:
 //!
 //! - A writer's items go to the table one at a time, in the order of the calls.
-//! - An append that fails has added nothing, unless its time ran out for something other than room, it was
-//!   interrupted, or the writer has been closed. In the first two cases it stays in line here, and later calls finish it.
+//! - An append that fails has added nothing, unless its time ran out for the cluster, it was interrupted, or
+//!   the writer has been closed. In the first two cases it stays in line here, and later calls finish it.
+//! - No call works on an append whose own caller is still waiting, so that caller knows what became of it.
 
-use std::{collections::VecDeque, sync::Mutex};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Mutex,
+};
 
 use moorings_client::{
     Error, ErrorKind, Handle, Result, Wait, Worker,
@@ -19,7 +23,7 @@ use moorings_types::{
 
 use crate::{
     party::{LOG, Party, for_cluster, too_many_cursors},
-    turn::{Turns, lock},
+    turn::{Turn, Turns, lock},
 };
 
 const EARLIER: &str = "an earlier append";
@@ -37,8 +41,8 @@ pub struct Writer {
 struct Line {
     appends: VecDeque<Append>,
     last_id: u64,
-    /// The appends whose callers are waiting, with the outcome if another call has finished it.
-    callers: Vec<(u64, Option<Result<Option<u64>>>)>,
+    /// The appends whose callers are waiting.
+    callers: BTreeSet<u64>,
 }
 
 struct Append {
@@ -63,6 +67,10 @@ enum Stage {
 /// Why an append is not finished.
 enum Pause {
     ForRoom(Option<String>),
+    /// Another call was still at work, perhaps waiting for room.
+    Behind(Error),
+    /// An append whose caller had gone has failed, and stays in line.
+    Earlier(Error),
     Other(Error),
 }
 
@@ -101,8 +109,8 @@ impl Writer {
 
     /// Gives the item's number once it is confirmed, or nothing for a step that `resume` skips.
     ///
-    /// A `Timeout` for room has added nothing. After any other, or an interruption, the append goes on,
-    /// and [`Self::flush`] confirms it.
+    /// A `Timeout` for room, or behind another thread's call, has added nothing. After any other, or an
+    /// interruption, the append goes on, and [`Self::flush`] confirms it.
     pub fn append(
         &self,
         payload: &[u8],
@@ -122,20 +130,19 @@ impl Writer {
             step,
             first_value: None,
         });
-        line.callers.push((id, None));
+        line.callers.insert(id);
         drop(line);
         let finished = self.finish_up_to(id, true, wait);
 
         let mut line = lock(&self.line);
-        let outcome = line.callers.extract_if(.., |it| it.0 == id).next().and_then(|it| it.1);
-        let (error, goes_on) = match (outcome, finished) {
-            (Some(outcome), _) => return outcome,
-            (None, Ok(Ok(()))) => return Err(self.party.check().expect_err("only that ends one")),
-            (None, Ok(Err(earlier))) => (earlier, false),
-            (None, Err(Pause::ForRoom(cursor))) => (self.no_room(cursor), false),
-            (None, Err(Pause::Other(error))) => (error, true),
+        line.callers.remove(&id);
+        let (error, goes_on) = match finished {
+            Ok(Some(outcome)) => return outcome,
+            Ok(None) => return Err(self.party.check().expect_err("only that ends one")),
+            Err(Pause::Behind(error) | Pause::Earlier(error)) => (error, false),
+            Err(Pause::ForRoom(cursor)) => (self.no_room(cursor), false),
+            Err(Pause::Other(error)) => (error, true),
         };
-        // If another thread has begun on it, it is too late to take it back.
         let place = line.appends.iter().position(|it| it.id == id).filter(|_| !goes_on);
         let unsent = place.and_then(|place| line.appends.remove(place));
         drop(line);
@@ -154,10 +161,12 @@ impl Writer {
     pub fn flush(&self, wait: Wait) -> Result<()> {
         self.party.check()?;
         let last = lock(&self.line).last_id;
-        self.finish_up_to(last, false, wait).unwrap_or_else(|pause| match pause {
-            Pause::ForRoom(cursor) => Err(self.no_room(cursor)),
-            Pause::Other(error) => Err(error),
-        })
+        self.finish_up_to(last, false, wait).map(drop).map_err(|pause| match pause {
+            Pause::ForRoom(cursor) => self.no_room(cursor),
+            Pause::Behind(error) | Pause::Earlier(error) | Pause::Other(error) => error,
+        })?;
+        // An empty line proves nothing if the writer or its worker has ended meanwhile.
+        self.party.check()
     }
 
     /// Whether no append goes on. If so, one that has just failed has added nothing.
@@ -182,30 +191,45 @@ impl Writer {
         drop((self.first.try_take().map(|mut first| first.take()), unsent));
     }
 
-    /// The inner error is that of an append whose own caller has gone.
-    fn finish_up_to(&self, last: u64, is_own: bool, wait: Wait) -> Result<Result<()>, Pause> {
-        let mut first = self.first.take(EARLIER, for_cluster(wait))?;
+    /// Gives the outcome of the last, if that is the caller's own.
+    fn finish_up_to(
+        &self,
+        last: u64,
+        is_own: bool,
+        wait: Wait,
+    ) -> Result<Option<Result<Option<u64>>>, Pause> {
+        let mut first = self.take_turn(last - u64::from(is_own), wait)?;
         loop {
             if first.is_none() {
-                *first = lock(&self.line).appends.pop_front();
+                *first = lock(&self.line).appends.pop_front_if(|it| it.id <= last);
             }
-            let Some(append) = first.as_mut().filter(|it| it.id <= last) else { return Ok(Ok(())) };
-            let outcome = self.advance(append, is_own && append.id == last, wait)?;
-            let id = append.id;
-            *first = None;
-            let mut line = lock(&self.line);
-            match (line.callers.iter_mut().find(|it| it.0 == id), outcome) {
-                (Some((_, slot)), outcome) => *slot = Some(outcome),
-                (None, Err(Error { kind, message })) => {
-                    let message = format!("{EARLIER} failed, so this call did nothing: {message}");
-                    return Ok(Err(Error::new(kind, message)));
+            let Some(append) = first.as_mut().filter(|it| it.id <= last) else { return Ok(None) };
+            let is_own = is_own && append.id == last;
+            let outcome = self.advance(append, is_own, wait)?;
+            // Or a later flush, perhaps another thread's, would return as if it had been added.
+            let stays = !is_own && outcome.is_err() && matches!(append.stage, Stage::Unsent);
+            if !stays {
+                *first = None;
+            }
+            match outcome {
+                outcome if is_own => return Ok(Some(outcome)),
+                Err(Error { kind, message }) => {
+                    let what = "has yet to be added, so this call did nothing";
+                    let error = Error::new(kind, format!("{EARLIER} {what}: {message}"));
+                    return Err(Pause::Earlier(error));
                 }
-                (None, Ok(_)) => {}
-            }
-            if id == last {
-                return Ok(Ok(()));
+                Ok(_) => {}
             }
         }
+    }
+
+    /// Once the callers of the appends up to this one have gone.
+    fn take_turn(&self, earlier: u64, wait: Wait) -> Result<Turn<'_, Option<Append>>, Pause> {
+        let is_due = || lock(&self.line).callers.first().is_none_or(|id| *id > earlier);
+        self.first.take_when(is_due, EARLIER, for_cluster(wait)).map_err(|error| match error.kind {
+            ErrorKind::Timeout => Pause::Behind(error),
+            _ => Pause::Other(error),
+        })
     }
 
     /// Takes an append to its end, unless it must pause. Only its own call takes it back for want of room.

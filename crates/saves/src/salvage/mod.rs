@@ -38,6 +38,8 @@ pub struct Salvaged {
     /// Absent if no name is complete.
     pub saved: Option<Saved>,
     pub incomplete: Incomplete,
+    /// How many of those are streams.
+    pub streams: usize,
     /// Only from a frozen node.
     pub last_copies: Option<LastCopies>,
     /// The addresses of the nodes that did not answer.
@@ -66,12 +68,12 @@ pub fn salvage(address: Option<&Path>, directory: &Path) -> Result<Salvaged> {
     let (source, Remains { cluster, names, streams, frozen }) = Source::open(socket_at(address)?)?;
     let mut salvage = Salvage { directory, cluster, source, saved_ids: FxHashSet::default() };
     let (saved, mut incomplete) = salvage.save(names, IfBusy::Refuse, Unfinished::commit)?;
-    incomplete.extend(streams.into_iter().map(left_out));
+    incomplete.extend(streams.iter().cloned().map(left_out));
     let last_copies = frozen.map(|it| salvage.write_last_copies(it)).transpose()?;
     let has_last_copies = last_copies.as_ref().is_some_and(|it| it.unreadable.is_empty());
     let Ending { silent, is_salvaged } = salvage.source.end(has_last_copies)?;
     let last_copies = last_copies.map(|it| LastCopies { is_salvaged, ..it });
-    Ok(Salvaged { saved, incomplete, last_copies, silent })
+    Ok(Salvaged { saved, incomplete, streams: streams.len(), last_copies, silent })
 }
 
 /// In place of a job's last save. It goes beside the job's saves, and none loads until somebody has chosen.
@@ -81,9 +83,9 @@ pub fn salvage_checkpoint(address: Option<&Path>, directory: &Path) -> Result<Sa
     let mut salvage = Salvage { directory, cluster, source, saved_ids: FxHashSet::default() };
     let (saved, mut incomplete) =
         salvage.save(names, IfBusy::Wait, |it| it.leave_as_salvage(cluster))?;
-    incomplete.extend(streams.into_iter().map(left_out));
+    incomplete.extend(streams.iter().cloned().map(left_out));
     let Ending { silent, .. } = salvage.source.end(false)?;
-    Ok(Salvaged { saved, incomplete, last_copies: None, silent })
+    Ok(Salvaged { saved, incomplete, streams: streams.len(), last_copies: None, silent })
 }
 
 fn left_out(stream: String) -> (String, Error) {

@@ -11,7 +11,7 @@ import pytest
 
 import moorings
 from moorings import PeerGone, Refused, Timeout
-from support import await_empty, await_stats, command, noise
+from support import await_empty, await_stats, command, eventually, noise
 
 LONG = 60
 
@@ -268,16 +268,48 @@ def test_no_save_load_or_salvage_passes_over_a_stream(cluster, a, tmp_path):
     assert drain(a.reader("s", cursor="x")) == ["item"]
 
 
-def test_a_job_that_leaves_a_stream_says_so_and_salvages_its_other_names(a, tmp_path, monkeypatch):
-    monkeypatch.setenv("MOORINGS_SAVE_PATIENCE", "1")
+def test_a_job_that_leaves_a_stream_says_so_and_salvages_its_other_names(a, tmp_path):
     job = "import moorings; w = moorings.connect(); w.publish('kept', 7); w.reader('s', cursor='x')"
     folder = tmp_path / "saves"
     done = command("run", "--checkpoint", folder, "--", sys.executable, "-c", job, check=False)
     assert done.returncode == 125
     assert 'NOT salvaged: "s"' in done.stderr
+    assert "the command left a stream" in done.stderr
     (salvage,) = folder.glob("salvaged-*")
     assert a.load(salvage) == ["kept"]
     assert a.lookup("kept") == 7
+
+
+def test_a_job_that_leaves_nothing_but_a_stream_ends_without_waiting(tmp_path):
+    job = "import moorings; moorings.connect().reader('s', cursor='x')"
+    done = command("run", "--checkpoint", tmp_path, "--", sys.executable, "-c", job, check=False)
+    assert done.returncode == 125
+    assert "the command left a stream" in done.stderr
+
+
+def test_threads_that_time_out_at_a_full_stream_add_nothing(a):
+    def append(n):
+        with pytest.raises(Timeout, match="nothing was added"):
+            out.append(n, timeout=0)
+
+    with a.writer("s", keep=1, cursors=["x"]) as out, ThreadPoolExecutor(3) as pool:
+        out.append("first")
+        longest = pool.submit(out.append, "second", timeout=LONG)
+        eventually(lambda: a.stats()["streams"]["s"]["waiting_writers"], LONG)
+        list(pool.map(append, range(2)))
+        reading = pool.submit(drain, a.reader("s", cursor="x"))
+        longest.result()
+        out.close()
+        assert reading.result() == ["first", "second"]
+
+
+def test_an_item_that_never_reached_its_program_was_never_read(a):
+    """As when a signal comes just as `read` returns."""
+    with a.writer("s", cursors=["x"]) as out:
+        out.append(0)
+    reader = a.reader("s", cursor="x")
+    reader.read(timeout=LONG)
+    assert reader.read(timeout=LONG).attempt == 1
 
 
 def test_threads_share_a_writer(a):

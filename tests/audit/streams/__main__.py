@@ -1,0 +1,47 @@
+"""With tests on PYTHONPATH: unshare -rn python -m audit.streams FOLDER FAULT..."""
+
+import argparse
+import collections
+import sys
+from pathlib import Path
+
+import moorings
+from support.network import shell
+
+from .. import record
+from .judge import objections
+from .stage import EXPEL_AFTER, Stage
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="audit.streams", description=__doc__)
+    add = parser.add_argument
+    add("folder", type=Path, help="a new one, for the record and the logs")
+    add("faults", nargs="*", help="methods of the stage; with none, it judges an earlier record")
+    add("--seed", type=int, default=1)
+    add("--hosts", type=int, default=4)
+    add("--voters", type=int, help="by default there is an arbiter")
+    add("--copies", type=int, default=2)
+    add("--memory", default="256MiB")
+    add("--biggest", type=int, default=1 << 20, help="the bytes of the largest values")
+    add("--spill", action="store_true")
+    options = parser.parse_intermixed_args()
+    folder = options.folder.resolve()
+    if options.faults:
+        shell("ip link set lo up")
+        (folder / "spill").mkdir(parents=True)
+        settings = {it: getattr(options, it) for it in ("hosts", "voters", "copies", "memory")}
+        settings |= {"spill_directory": folder / "spill"} if options.spill else {}
+        with moorings.LocalCluster(
+            expel_after=EXPEL_AFTER, log_directory=folder / "logs", **settings
+        ) as cluster:
+            Stage(folder, cluster, options.seed, options.biggest).run(options.faults)
+    events = record.read(folder / "record")
+    outcomes = collections.Counter(f"{it.op} {it.error or ''}".strip() for it in events)
+    print(dict(sorted(outcomes.items())))
+    found = objections(events)
+    print("\n".join(found[:20]) or "Every promise held.")
+    return bool(found)
+
+
+sys.exit(main())

@@ -201,7 +201,9 @@ impl Writer {
         let mut first = self.take_turn(last - u64::from(is_own), wait)?;
         loop {
             if first.is_none() {
-                *first = lock(&self.line).appends.pop_front_if(|it| it.id <= last);
+                let mut line = lock(&self.line);
+                let is_due = line.appends.front().is_some_and(|it| it.id <= last);
+                *first = is_due.then(|| line.appends.pop_front()).flatten();
             }
             let Some(append) = first.as_mut().filter(|it| it.id <= last) else { return Ok(None) };
             let is_own = is_own && append.id == last;

@@ -52,6 +52,13 @@ It replaces the registry, and the pages on that, on membership and on restores.
 
 ## The exchange, and scale
 
+- [Where the time goes](where-the-time-goes.md): each phase of an exchange beside its limit, on sixty machines and on one, and why the last are last.
+- [Fewer hops](fewer-hops.md): values that leave with their message, transfers on the loop, and what each kind of hop costs.
+- [The CPU of a handoff](cpu-of-a-handoff.md): why the cores stay at 30, and a line of wake-ups that was removed.
+- [Learned backups](learned-backups.md): one transfer for a plain put, its bounds, and what it does to the odds of loss.
+- [Small values in a burst](small-values-in-a-burst.md): a flat profile, and four trials with no gain.
+- [Full stores](full-stores.md): three rules that stalled short values beside a huge one, and two designs that lost.
+- [One machine for a call](one-machine-for-a-call.md): a put's waits in the protocol, and deadlines by progress in place of a rate.
 - [Cold handoffs](cold-handoffs.md): the CPU of a handoff at full load, its roofline, and why 21 cores needs another protocol.
 - [Bursts](burst.md): ranks that step together: the load, its floors and its profile.
 - [Admission](admission.md): who gets room, as one part of the protocol.
@@ -134,6 +141,15 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Carrying](carrying.md): when a fetched value should travel with its handle.
 - [Slack](slack.md): letting handles that are in no hurry share packets and wake-ups. Removed.
 
+## Streams and teams
+
+- [Streams](streams.md): one state machine in the log's table, who waits where, and its checks.
+- [A team's writer](team-writer.md): one value for each rank and step, gathered by a thread of rank 0.
+- [Plans of blocks](plans-of-blocks.md): one kind of plan for periodic axes, blocks and folds.
+- [Joining a team](joining-a-team.md): how ranks that were launched apart meet under a name.
+- [Crates above the client](crates-above-the-client.md): what left the core, and what had to stay.
+- [Checking teams and steps](checking-teams-and-steps.md): what an outsider broke in the writer.
+
 ## Languages and tools
 
 - [Real sites](real-sites.md): what a job's settings did to the nodes' step, and how a rank finds its node.
@@ -200,6 +216,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [What the manual admits](admitted-limits.md): which of its limits are bugs.
 - [Making way](making-way.md): groups that move, so that a repair fits.
 - [Overdrafts and moves](overdrafts-and-moves.md): a repair may go beyond `--memory`, and backups leave full hosts. It supersedes making way.
+- [Shuffles](shuffles.md): random moves for a repair that is stuck, and the layouts that no rule can repair.
 - [Checking the overdrafts and the moves](checking-overdrafts-and-moves.md): four bugs, and the judge of room.
 - [`make test` in lanes](test-lanes.md): where its 37 minutes went, and what now runs side by side.
 - [Nine seeds that failed](unread-joins.md): one id for two nodes, and three joins that the simulator's judge misread.

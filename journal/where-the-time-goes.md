@@ -48,7 +48,7 @@ Among the quickest 90% of exchanges, 93% of the time was spent in `put` and `fet
 
 **Why the last were last: slower machines.** In the first run one host was an end of 28% of the slowest tenth, where 3% is a host's share. Its host stole 27% of its cores' time, and no other lost over 6%.
 In the second run the three hosts that led the tail lost 20, 24 and 41%. The last of those had the busiest owner, whose blocking puts then fell 16 s behind, and that is why the rate was missed.
-In `steps` no host was last twice. There the tail is the spread of the links, and of how many hosts chose one backup.
+In `steps` no host was last twice. There the tail is probably the spread of the links, and of how many hosts chose one backup. We did not measure that.
 
 **What follows.**
 
@@ -56,3 +56,39 @@ In `steps` no host was last twice. There the tail is the spread of the links, an
   So the gain here is one transfer in place of two, wherever the consumer can be learned, and one round trip less in each: a backup is told, and then asks.
 - On one machine the same load is short of cores, and the gain is fewer wake-ups and less CPU for each handoff. Both matter to a host whose cores all compute.
 - Nothing that a store does can hurry a slow producer or consumer. It can only avoid a slow backup. The phases do not say who the backup was, so we don't yet know how much of the tail that is.
+
+## One machine, before and after
+
+This is `counts --duration 10` on 60 nodes and 32 AMD cores. 1e54caf3 and 0ba1ba9a ran in turn, three times. The second has [pushes](fewer-hops.md) and [learned backups](learned-backups.md).
+The limit is the idle floor, which is one copy, two transfers and the check: 2.1 ms. No design reaches that while the cores are overfull. Plain sockets beside the load had a p99 of 16 to 39 ms.
+
+| ms, in each of three runs | typical, before | after | p99, before | after |
+| --- | --- | --- | --- | --- |
+| the producer starts | 0.9, 1.5, 1.2 | 0.9, 1.2, 0.7 | 13, 20, 9 | 5, 10, 4 |
+| `put` | 13.0, 21.1, 15.9 | 13.0, 16.7, 9.3 | 42, 67, 44 | 38, 53, 25 |
+| the handle travels | 3.2, 6.4, 3.8 | 4.0, 4.8, 3.1 | 20, 39, 28 | 20, 30, 14 |
+| `fetch` | 6.1, 9.3, 7.0 | 1.7, 2.3, 1.5 | 28, 53, 36 | 10, 13, 7 |
+| **all** | **27, 46, 32** | **23, 29, 16** | **82, 125, 82** | **54, 73, 39** |
+| handoffs a second | 199,846, **196,950**, **197,960** | 198,692, **196,858**, 199,749 | | |
+| time stolen by the machine's host | 0.6, 3.9, 4.1% | 0.8, 4.0, 0.3% | | |
+
+The stolen time differs within pairs, so only the first two pairs compare fairly. Every run that lost 4% missed the rate, in either build.
+
+The cores spent 60% of their time in programs, 33% in the kernel and its interrupts, none on disk, and 5% idle. **What an exchange waits for is a core.** At any moment 110 to 210 workers were waiting for one, and so were **38 to 43 of the 60 loops.**
+That is no accident of waking. With about 190 threads ready to run on 32 cores, a fair share is 0.17 of a core, and a loop needs 0.21. So a loop is nearly always behind its share, and no short turn can put it ahead.
+The slowest tenth were slower in `put` and in the handoff alike, by two to three times, and a put is what visits loops most.
+
+So the put is now over half of the wait, and the next gain is to take it off the loop, onto threads that use less than their share. That is the design with leases, which is not built.
+
+`bound --duration 4` ran in the same turns, with 32 ranks. The spinning barrier alone loses time on a virtual machine, so that is given too.
+
+| | before | after |
+| --- | --- | --- |
+| p99, ms | 12.1, 12.0, 13.2 | 10.0, 11.4, 10.4 |
+| over that of sockets | 1.59, 1.52, 1.57 | 1.66, 1.28, 1.40 |
+| typical, ms; sockets took 4.8 to 5.2 | 6.7, 6.8, 6.7 | 5.3, 5.6, 5.7 |
+| ms lost in a step with no exchange | 5.4, 3.9, 6.9 | 3.2, 9.4, 6.8 |
+| lost beyond that, by sockets | 8.2, 7.6, 9.1 | 6.0, 8.1, 7.3 |
+| and by the store | 13.2, 12.8, 13.1 | 9.8, 11.9, 10.6 |
+| what 200 handoffs a second add | 5.3, 11.2, 9.0 | 5.6, 7.1, 5.5 |
+| a node's CPU in a step, ms | 23, 24, 24 | 17, 17, 17 |

@@ -40,6 +40,7 @@ The last change can't help the last row, so that shows the noise. `moorings benc
 - Listing the rows of strided tiles takes 50 to 220 µs.
 - Most of the rest is the put's own: asking the node for room, and making the room writable and then read-only again. In the 39 MB case `mprotect` and `madvise` had 11% of the samples, and `memmove`, for both copies, 14%.
   Keeping a writer's next rooms open would remove both. That was not built, since no program has so far had the store's pages writable between calls.
+  [Timers inside the call](checking-teams-and-steps.md#where-a-writes-time-goes) later gave these two only about 30% of the excess.
 
 With 300 ranks and 40 fields, reading an item and two of its tiles takes 5.5 ms, against 2.7 with 16 ranks. The first takes 30 ms, to parse the layout. What still grows is fetching the layout, which is in every item.
 It could be a value of its own, which readers keep.

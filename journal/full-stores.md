@@ -23,7 +23,7 @@ We expected the kernel: a lock held while 2 GB are mapped or punched. A trace of
 1. **One put took 2 GB on seven hosts.** A backup said that it had no room at its first refusal, before its spares had made way. The owner asked another at once, and so on, while each of them evicted and began to pull.
    In the trace three hosts were asked within 2 ms, and soon seven were 87 to 104% full. *Now a backup that has spares refuses a long value only at its second try.*
 2. **Short values waited for room behind the huge one.** In that run there were 316 refusals of 1 MB, and puts waited up to 586 ms for room. A reader's copy of 2 GB has the same effect, since it may overdraw the store.
-   *Now they pass* (`admission/passing.rs`), by up to a sixteenth of the store. That allowance is renewed only when the store is within its capacity, so a full store still refuses, and a large put still gets its turn.
+   *Now they pass* (`admission/passing.rs`), by up to a sixteenth of the store. That allowance is renewed only when the store is within its capacity, so a full store still refuses, and a large put still gets its turn. That last claim was false until [bug 5611](bugs/5611-short-puts-starve-a-huge-one.md) was fixed, which also holds them to an eighth of the huge value.
 3. **Every new put waited for a roomier group,** for up to 1 s, once the huge value had made its backups laden ([bug 3664](bugs/3664-quick-puts-still-fill-one-backup.md)). This one is inferred: with passing alone, one run still had a wait of 997 ms,
    in which no short value had waited for room. *Now a few short puts go on.*
 

@@ -103,3 +103,36 @@ fn short_puts_that_pass_a_huge_one_that_waits_do_not_starve_it() {
     });
     assert!(got_room && !passed.is_empty());
 }
+
+/// A full store frees `mib_per_s`, and short puts want more than that. Gives how long a long put waits, in seconds.
+fn wait_among_short_puts(capacity_mib: u64, long_mib: u64, mib_per_s: u64) -> Option<u64> {
+    let mut admission = Admission::new(CountingSpace::new(capacity_mib * MIB), Disk::Absent, 0);
+    let mut held =
+        Vec::from_iter((0..capacity_mib).map(|_| admission.space().take(MIB, Room::Saved)));
+    let mut calls = 1..;
+    let got_room = (0..20 * mib_per_s).find(|turn| {
+        let now = Time::from_millis(1000 * turn / mib_per_s);
+        held.pop();
+        let long = admission.room_for_put(put(0, long_mib * MIB, Time::ZERO), now);
+        for call in calls.by_ref().take(8) {
+            held.extend(admission.room_for_put(put(call, MIB, now), now));
+        }
+        long.is_some()
+    });
+    got_room.map(|turn| turn / mib_per_s)
+}
+
+/// Bug 5611.
+#[test]
+fn those_that_pass_add_at_most_an_eighth_to_its_wait_however_large_the_store_is() {
+    for capacity_mib in [1024, 2048, 65536] {
+        for (long_mib, mib_per_s) in [(128, 8), (128, 20), (128, 100), (1000, 60)] {
+            let waited = wait_among_short_puts(capacity_mib, long_mib, mib_per_s);
+            let most = (long_mib + long_mib / 8) / mib_per_s;
+            assert!(
+                waited.is_some_and(|it| it <= most),
+                "{long_mib} of {capacity_mib}: {waited:?}"
+            );
+        }
+    }
+}

@@ -211,14 +211,13 @@ impl<S: Space> Admission<S> {
             self.passing.note_room();
         }
         let stretch = stretch.or_else(|wait| self.overtake_arrivals(request, now).ok_or(wait));
-        let stretch = stretch.or_else(|wait| self.pass(request.len, now).ok_or(wait));
-        if stretch.is_ok() {
-            self.reservations.forget(request.by);
-        } else if request.len <= self.space.budget().capacity() {
+        // One that passes has been refused too, so the reservation holds the line against the next.
+        if stretch.is_err() && request.len <= self.space.budget().capacity() {
             let missing = self.space.budget().excess_with(request.len);
             self.reservations.note_refusal(request, missing, now);
         }
-        stretch
+        let stretch = stretch.or_else(|wait| self.pass(request.len, now).ok_or(wait));
+        stretch.inspect(|_| self.reservations.forget(request.by))
     }
 
     fn pass(&mut self, len: u64, now: Time) -> Option<S::Stretch> {
@@ -226,7 +225,9 @@ impl<S: Space> Admission<S> {
         let may_pass = self.passing.allows(len, before.capacity(), now);
         let stretch = may_pass.then(|| self.space.allocate(len, Room::Passing))??;
         // Others may give room back meanwhile, and the store rounds lengths up.
-        self.passing.note_passed(self.space.budget().used().saturating_sub(before.used()).max(len));
+        let bytes = self.space.budget().used().saturating_sub(before.used()).max(len);
+        self.passing.note_passed(bytes);
+        self.reservations.note_passed(bytes);
         Some(stretch)
     }
 

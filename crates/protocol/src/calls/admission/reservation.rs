@@ -97,6 +97,13 @@ impl Reservations {
         }
     }
 
+    /// The room that is given past the reservation does not count against its gains.
+    pub fn note_passed(&mut self, bytes: u64) {
+        if let Some(reservation) = &mut self.current {
+            reservation.missing += bytes;
+        }
+    }
+
     pub fn forget(&mut self, asker: Asker) {
         self.current.take_if(|reservation| reservation.request.by == asker);
     }

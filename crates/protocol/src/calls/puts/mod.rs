@@ -790,6 +790,30 @@ mod tests {
     }
 
     #[test]
+    fn only_a_few_short_puts_go_on_while_a_roomy_group_is_awaited() {
+        let mut view = context(A).view().clone();
+        let newcomer = crate::Profile { token: 5, store: 5, ..view.members[&B].profile.clone() };
+        view =
+            view.after([Change::Join(crate::Profile { address: "5".into(), ..newcomer })]).into();
+        let settings = crate::Settings { store_bytes: 1 << 20, ..Default::default() };
+        let (mut puts, mut cx) = (Puts::new(0), Context::new(A, view.into(), settings));
+        puts.install(&mut cx);
+        for backup in [B, C, D] {
+            cx.set_load(backup, crate::Load::Laden);
+        }
+        puts.on_laden(&mut cx, B, |_| &[]);
+        let mut calls = (0..).map(crate::CallId);
+        let mut goes_on = |size| {
+            let key = (7, calls.next().unwrap());
+            puts.begin(&mut cx, key, size, &[]);
+            !puts.puts[&key].attempts.is_empty()
+        };
+        assert!(!goes_on(1025));
+        assert!((0..16).all(|_| goes_on(1024)));
+        assert!(!goes_on(1));
+    }
+
+    #[test]
     fn a_put_is_refused_only_while_every_attempt_lacks_room() {
         let (mut puts, mut cx) = (Puts::new(0), context(A));
         puts.install(&mut cx);

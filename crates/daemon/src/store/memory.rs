@@ -70,7 +70,9 @@ impl Limits {
         let figures = read(&meminfo);
         let bytes = |name| field(&figures, name).map(|kib| kib << 10);
         let pool_bytes = bytes("Hugetlb:").unwrap_or(0);
-        let host_bytes = bytes("MemTotal:").map_or(u64::MAX, |all| all.saturating_sub(pool_bytes));
+        // A container may be shown its own total beside the whole host's pool.
+        let host_bytes = bytes("MemTotal:")
+            .map_or(u64::MAX, |all| if pool_bytes < all { all - pool_bytes } else { all });
         let domain_bytes = bytes_of_allowed_domains(root).unwrap_or(u64::MAX);
         let is_strict = number(&root.join("proc/sys/vm/overcommit_memory")) == Some(2);
         let commit_bytes = bytes("CommitLimit:").filter(|_| is_strict);
@@ -240,6 +242,15 @@ mod tests {
             machine.write("proc/self/status", format!("Mems_allowed_list:\t{allowed}"));
             assert_eq!(default_gib(), gib);
         }
+    }
+
+    /// Bug 5612.
+    #[test]
+    fn a_pool_that_is_larger_than_the_total_is_no_part_of_it() {
+        let machine = Machine::of_100_gib("");
+        machine
+            .write("proc/meminfo", format!("MemTotal: {} kB\nHugetlb: {} kB", 8 << 20, 20 << 20));
+        assert_eq!(machine.limits().default_bytes(u64::MAX, NonZeroU64::MIN), 4 * GIB);
     }
 
     #[test]

@@ -47,6 +47,7 @@ Yet all would fit with a tenth to spare, if the first and the third swapped the 
 
 Each group there may be one value, and a copy is whole. To get out, a host must take memory that its job lacks, which gets a process killed, or drop a copy before its successor exists.
 That would put a second value one death from loss, on the strength of a plan that the next put can spoil. Seeds 851, 1352 and 1699 are of this kind, and 416 and 1317 would cost a group its second rack.
+That holds from where they stopped. But [416, 851 and 1317 had a way at the death](checking-full-stores.md#the-changed-fault-tests), which the first repairs closed, so a better rule could save them.
 Such a value stays readable, `status` counts it as short of a backup, and it is repaired as soon as anything is freed or a host is added. The expected failure is now that very layout.
 
 ## What it costs

@@ -14,10 +14,11 @@ That needs one planner that knows every group's size, which was not built.
 In a job with no memory free beyond its stores, groups move out of the way, and then [at random](../shuffles.md).
 
 **What is left.** Layouts from which no series of moves leads to an arrangement, since a move must copy a group before it frees it. They are 5 of 1,647 tight ones in such a job, and none in a job with memory to spare.
-[No rule can repair them](../shuffles.md#what-no-rule-can-do) unless it leaves a whole value with one copy, or in one rack, or takes memory that the job does not have.
+[No rule can repair them from there](../shuffles.md#what-no-rule-can-do) unless it leaves a whole value with one copy, or in one rack, or takes memory that the job does not have.
+But three of the five had a way at the death, which the repairs of other groups closed.
 
 **Test.** `test_a_host_makes_way_for_two_groups_of_another`, in `tests/faults/test_room_among_repairs.py`, passes. So does `so_does_one_whose_job_has_no_memory_to_spare_if_any_moves_lead_there`, in `testing/sim/tests/layouts/main.rs`.
-`so_does_one_whose_job_has_no_memory_to_spare`, beside it, is expected to fail.
+`so_does_one_whose_job_has_no_memory_to_spare`, beside it, is expected to fail, and so is `so_does_one_whose_job_has_no_memory_to_spare_if_any_did_at_the_death`.
 
 **A lead.** Of 12 random tight layouts, 3 stayed short of a backup, both with the fix of bug 3881 and without it. In those a `lookup` timed out 45 s after the death, even of a value with both its keepers.
 That showed with and without the fix when 16 clusters ran at once, and never with 3. The cause is not known, and the harness was not ruled out.

@@ -38,8 +38,10 @@ enum Ending {
     TooTight,
     Whole,
     Short,
-    /// Short, and no series of moves within the stores leads to an arrangement.
+    /// Short, and no series of moves within the stores has led to an arrangement since the death.
     Blocked,
+    /// Short. One did at the death, but none does after the repairs that were made.
+    Cornered,
 }
 
 /// Fills the hosts until the rest could only just replace one of them, which then dies.
@@ -69,6 +71,7 @@ fn lose_a_host(seed: u64, memory: fn(u64) -> Memory) -> Ending {
 
     let node = scene.node(victim);
     scene.cluster.crash(victim);
+    let at_the_death = scene.places();
     if rng.bool() {
         scene.cluster.order(0, Change::Dead(node));
     }
@@ -84,6 +87,7 @@ fn lose_a_host(seed: u64, memory: fn(u64) -> Memory) -> Ending {
         (false, _) => Ending::TooTight,
         (true, true) => Ending::Whole,
         (true, false) if scene.can_become_whole() => Ending::Short,
+        (true, false) if scene.can_become_whole_from(at_the_death) => Ending::Cornered,
         (true, false) => Ending::Blocked,
     }
 }
@@ -118,7 +122,16 @@ fn so_does_one_on_default_memory() {
 fn so_does_one_whose_job_has_no_memory_to_spare_if_any_moves_lead_there() {
     let seeds = short_seeds(with_none_to_spare);
     assert!(seeds.len() as u64 * 25 <= layouts(), "moves have got worse: {seeds:?}");
-    assert!(seeds.iter().all(|(_, it)| *it == Ending::Blocked), "these stay short: {seeds:?}");
+    assert!(seeds.iter().all(|(_, it)| *it != Ending::Short), "these stay short: {seeds:?}");
+}
+
+/// Bug 3981. Other groups are repaired first, onto hosts that then leave the last one no way.
+#[test]
+#[should_panic(expected = "these were cornered")]
+fn so_does_one_whose_job_has_no_memory_to_spare_if_any_did_at_the_death() {
+    let mut seeds = vec![416, 851, 1317];
+    seeds.retain(|seed| lose_a_host(*seed, with_none_to_spare) == Ending::Cornered);
+    assert!(seeds.is_empty(), "these were cornered: {seeds:?}");
 }
 
 /// Bug 3981. The first and third hosts would have to swap groups, and neither has room for one more.

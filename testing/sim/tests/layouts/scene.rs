@@ -129,11 +129,16 @@ impl Scene {
 
     /// Whether any series of moves could make it whole, within the stores.
     pub fn can_become_whole(&self) -> bool {
+        self.can_become_whole_from(self.places())
+    }
+
+    /// The same, if the values were in those places.
+    pub fn can_become_whole_from(&self, places: Vec<Vec<usize>>) -> bool {
         let running = self.running();
         let host =
             |it: &usize| (self.memory(*it).capacity, self.cluster.machines[*it].rack.as_deref());
         let mut groups = BTreeMap::<GroupId, (u64, u32)>::new();
-        for ((handle, _), machines) in self.values.iter().zip(self.places()) {
+        for ((handle, _), machines) in self.values.iter().zip(places) {
             let bits = machines.iter().map(|it| 1 << running.binary_search(it).unwrap()).sum();
             groups.entry(handle.value.group()).or_insert((0, bits)).0 += handle.size;
         }

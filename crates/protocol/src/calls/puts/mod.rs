@@ -796,7 +796,7 @@ mod tests {
         view =
             view.after([Change::Join(crate::Profile { address: "5".into(), ..newcomer })]).into();
         let settings = crate::Settings { store_bytes: 1 << 20, ..Default::default() };
-        let (mut puts, mut cx) = (Puts::new(0), Context::new(A, view.into(), settings));
+        let (mut puts, mut cx) = (Puts::new(0), Context::new(A, view, settings));
         puts.install(&mut cx);
         for backup in [B, C, D] {
             cx.set_load(backup, crate::Load::Laden);

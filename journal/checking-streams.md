@@ -26,6 +26,11 @@ The judge has rules for each of the eight promises. Its only excuse is for a for
 | the same, spilling | filled twice, a kill, a drain, a cut | 2,341 | held |
 | 3 hosts, voters and copies | four forced recoveries | 628 | [bug 5531](bugs/5531-a-flush-confirms-a-lost-append.md) |
 
+After the fixes, runs of the same five kinds with new seeds held, once the fault below was mended. One was on five hosts that all vote.
+
+**A fault of the recorder's.** Four runs objected that an asyncio `flush` had returned with an item missing, each just as its worker was expelled. The flush had been cancelled, since a sibling task had raised, and the recorder wrote down only an `Exception` as an error.
+It now records cancellations too. The first of those was taken for a gap in the fix of bug 5531. That bug's own record was of threads, which are never cancelled.
+
 ## By hand
 
 | tried | found |
@@ -37,6 +42,7 @@ The judge has rules for each of the eight promises. Its only excuse is for a for
 | alarms in 400 appends | Nothing was added twice or out of order. Some that were interrupted before they began added nothing, as the promises now say. |
 | 30 bad arguments, and each call in a forked child | Each was refused or did nothing, and the parent's loans and writer were untouched. |
 | the death of a writer that waits for room, and of a plot with an item | The memory came back. A reader keeps its last state until it is dropped, even if it is closed. |
+| 1,000 tasks that append to one writer at once | 59 items a second, against 430 for ten, since each looked for its turn every 0.5 ms. Each now sleeps by its place in line, which gave 387 against 722. Both are single runs on shared cores. |
 
 The stream's author changed no existing fault test's limits, timing, load or seed.
 

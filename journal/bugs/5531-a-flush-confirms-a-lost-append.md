@@ -6,6 +6,6 @@
 
 **Cause.** An append whose caller had gone was thrown away at its first failure, which the writer's next call raised once. That failure was `Unavailable` or `NotSaved`, after which a program repeats its `flush`. With threads, it could go to another thread altogether.
 
-**Fix.** Such an append stays in line after any failure. Each call tries it again, and raises until it is added. A first fix kept it only after failures that may pass, and the same run then found a `flush` that returned after another task had been given the `Expelled`. Failing the writer for good would also have been true, but would turn each recovery into a death.
+**Fix.** Such an append stays in line after any failure. Each call tries it again, and raises until it is added. A first fix kept it only after failures that may pass, which still let one thread's `flush` return after another had been given a refusal. Failing the writer for good would also have been true, but would turn each recovery into a death.
 
-**Test.** `test_an_append_that_goes_on_outlasts_doubt` in `tests/faults/test_streams.py`.
+**Test.** `test_an_append_that_goes_on_outlasts_doubt` and the test before it, in `tests/faults/test_streams.py`.

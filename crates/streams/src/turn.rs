@@ -25,21 +25,23 @@ impl<T> Turns<T> {
     }
 
     pub fn take(&self, what: &str, wait: Wait) -> Result<Turn<'_, T>> {
-        self.take_when(|| true, what, wait)
+        self.take_in_line(|| 0, what, wait)
     }
 
-    pub fn take_when(
+    /// Once no other is `ahead`. Those that are far behind look seldom, so that a long line costs little.
+    pub fn take_in_line(
         &self,
-        is_due: impl Fn() -> bool,
+        ahead: impl Fn() -> usize,
         what: &str,
         wait: Wait,
     ) -> Result<Turn<'_, T>> {
         let mut timer = wait.start();
         loop {
-            match is_due().then(|| self.try_take()).flatten() {
-                Some(turn) => return Ok(turn),
-                None => sleep(timer.next_sleep(what)?.min(LOOK_EVERY))?,
+            let ahead = ahead();
+            if let Some(turn) = (ahead == 0).then(|| self.try_take()).flatten() {
+                return Ok(turn);
             }
+            sleep(timer.next_sleep(what)?.min(LOOK_EVERY * ahead.clamp(1, 1000) as u32))?;
         }
     }
 }

@@ -227,10 +227,12 @@ impl Writer {
 
     /// Once the callers of the appends up to this one have gone.
     fn take_turn(&self, earlier: u64, wait: Wait) -> Result<Turn<'_, Option<Append>>, Pause> {
-        let is_due = || lock(&self.line).callers.first().is_none_or(|id| *id > earlier);
-        self.first.take_when(is_due, EARLIER, for_cluster(wait)).map_err(|error| match error.kind {
-            ErrorKind::Timeout => Pause::Behind(error),
-            _ => Pause::Other(error),
+        let ahead = || lock(&self.line).callers.range(..=earlier).count();
+        self.first.take_in_line(ahead, EARLIER, for_cluster(wait)).map_err(|error| {
+            match error.kind {
+                ErrorKind::Timeout => Pause::Behind(error),
+                _ => Pause::Other(error),
+            }
         })
     }
 

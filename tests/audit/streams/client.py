@@ -23,8 +23,14 @@ recorder, chance, serials = Recorder(folder / "record"), random.Random(seed), it
 PASSING = Timeout, Unavailable, StoreFull, moorings.NotSaved
 
 
+@contextlib.contextmanager
 def call(op, **sent):
-    return recorder.call(op, stream=stream, who=seed, role=role, **sent)
+    with recorder.call(op, stream=stream, who=seed, role=role, **sent) as got:
+        try:
+            yield got
+        except asyncio.CancelledError:  # The recorder would take it for a success.
+            got["error"] = "CancelledError"
+            raise
 
 
 def some_timeout():

@@ -6,6 +6,7 @@ import math
 
 from . import QUEUE, TERMS, place_of
 
+CANCELLED = "TimeoutError", "CancelledError"
 # What a client that has lost its node, its name or its loans may die of.
 ENDINGS = "Expelled", "FileNotFoundError", "ConnectionRefusedError"
 REFUSALS = "taken this one's name", "no longer lent"
@@ -150,7 +151,7 @@ class Judge:
     def repeats(self):
         flushes = grouped((it for it in self.calls["flush"] if it.ok), lambda it: it.who)
         for append in self.calls["append"]:
-            goes_on = append.error == "TimeoutError" or "The append goes on" in (append.why or "")
+            goes_on = append.error in CANCELLED or "The append goes on" in (append.why or "")
             is_unknown = append.end == math.inf or append.error == "Expelled"
             if not (goes_on or is_unknown) and append.number is None and append.key in self.numbers:
                 yield f"6: it was added all the same: {append}"

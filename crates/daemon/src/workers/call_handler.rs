@@ -169,7 +169,7 @@ impl CallHandler<'_> {
         let pulled = FxHashSet::from_iter(self.copies.take_advances());
         pulled.iter().for_each(|value| self.note_pull(*value));
         self.calls.note_fetches(&pulled, self.now);
-        self.host.node_mut().into_iter().for_each(|it| self.calls.progress.review(it, self.now));
+        self.calls.progress.review(self.host, self.now);
     }
 
     pub fn note_pull(&mut self, value: ValueId) {

@@ -21,7 +21,7 @@ use super::{
     CallKey,
     admission::{Admission, Space},
 };
-use crate::{Flaw, GroupId, Node, NodeId, Purpose, Settings, Time, ValueId};
+use crate::{Flaw, GroupId, Host, Node, NodeId, Purpose, Settings, Time, ValueId};
 
 /// Beyond the time to expel a silent host: enough to fail over, and for memory to come back.
 pub const TIME_TO_RECOVER: Duration = Duration::from_secs(15);
@@ -133,21 +133,20 @@ impl Progress {
         }
     }
 
-    pub fn review(&mut self, node: &mut Node, now: Time) {
-        if now < self.next_report {
-            return;
-        }
+    /// A host that has nothing to tell is left idle.
+    pub fn review(&mut self, host: &mut Host, now: Time) {
+        let Some(node) = host.node().filter(|_| self.next_report <= now) else { return };
         self.next_report = now + REPORT_EVERY;
         let makers = self.unreported.len();
         self.pullers.retain(|_, heard_at| now <= *heard_at + REPORT_EVERY * 2);
-        for (maker, values) in take(&mut self.unreported) {
-            node.tell_progress(
-                maker,
-                Word::Pulled { values: values.into_iter().collect(), makers },
-            );
-        }
-        for (newcomer, groups) in node.awaited_repairs() {
-            node.tell_progress(newcomer, Word::Awaits(groups));
+        let pulled = take(&mut self.unreported)
+            .into_iter()
+            .map(|(to, values)| (to, Word::Pulled { values: Vec::from_iter(values), makers }));
+        let awaited = node.awaited_repairs().into_iter().map(|(to, it)| (to, Word::Awaits(it)));
+        for (to, word) in pulled.chain(awaited) {
+            if let Some(node) = host.node_mut() {
+                node.tell_progress(to, word);
+            }
         }
     }
 

@@ -130,9 +130,9 @@ impl Cluster {
         let now = self.now;
         let Process { host, calls, rooms, .. } = self.process(machine);
         calls.has_planned_chores = false;
+        calls.progress.review(host, now);
         let Some((node, rooms)) = host.node_mut().zip(rooms.as_mut()) else { return };
         rooms.admission.forget_puts_unless(|key| calls.has(key));
-        calls.progress.review(node, now);
         if calls.puts.first_in_line().is_some() {
             node.note_waiting_put();
         }

@@ -58,6 +58,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Learned backups](learned-backups.md): one transfer for a plain put, its bounds, and what it does to the odds of loss.
 - [Small values in a burst](small-values-in-a-burst.md): a flat profile, and four trials with no gain.
 - [Full stores](full-stores.md): three rules that stalled short values beside a huge one, and two designs that lost.
+- [Checking full stores](checking-full-stores.md): a huge put that short ones starved, and a verdict on each changed fault test.
 - [One machine for a call](one-machine-for-a-call.md): a put's waits in the protocol, and deadlines by progress in place of a rate.
 - [Cold handoffs](cold-handoffs.md): the CPU of a handoff at full load, its roofline, and why 21 cores needs another protocol.
 - [Bursts](burst.md): ranks that step together: the load, its floors and its profile.

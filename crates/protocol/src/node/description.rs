@@ -53,6 +53,11 @@ impl Description<'_> {
         self.group_ids().flat_map(move |id| self.node.keeper.values_in(id))
     }
 
+    /// Those of one group.
+    pub fn values_in(self, group: GroupId) -> impl Iterator<Item = (ValueId, u64)> {
+        self.describes(group).then(|| self.node.keeper.values_in(group)).into_iter().flatten()
+    }
+
     /// The groups that they are in, each with its values' sizes and how many have each.
     pub fn groups(self) -> impl Iterator<Item = (GroupId, impl Iterator<Item = (u64, u64)>)> {
         self.group_ids().map(move |id| (id, self.node.keeper.sizes_in(id)))

@@ -56,6 +56,11 @@ impl Node {
         self.description(missing).census()
     }
 
+    /// As in the census.
+    pub fn copy_bytes(&self) -> u64 {
+        self.copies.totals().1
+    }
+
     pub fn described_values<'a>(
         &'a self,
         missing: &'a [Missing],

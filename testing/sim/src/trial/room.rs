@@ -97,9 +97,9 @@ impl Trial {
         let Some((member, owner)) = node(member).zip(group.owner.and_then(node)) else {
             return false;
         };
-        let values = || owner.described_values(&[]).filter(|(value, _)| value.group() == id);
+        let values = || owner.description(&[]).values_in(id);
         let missing: u64 = values().filter(|(v, _)| !member.has_copy(*v)).map(|it| it.1).sum();
         (missing > 0 || values().any(|(value, _)| member.awaits_replacement(value)))
-            && member.census(&[]).copy_bytes + missing > self.cluster.settings.capacity
+            && member.copy_bytes() + missing > self.cluster.settings.capacity
     }
 }

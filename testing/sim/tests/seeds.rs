@@ -195,6 +195,7 @@ fn every_seed_that_ever_failed_passes() {
         let (slow, voters) = (how.contains("slow"), how.contains("voters"));
         let (crowded, fused) = (how.contains("crowded"), how.contains("fused"));
         let options = Options { crowded, damage, fused, laggards, slow, voters, ..options };
+        let options = Options { calls: how.contains("calls"), ..options };
         seeds.split_whitespace().map(move |seed| (seed.parse().unwrap(), options))
     });
     // The older seeds failed with the plain ending, and the newer ones with the other.

@@ -223,10 +223,16 @@ impl<A, B> PutCalls<A, B> {
             parts.host.node_mut()?.abandon(worker, id);
             return None;
         }
-        let State::ForRoom(ask) = self.close(key)? else {
-            // Its pledge has stayed open for another try.
-            parts.host.node_mut().into_iter().for_each(|node| node.abandon(worker, id));
-            return Some(Next::Failed(Failure::Unsaved(Reason::NoBackup), None));
+        let ask = match self.close(key)? {
+            State::ForRoom(ask) => ask,
+            State::Saving { view, .. } | State::ForBackup { after_view: view, .. } => {
+                // A later view may have a backup.
+                let is_later = parts.host.node().is_some_and(|it| view < it.view().revision());
+                let reason = if is_later { Reason::Abandoned } else { Reason::NoBackup };
+                // Its pledge has stayed open for another try.
+                parts.host.node_mut().into_iter().for_each(|node| node.abandon(worker, id));
+                return Some(Next::Failed(Failure::Unsaved(reason), None));
+            }
         };
         let could_fit = ask.len <= parts.admission.space().budget().capacity();
         let failure = match could_fit && is_held_back(parts.host, worker, ask.kind) {

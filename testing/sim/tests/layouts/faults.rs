@@ -7,9 +7,9 @@ use moorings_protocol::{Change, Settings};
 use rayon::prelude::*;
 
 use crate::{
-    given, layouts,
+    fill_and_lose_a_host, given, layouts,
     scene::{MB, Scene},
-    seconds,
+    seconds, with_none_to_spare,
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
@@ -91,4 +91,54 @@ fn a_move_costs_no_copy_and_no_rack_whichever_of_its_hosts_fails() {
     let count = layouts() / 4;
     let struck = (0..count).into_par_iter().filter(|seed| strike_a_move(*seed)).count();
     assert!(struck as u64 >= count / 3, "only {struck} moves were struck");
+}
+
+/// A host dies among full ones, and another fails while whole groups move for the stuck repairs. Says whether one did.
+fn strike_a_shuffle(seed: u64) -> bool {
+    let (mut scene, _) = fill_and_lose_a_host(seed, with_none_to_spare);
+    let (mut rng, mut down) = (Rng::with_seed(seed), None);
+    let (mut looks_left, end) = (rng.usize(1..40), scene.cluster.now + seconds(20));
+    let mut places = scene.places();
+    while scene.cluster.now < end && !scene.is_whole() && down.is_none() {
+        scene.wait(LOOK_EVERY * 2);
+        let before = std::mem::replace(&mut places, scene.places());
+        let copies = scene.cluster.settings.copies;
+        let has_fewer = |(old, new): (&Vec<_>, &Vec<_>)| new.len() < old.len().min(copies);
+        assert!(!before.iter().zip(&places).any(has_fewer), "seed {seed}: {before:?}, {places:?}");
+        let log = &scene.cluster.log;
+        let Some(group) = log.view.groups.values().find(|group| {
+            group.newcomer.is_some()
+                && group.keepers.len() == copies
+                && group.keepers.iter().all(|it| scene.cluster.is_alive(*it))
+        }) else {
+            continue;
+        };
+        looks_left = looks_left.saturating_sub(1);
+        let machines = Vec::from_iter(group.named().map(|it| log.machine_of(it)));
+        down = rng.choice(machines).filter(|it| looks_left == 0 && *it != 0);
+    }
+    let Some(victim) = down else { return false };
+    let is_crash = rng.bool();
+    match is_crash {
+        true => scene.cluster.crash(victim),
+        false => scene.cluster.pause(victim, scene.cluster.now + seconds(rng.u64(1..10))),
+    }
+    let stands_still = (0..4).any(|_| {
+        let places = scene.places();
+        scene.wait(seconds(100));
+        places == scene.places()
+    });
+    assert!(stands_still, "seed {seed} still moves");
+    for (before, after) in places.iter().zip(scene.places()) {
+        let left = before.iter().filter(|it| !is_crash || **it != victim).count();
+        let due = left.min(scene.cluster.settings.copies);
+        assert!(after.len() >= due, "seed {seed}: {before:?} became {after:?}");
+    }
+    true
+}
+
+#[test]
+fn nor_does_one_for_a_stuck_repair_in_a_job_with_no_memory_to_spare() {
+    let struck = (0..layouts()).into_par_iter().filter(|seed| strike_a_shuffle(*seed)).count();
+    assert!(struck as u64 >= layouts() / 100, "only {struck} moves were struck");
 }

@@ -45,7 +45,7 @@ enum Ending {
 }
 
 /// Fills the hosts until the rest could only just replace one of them, which then dies.
-fn lose_a_host(seed: u64, memory: fn(u64) -> Memory) -> Ending {
+fn fill_and_lose_a_host(seed: u64, memory: fn(u64) -> Memory) -> (Scene, Vec<u64>) {
     let mut rng = Rng::with_seed(seed);
     let copies = if rng.u8(..5) == 0 { 3 } else { 2 };
     let machines = copies + [2, 2, 3, 4][rng.usize(..4)];
@@ -75,6 +75,12 @@ fn lose_a_host(seed: u64, memory: fn(u64) -> Memory) -> Ending {
     if rng.bool() {
         scene.cluster.order(0, Change::Dead(node));
     }
+    (scene, rooms)
+}
+
+fn lose_a_host(seed: u64, memory: fn(u64) -> Memory) -> Ending {
+    let (mut scene, rooms) = fill_and_lose_a_host(seed, memory);
+    let copies = scene.cluster.settings.copies;
     scene.wait(seconds(20));
     let is_whole = scene.is_whole();
     scene.wait(seconds(70));

@@ -5,6 +5,7 @@ import time
 import numpy as np
 import pytest
 
+import moorings
 from support import MB
 from support.network import isolated, shell
 from support.open_bugs import begin
@@ -63,3 +64,16 @@ def test_a_lookup_waits_for_a_repair_that_is_moving(start, connect, tmp_path):
     time.sleep(4)
     assert worker.lookup("state").id == state.id
     assert time.monotonic() - began > PATIENCE_SECONDS
+
+
+@isolated
+def test_a_publish_ends_though_small_hosts_copy_a_little_in_turn(start, connect, tmp_path):
+    """Bug 5552."""
+    cluster = start(2, memory="1GiB", expel_after=EXPEL_AFTER)
+    worker = connect(cluster.nodes[0])
+    handles = [worker.put(bytes(size * MB)) for size in (2, 2, 2, 2, 100)]
+    for _ in range(3):
+        cluster.add_node(memory="16MiB")
+    cap_the_link()
+    cluster.nodes[1].kill()
+    assert isinstance(begin(worker.publish, "state", handles).exception(120), moorings.Unavailable)

@@ -26,14 +26,19 @@ struct Scene {
 impl Scene {
     /// No store can be overdrawn by over a quarter.
     fn new(seed: u64, hosts: usize, capacity: u64, settings: Settings) -> Self {
-        let mut cluster = Cluster::new(seed, hosts, settings, Voters::Arbiters(1));
+        Self::with_more(seed, hosts, capacity, &[], settings)
+    }
+
+    /// Further machines, with stores of these sizes, are not booted.
+    fn with_more(seed: u64, hosts: usize, each: u64, more: &[u64], settings: Settings) -> Self {
+        let mut cluster = Cluster::new(seed, hosts + more.len(), settings, Voters::Arbiters(1));
         (cluster.has_admission, cluster.has_calls) = (true, true);
-        let most_possible = capacity + capacity / 4;
-        for machine in 0..hosts {
+        for (machine, &capacity) in vec![each; hosts].iter().chain(more).enumerate() {
+            let most_possible = capacity + capacity / 4;
             cluster.machines[machine].memory = Some(Memory { capacity, most_possible });
             cluster.machines[machine].most_resident = Some(most_possible);
-            cluster.boot_at(machine, Time::ZERO);
         }
+        (0..hosts).for_each(|machine| cluster.boot_at(machine, Time::ZERO));
         while cluster.step(Time::from_secs(5)) {}
         let workers = (0..hosts).map(|machine| cluster.add_worker(machine)).collect();
         Self { cluster, workers, calls: 0, open: 0, saved: Vec::new(), failures: Vec::new() }
@@ -159,12 +164,45 @@ fn in_small_stores_only_a_wait_for_room_fails_a_put() {
             let is_for_room =
                 matches!(failure, Failure::NoRoom(_) | Failure::Unsaved(Reason::BackupFull));
             assert!(is_for_room && waited.as_secs() >= 20, "seed {seed}: {:?}", scene.failures);
+            let is_late = matches!(failure, Failure::NoRoom(_)) && waited.as_secs() > 20;
+            assert!(!is_late, "seed {seed} waited {waited:?} for room");
         }
         scene.wait(Duration::from_secs(15));
         assert!((0..hosts).all(|machine| scene.cluster.used_bytes(machine) == 0), "seed {seed}");
         scene.cluster.given_way
     });
     assert!(given_way.sum::<u64>() > 0);
+}
+
+/// The last host makes no put, so every put has the hosts that it needs.
+#[test]
+fn puts_on_slow_links_outlast_a_backup_that_dies_or_pauses() {
+    (0..32).into_par_iter().for_each(|seed| {
+        let mut rng = Rng::with_seed(seed);
+        let (makers, rate, largest) = (rng.usize(3..=5), MB << rng.u32(..5), rng.u64(10..70) * MB);
+        let settings = Settings { copies: rng.usize(2..=3), ..Settings::default() };
+        let mut scene = Scene::new(seed, makers + 1, 100 * MB, settings);
+        scene.cluster.network.cap_bytes_per_s = Some(rate as f64);
+        let count = rng.u64(2..20);
+        let struck_at = rng.u64(..count);
+        for turn in 0..count {
+            let aim = rng.bool().then(|| rng.usize(..=makers));
+            scene.put(rng.usize(..makers), rng.u64(MB..largest), aim, rng.bool());
+            scene.wait(Duration::from_millis(rng.u64(..4000)));
+            let until = scene.cluster.now + Duration::from_secs(rng.u64(1..20));
+            match (turn == struck_at, rng.bool()) {
+                (true, true) => scene.cluster.crash(makers),
+                (true, false) => scene.cluster.pause(makers, until),
+                _ => {}
+            }
+        }
+        assert!(scene.finish().as_secs() < 100 + 2 * count * largest / rate, "seed {seed}");
+        for (failure, _) in &scene.failures {
+            let is_for_room =
+                matches!(failure, Failure::NoRoom(_) | Failure::Unsaved(Reason::BackupFull));
+            assert!(is_for_room, "seed {seed}: {failure:?}");
+        }
+    });
 }
 
 #[test]
@@ -223,6 +261,60 @@ fn a_ticket_waits_for_the_repair_of_its_own_group_and_no_other() {
 fn nor_for_those_that_other_hosts_pull_from_the_same_keeper() {
     let (waited, needed) = wait_for_a_repair(4);
     assert!(waited < needed + 20, "it shares its source's link: {waited} s for {needed}");
+}
+
+/// The small hosts join, the second host dies, and a ticket is begun for all the values. Gives when that was.
+fn lose_the_backup_among_small_hosts(scene: &mut Scene, rate: u64) -> Time {
+    let Scene { cluster, .. } = scene;
+    (2..cluster.machines.len()).for_each(|machine| cluster.boot_at(machine, cluster.now));
+    scene.wait(Duration::from_secs(5));
+    scene.cluster.network.cap_bytes_per_s = Some(rate as f64);
+    scene.cluster.crash(1);
+
+    let (maker, call) = (scene.workers[0], scene.begin());
+    let handles = scene.saved.iter().map(|(handle, _)| *handle).collect();
+    let ticket = Ticket { id: TicketId { maker, serial: 1 }, kind: TicketKind::Open, handles };
+    scene.cluster.call(0, |node| node.make_ticket(maker, call, ticket, 1, None)).unwrap();
+    scene.cluster.now
+}
+
+/// Bug 5553.
+#[test]
+fn a_ticket_waits_for_a_slow_repair_that_overdraws_a_full_host() {
+    // One of the two fits without that.
+    for other in 0..2 {
+        let mut scene = Scene::with_more(1, 2, 1 << 40, &[100 * MB], Settings::default());
+        for _ in 0..2 {
+            scene.put(0, 55 * MB, None, true);
+            scene.finish();
+        }
+        scene.saved.remove(other);
+        let began = lose_the_backup_among_small_hosts(&mut scene, MB);
+        while scene.open > 0 {
+            assert!(scene.cluster.deadline_for_keepers(0, began) > scene.cluster.now, "it gave up");
+            scene.wait(LOOK_EVERY);
+        }
+        assert!((scene.cluster.now - began).as_secs() > 55);
+    }
+}
+
+/// Only the first two hosts have room for a group, and the second dies. The rest take turns to copy what fits.
+#[test]
+fn a_ticket_gives_up_though_full_hosts_take_turns_on_slow_links() {
+    (0..16).into_par_iter().for_each(|seed| {
+        let mut rng = Rng::with_seed(seed);
+        let (small, room, rate) = (rng.usize(1..=5), rng.u64(4..10) * MB, MB >> rng.u32(..4));
+        let mut scene = Scene::with_more(seed, 2, 1 << 40, &vec![room; small], Settings::default());
+        (0..6).for_each(|_| scene.put(0, rng.u64(2 * MB..4 * MB), None, true));
+        scene.put(0, 16 * MB, None, true);
+        scene.finish();
+        let began = lose_the_backup_among_small_hosts(&mut scene, rate);
+        let limit = began + Duration::from_secs(60 + 4 * small as u64 * room / rate);
+        while scene.cluster.deadline_for_keepers(0, began) > scene.cluster.now {
+            scene.wait(LOOK_EVERY);
+            assert!(scene.open == 1 && scene.cluster.now < limit, "seed {seed}");
+        }
+    });
 }
 
 /// Every host has a copy of every value, which fills 84% of its store. Half of those are spares.

@@ -214,7 +214,7 @@ impl<S: Space> Admission<S> {
         now: Time,
     ) -> Vec<(ValueId, S::Stretch, bool)> {
         let mut started = Vec::new();
-        self.repairs.review_wishes(node.view(), now);
+        self.repairs.review_wishes(node, now);
         self.repairs.start_due(now, |value, sources, is_bundled| {
             let is_due = |wanted: &&mut Wanted| {
                 wanted.purpose == Purpose::Repair
@@ -273,8 +273,8 @@ impl<S: Space> Admission<S> {
     }
 
     /// One repair of each group that no disk could make room for.
-    pub fn oversized_repairs(&self) -> Vec<ValueId> {
-        self.repairs.larger_than(self.space.budget().capacity()).collect()
+    pub fn oversized_repairs(&mut self) -> Vec<ValueId> {
+        self.repairs.larger_than(self.space.budget().capacity())
     }
 
     fn set_state(&mut self, value: ValueId, state: State) {

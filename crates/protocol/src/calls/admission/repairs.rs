@@ -17,7 +17,7 @@ use std::{
 
 use rustc_hash::FxHashMap;
 
-use crate::{GroupId, NodeId, Time, ValueId, View};
+use crate::{GroupId, Node, NodeId, Time, ValueId};
 
 const RUNNING_PER_QUEUE: usize = 2;
 
@@ -51,6 +51,8 @@ pub struct Repairs {
     awaited: BTreeMap<GroupId, Time>,
     /// Those that it has been too full for. Full hosts take turns for ever, so their copying is no progress.
     refused: BTreeSet<GroupId>,
+    /// Those whose refusal was forgotten when they were allowed to overdraw. That happens once.
+    forgiven: BTreeSet<GroupId>,
     queues: FxHashMap<Vec<NodeId>, Queue>,
     bytes_without_room: u64,
     /// How long each that has given way to the rest of its group may next be quiet.
@@ -189,9 +191,13 @@ impl Repairs {
         }
     }
 
-    pub fn review_wishes(&mut self, view: &View, now: Time) {
+    pub fn review_wishes(&mut self, node: &Node, now: Time) {
         self.awaited.retain(|_, until| now < *until);
-        self.refused.retain(|id| view.groups.get(id).is_some_and(|it| it.newcomer.is_some()));
+        let is_short = |id| node.view().groups.get(&id).is_some_and(|it| it.newcomer.is_some());
+        self.forgiven.retain(|id| is_short(*id));
+        self.refused.retain(|&id| {
+            is_short(id) && !(node.overdraft_for(id).is_some() && self.forgiven.insert(id))
+        });
     }
 
     pub fn is_worth_awaiting(&self, group: GroupId) -> bool {
@@ -258,9 +264,9 @@ impl Repairs {
     }
 
     /// The largest of each group that lacks room, if it is larger than this.
-    pub fn larger_than(&self, bytes: u64) -> impl Iterator<Item = ValueId> {
+    pub fn larger_than(&mut self, bytes: u64) -> Vec<ValueId> {
         let largest = self.short_of_room().filter_map(|backlog| backlog.without_room.last());
-        largest.filter(move |(size, _)| *size > bytes).map(|(_, value)| *value)
+        self.refuse(largest.filter(|(size, _)| *size > bytes).map(|(_, value)| *value).collect())
     }
 
     /// The size of all that lack room, if it is time to make some.
@@ -283,9 +289,12 @@ impl Repairs {
         };
         let others = self.short_of_room().filter(|backlog| Some(backlog.group) != self.favoured);
         let stuck = others.filter_map(|backlog| backlog.without_room.last());
-        let stuck = Vec::from_iter(stuck.map(|(_, value)| *value));
-        self.refused.extend(stuck.iter().map(|value| value.group()));
-        stuck
+        self.refuse(stuck.map(|(_, value)| *value).collect())
+    }
+
+    fn refuse(&mut self, values: Vec<ValueId>) -> Vec<ValueId> {
+        self.refused.extend(values.iter().map(|value| value.group()));
+        values
     }
 
     /// Of the groups that might fit if the others left, the one that lacks least.

@@ -129,7 +129,14 @@ fn strike_a_shuffle(seed: u64) -> bool {
         places == scene.places()
     });
     assert!(stands_still, "seed {seed} still moves");
-    for (before, after) in places.iter().zip(scene.places()) {
+    for ((before, mut after), (handle, _)) in places.iter().zip(scene.places()).zip(&scene.values) {
+        // As above, a move to the victim may end before anyone can know of its death.
+        let log = &scene.cluster.log;
+        let mut keepers = log.view.group_of(handle.value).into_iter().flat_map(|it| &it.keepers);
+        if is_crash && !before.contains(&victim) && keepers.any(|it| log.machine_of(*it) == victim)
+        {
+            after.push(victim);
+        }
         let left = before.iter().filter(|it| !is_crash || **it != victim).count();
         let due = left.min(scene.cluster.settings.copies);
         assert!(after.len() >= due, "seed {seed}: {before:?} became {after:?}");

@@ -71,7 +71,6 @@ fn fill_and_lose_a_host(seed: u64, memory: fn(u64) -> Memory) -> (Scene, Vec<u64
 
     let node = scene.node(victim);
     scene.cluster.crash(victim);
-    let at_the_death = scene.places();
     if rng.bool() {
         scene.cluster.order(0, Change::Dead(node));
     }
@@ -80,7 +79,7 @@ fn fill_and_lose_a_host(seed: u64, memory: fn(u64) -> Memory) -> (Scene, Vec<u64
 
 fn lose_a_host(seed: u64, memory: fn(u64) -> Memory) -> Ending {
     let (mut scene, rooms) = fill_and_lose_a_host(seed, memory);
-    let copies = scene.cluster.settings.copies;
+    let (copies, at_the_death) = (scene.cluster.settings.copies, scene.places());
     scene.wait(seconds(20));
     let is_whole = scene.is_whole();
     scene.wait(seconds(70));

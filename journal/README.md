@@ -150,6 +150,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Joining a team](joining-a-team.md): how ranks that were launched apart meet under a name.
 - [Crates above the client](crates-above-the-client.md): what left the core, and what had to stay.
 - [Checking teams and steps](checking-teams-and-steps.md): what an outsider broke in the writer.
+- [Checking pushes and learned backups](checking-pushes-and-learned-backups.md): slow links, full and expelled receivers, and two bugs in short turns.
 
 ## Languages and tools
 
@@ -214,6 +215,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [The numbered bugs](bug-list.md): a page for each that reviews of the code have found, and [what the fixes cost](what-the-fixes-cost.md).
 - [Every promise](promise-list.md), with its last verdict under faults.
 - [The promises, after safe mail and moving backups](promises-after-safe-mail.md): six runs under faults with no breach, what they left out, and a verdict on the judge of random histories of saves.
+- [The promises, after pushes and learned backups](promises-after-pushes.md): ten runs under faults, with steady consumers and streams, and no breach.
 - [What the manual admits](admitted-limits.md): which of its limits are bugs.
 - [Making way](making-way.md): groups that move, so that a repair fits.
 - [Overdrafts and moves](overdrafts-and-moves.md): a repair may go beyond `--memory`, and backups leave full hosts. It supersedes making way.

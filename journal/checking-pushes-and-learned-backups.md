@@ -5,7 +5,7 @@ It found no wrong byte, leak or blocked loop. Both bugs are in the short turns, 
 
 ## What held
 
-Each was run once, on six hosts.
+Each was run once, on six hosts unless it says otherwise. [A recorded load](promises-after-pushes.md) tried them under faults.
 
 | scene | what happened |
 | --- | --- |
@@ -17,6 +17,7 @@ Each was run once, on six hosts.
 | A receiver with pushed copies is expelled | Nothing stayed pinned while it was paused. Its room was used again, and each of its fetches raised `Expelled`. |
 | It is killed, or forks | All was freed. The child's fetch raised `BadHandle`, and the parent's were exact. |
 | All keepers of pushed values are killed | The receiver read them exactly from its own host. |
+| On 16 hosts in four racks, a node with `--poll` has a steady consumer on each other host | It ended with eight backups, and none in its own rack. Each of those kept every later value that it fetched. |
 | A producer keeps 50 values of 1 MB that one host of 64 MB fetches | Eight went there by guesses. After that, one in four did. |
 
 The last row shows that a learned host also takes its turn as an ordinary backup. So the bound of a quarter of a store is on guesses alone, and a learned pair shares values even after the program has stopped fetching.
@@ -33,4 +34,4 @@ Neither author changed an existing fault test. The simulator's sends now also pu
 
 ## Not tried
 
-Racks on real nodes beyond the recorded load, the limit of six neighbours, many hosts feeding one, `--poll`, kernels before 6.12, and any speed.
+Many hosts feeding one, kernels before 6.12, and any speed.

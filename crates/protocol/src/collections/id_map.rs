@@ -26,6 +26,15 @@ impl Id for GroupId {
     }
 }
 
+/// A key is no further from either end than its number is, so only as many places are searched as there are gaps.
+#[inline]
+pub(super) fn place_among<K: Id>(keys: &[K], key: K) -> Option<usize> {
+    let from_first = key.number().checked_sub(keys.first()?.number())? as usize;
+    let to_last = keys.last()?.number().checked_sub(key.number())? as usize;
+    let (low, high) = ((keys.len() - 1).saturating_sub(to_last), from_first.min(keys.len() - 1));
+    Some(low + keys[low..=high].binary_search(&key).ok()?)
+}
+
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct IdMap<K, V>(Arc<(Vec<K>, Vec<V>)>);
 
@@ -79,15 +88,9 @@ impl<K: Id, V> IdMap<K, V> {
         changes
     }
 
-    /// A key is no further from either end than its number is, so only as many places are searched as there are gaps.
     #[inline]
     fn place_of(&self, key: K) -> Option<usize> {
-        let keys = &self.0.0;
-        let from_first = key.number().checked_sub(keys.first()?.number())? as usize;
-        let to_last = keys.last()?.number().checked_sub(key.number())? as usize;
-        let (low, high) =
-            ((keys.len() - 1).saturating_sub(to_last), from_first.min(keys.len() - 1));
-        Some(low + keys[low..=high].binary_search(&key).ok()?)
+        place_among(&self.0.0, key)
     }
 }
 

@@ -4,3 +4,4 @@ pub mod ahead;
 mod chunks;
 pub mod dense;
 pub mod id_map;
+pub mod id_table;

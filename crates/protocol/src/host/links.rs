@@ -72,7 +72,7 @@ impl Host {
             Some(Message::Probe) => 1,
             Some(_) => TURNS,
         });
-        let link = self.links.entry(from).or_default();
+        let link = self.links.get_or_default(from);
         let (was_full, awaited) = (link.is_full(), link.awaited_after());
         // A frame that is refused may still have acknowledged something.
         let outcome = link.receive(frame, &self.settings);
@@ -205,7 +205,7 @@ impl Host {
             _ => false,
         };
         let is_body = matches!(&message, Some(Message::Expect(handle)) if handle.is_body);
-        let link = self.links.entry(to).or_default();
+        let link = self.links.get_or_default(to);
         let mut must_hail = false;
         if let (Some(Message::Parcel(parcel)), Some(node)) = (&message, &self.node)
             && node.is_half_full()

@@ -22,6 +22,7 @@ pub use links::{SentMail, Traffic};
 use crate::{
     Event, Flaw, Mismatch, Node, NodeId, Profile, Settings, Store, TicketId, Time, Unrepaired,
     ValueId, View,
+    collections::id_table::IdTable,
     membership::{Membership, probes::Probes, reach::Reach},
     placement::{
         companions::Companions, readiness::RollCall, reopening::Reopening, wishes::Wishes,
@@ -93,7 +94,7 @@ pub struct Host {
     is_stopping: bool,
     /// When to look at who answers. Absent while nothing waits.
     next_look: Option<Time>,
-    links: BTreeMap<NodeId, Link>,
+    links: IdTable<NodeId, Link>,
     safekeeping: deposits::Safekeeping,
     /// Links with bytes that the driver has not been told of.
     written_to: BTreeSet<NodeId>,
@@ -138,7 +139,7 @@ impl Host {
             companions: Companions::default(),
             is_stopping: false,
             next_look: None,
-            links: BTreeMap::new(),
+            links: IdTable::default(),
             safekeeping: Default::default(),
             written_to: BTreeSet::new(),
             events: VecDeque::new(),

@@ -23,6 +23,7 @@ use self::held_back::HeldBack;
 use crate::{
     Content, Event, Flaw, Handle, Holder, Message, NodeId, Outcome, Parcel, Reason, Table, ValueId,
     WorkerId,
+    collections::id_table::IdTable,
     context::{CallKey, Context, Signal, calls_of},
     listing::holder::HoldKind,
     listing::tickets::withdrawals::Share,
@@ -35,7 +36,7 @@ const HELD_BACK_LIMIT: usize = 1024;
 pub(crate) struct Mail {
     mailboxes: BTreeMap<u32, Mailbox>,
     /// One for every member, this node included.
-    flows: BTreeMap<NodeId, Flow>,
+    flows: IdTable<NodeId, Flow>,
     held_back: BTreeMap<Pair, HeldBack>,
     awaiting_receipts: BTreeMap<CallKey, Receipts>,
     /// By sender and receiver, whether that sender's node has said that it has gone. That comes behind
@@ -174,7 +175,7 @@ impl Mail {
                 cx.tell(sender.node, Message::Inquire { worker: sender.index });
             }
         }
-        cx.view().members.keys().for_each(|member| _ = self.flows.entry(*member).or_default());
+        cx.view().members.keys().for_each(|member| _ = self.flows.get_or_default(*member));
     }
 
     /// Entries in every table, but for the mailboxes.

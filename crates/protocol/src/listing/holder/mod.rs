@@ -16,7 +16,7 @@ mod numbered;
 mod views;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     mem::{replace, take},
 };
 
@@ -30,6 +30,7 @@ use crate::{
     collections::{
         ahead::{RUN, read_ahead, run_at},
         dense::DenseTable,
+        id_table::IdTable,
     },
     context::{Context, Signal},
 };
@@ -45,7 +46,7 @@ pub(crate) struct Holdings {
     /// Handoffs to this node that will be covered when it is listed for the value.
     awaiting_listing: Table<ValueId, SmallVec<[Handoff; 1]>>,
     /// One for every member, this node included.
-    accounts: BTreeMap<NodeId, Account>,
+    accounts: IdTable<NodeId, Account>,
     /// Peers with bookkeeping about a large value.
     hurried: BTreeSet<NodeId>,
     /// Peers with enough bookkeeping to fill a message.

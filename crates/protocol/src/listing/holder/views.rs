@@ -95,7 +95,7 @@ impl Holdings {
             }));
             !is_expelled
         });
-        view.members.keys().for_each(|member| _ = self.accounts.entry(*member).or_default());
+        view.members.keys().for_each(|member| _ = self.accounts.get_or_default(*member));
         stand_ins.sort_unstable();
         stand_ins
     }

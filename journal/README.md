@@ -55,6 +55,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Where the time goes](where-the-time-goes.md): each phase of an exchange beside its limit, on sixty machines and on one, and why the last are last.
 - [Fewer hops](fewer-hops.md): values that leave with their message, transfers on the loop, and what each kind of hop costs.
 - [The CPU of a handoff](cpu-of-a-handoff.md): why the cores stay at 30, and a line of wake-ups that was removed.
+- [Small savings in a handoff](small-savings.md): arrays by peer gained 1% of the loops, and the TLB flushes were an effect of stolen time.
 - [Learned backups](learned-backups.md): one transfer for a plain put, its bounds, and what it does to the odds of loss.
 - [Small values in a burst](small-values-in-a-burst.md): a flat profile, and four trials with no gain.
 - [Full stores](full-stores.md): three rules that stalled short values beside a huge one, and two designs that lost.

@@ -88,6 +88,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Reading bursts and overload](reading-bursts-and-overload.md): a late expulsion, and two weak tests.
 - [Reading groups and sums](reading-groups-and-sums.md): a second reading of those, and three faults with one cause.
 - [Many hosts](many-hosts.md): what went from all to all, and how 512 nodes collapsed on busy cores.
+- [Checking calls](checking-calls.md): a second reader's trials of deadlines by progress and of shuffles, and why two tight seeds were slow.
 
 ## The protocol
 
@@ -150,6 +151,7 @@ It replaces the registry, and the pages on that, on membership and on restores.
 - [Plans of blocks](plans-of-blocks.md): one kind of plan for periodic axes, blocks and folds.
 - [Joining a team](joining-a-team.md): how ranks that were launched apart meet under a name.
 - [Crates above the client](crates-above-the-client.md): what left the core, and what had to stay.
+- [Checking streams](checking-streams.md): a recorder of writers, readers and plots under faults, and five bugs outside the table.
 - [Checking teams and steps](checking-teams-and-steps.md): what an outsider broke in the writer.
 - [Checking pushes and learned backups](checking-pushes-and-learned-backups.md): slow links, full and expelled receivers, and two bugs in short turns.
 

@@ -153,3 +153,13 @@ Two tests that pause processes failed in the same few seconds, as the shell that
 
 `test_contents_do_not_wait_for_a_silent_host_that_once_saw_their_container` once spun for 300 s. It put 1 MiB and two tiny containers until the last had a backup of its own.
 But a put goes to the backup that has been sent the fewest bytes, so two tiny ones part only if two backups are level, and a hedge can end that. It now puts 1 MiB between tries of the outer container alone, which gives each backup its turn.
+
+## Two heavy tests beside other work
+
+Both failed in a whole run of 0ba1ba9a, on a machine that was also compiling and running other loads. Neither test was changed.
+
+**`test_every_promise_holds[parted-keepers]`:** one message took 3.2 s to go round a cut, where 3 are allowed. At that cut every detour took 3.0 to 8.6 s to open, and the nodes had just called each other slow. At the run's second cut they took 1.0 to 1.4 s.
+In ten more runs of the same seed, side by side on free cores, no detour took over 1.5 s at any of the twenty cuts. So we put it down to starved cores.
+
+**`test_sixty_nodes_come_to_rest_once_they_have_restarted_together_on_two_cores` has little margin, and had as little before.** It allows about 2.5 s of CPU in 6 s. Beside other work, 1e54caf3 took 1.9 and 2.8 s, and this build 1.9, 1.9, 2.6, 2.4 and 2.9.
+Each loop wakes 48 times a second there, at about 165 µs each on this virtual machine, and the nodes are still dialling the memberships that have died. The mend would be for a host to take no turns while it has only such peers to wait for. That is not done.

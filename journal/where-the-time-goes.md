@@ -92,3 +92,17 @@ So the put is now over half of the wait, and the next gain is to take it off the
 | and by the store | 13.2, 12.8, 13.1 | 9.8, 11.9, 10.6 |
 | what 200 handoffs a second add | 5.3, 11.2, 9.0 | 5.6, 7.1, 5.5 |
 | a node's CPU in a step, ms | 23, 24, 24 | 17, 17, 17 |
+
+## Beside f7ed91f
+
+c340ea43 and f7ed91f ran in turn, with `counts --duration 15`. [Performance](../docs/reference/performance.md) has the totals. The first pair lost 17 and 20% of its cores to the machine's host, and is left out here.
+
+| ms, in each of two runs | typical, f7ed91f | c340ea43 | p99, f7ed91f | c340ea43 |
+| --- | --- | --- | --- | --- |
+| `put` | 6.5, 6.5 | 6.8, 6.2 | 28, 18 | 25, 18 |
+| the handle travels | 1.8, 1.6 | 2.2, 1.9 | 11, 11 | 12, 8 |
+| `fetch` | 4.0, 3.9 | 1.4, 1.3 | 12, 12 | 8, 5 |
+| **all** | **14.1, 13.4** | **12.1, 10.8** | **36, 35** | **36, 27** |
+| loops and workers that wait for a core | 38 and 40; 37 and 49 | 36 and 59; 34 and 68 | | |
+
+The whole gain is in the fetch. The put is as it was, and is three times the limit of the whole exchange. The sixty machines have not been run again since the changes.

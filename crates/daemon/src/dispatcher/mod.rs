@@ -214,7 +214,9 @@ impl Dispatcher {
     }
 
     pub fn take_turn(&mut self, events: &Events, inputs: &mpsc::Receiver<Input>) {
-        self.tick();
+        self.read_clocks();
+        let is_plain = !self.upkeep.is_due(self.now) && !self.host.has_events();
+        self.step(if is_plain { Step::TickForMail } else { Step::Tick });
         if self.upkeep.is_due(self.now) {
             self.step(Step::Steer);
         }
@@ -312,9 +314,13 @@ impl Dispatcher {
         CallHandler { host, calls, workers, copies, names, view: view.as_deref(), now: *now }
     }
 
-    fn tick(&mut self) {
+    fn read_clocks(&mut self) {
         self.now = awake_time();
         self.host.note_running(boottime());
+    }
+
+    fn tick(&mut self) {
+        self.read_clocks();
         self.step(Step::Tick);
     }
 

@@ -26,7 +26,7 @@ On so full a machine a loop gets its share whatever it needs, and spends a savin
 | change | gain | what became of it |
 | --- | --- | --- |
 | A node's links, accounts and flows lie in sorted arrays (`IdTable`). A handoff searched those three trees over a dozen times. | 1.1% of the loops, in the small load | Kept. The order of every pass is the same, so no behaviour changes. |
-| A turn of plain mail sets the time and sends bookkeeping that is due, but asks no part for its timers. A batch of 8 to 255 values has its room from the start. | 1.1% more, for both | Only on the branch `trim-light-tick`. The simulator never makes such a tick, and no fault test has run with it. It could delay a timer that mail has just set by up to 20 ms, as a sleep already can. |
+| A turn of plain mail sets the time and sends bookkeeping that is due, but asks no part for its timers. A batch of 8 to 255 values has its room from the start. | 1.1% more, for both | It is in the commit "Give a batch its room at once, and ask no part for its timers in a turn of plain mail", and the next one removes it. The simulator never makes such a tick, and no fault test has run with it. It could delay a timer that mail has just set by up to 20 ms, as a sleep already can. |
 | Fat LTO, for the node alone | 0.5%, and 2.5% more turns | Not kept. The build took 418 s against 240, with four builds side by side. |
 | Larger caches in the allocator | none | Not kept. |
 | A worker leaves a fetched value's pages mapped. Half of the workers did, in the same four runs. | 15.46 ms a second against 15.53, which is 0.07 cores in all | Not kept, since it would bring back [bug 260](bugs/260-rdma-registrations-outlive-their-pages.md). |

@@ -214,9 +214,7 @@ impl Dispatcher {
     }
 
     pub fn take_turn(&mut self, events: &Events, inputs: &mpsc::Receiver<Input>) {
-        self.read_clocks();
-        let is_plain = !self.upkeep.is_due(self.now) && !self.host.has_events();
-        self.step(if is_plain { Step::TickForMail } else { Step::Tick });
+        self.tick();
         if self.upkeep.is_due(self.now) {
             self.step(Step::Steer);
         }
@@ -314,13 +312,9 @@ impl Dispatcher {
         CallHandler { host, calls, workers, copies, names, view: view.as_deref(), now: *now }
     }
 
-    fn read_clocks(&mut self) {
+    fn tick(&mut self) {
         self.now = awake_time();
         self.host.note_running(boottime());
-    }
-
-    fn tick(&mut self) {
-        self.read_clocks();
         self.step(Step::Tick);
     }
 

@@ -13,7 +13,6 @@ use crate::{inbox::Input, peers::links::Reading, workers::calls::CallKey};
 /// Anything that may give the protocol an input.
 pub(super) enum Step<'a> {
     Tick,
-    TickForMail,
     Frame(NodeId, Frame),
     EndReading { reading: Reading, outcome: io::Result<()>, is_writable: bool },
     WriteLinks,
@@ -69,7 +68,6 @@ impl Dispatcher {
         let (host, now) = (&mut self.host, self.now);
         match step {
             Step::Tick => host.tick(now),
-            Step::TickForMail => host.tick_for_mail(now),
             Step::Frame(peer, frame) => {
                 self.copies.pushes.note_frame(peer, &frame);
                 host.receive(peer, frame)?

@@ -216,22 +216,6 @@ impl Host {
         if self.wishes.next_timer() <= now {
             node.review_room(self.reach.health());
         }
-        self.send_due_bookkeeping();
-    }
-
-    /// The same where nothing but mail has passed since [`Self::next_tick`] named a later time. It asks
-    /// no part for its timers, so a whole tick must still come every few hundredths of a second.
-    pub fn tick_for_mail(&mut self, now: Time) {
-        self.now = now;
-        if self.next_look.is_some_and(|at| at <= now) {
-            return self.tick(now);
-        }
-        self.node.iter_mut().for_each(|node| node.set_time(now));
-        self.send_due_bookkeeping();
-    }
-
-    fn send_due_bookkeeping(&mut self) {
-        let (Some(node), now) = (&mut self.node, self.now) else { return };
         let (second, rate) = (Duration::from_secs(1), self.settings.early_flushes_per_s);
         while rate > 0
             && self.budget_whole_at < now + second
@@ -266,11 +250,6 @@ impl Host {
     /// Whether the next tick is within the window anyway.
     pub fn is_busy(&self) -> bool {
         self.turns_left > 0 && self.node.is_some()
-    }
-
-    /// As it has when [`Self::note_running`] has ended the lease.
-    pub fn has_events(&self) -> bool {
-        !self.events.is_empty()
     }
 
     pub fn poll_event(&mut self) -> Option<HostEvent> {

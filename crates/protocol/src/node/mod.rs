@@ -230,10 +230,6 @@ impl Node {
         is_due
     }
 
-    pub(crate) fn set_time(&mut self, now: Time) {
-        self.cx.set_time(now);
-    }
-
     pub fn next_timer(&self) -> Option<Time> {
         if self.holdings.is_sweeping(&self.cx) || self.keeper.is_sweeping() {
             return Some(self.cx.now());

@@ -80,9 +80,6 @@ enum Standing {
     Listed,
 }
 
-/// A batch about so many values has its room from the start.
-const RESERVED_FOR: std::ops::Range<usize> = 8..256;
-
 /// Fewer than a slice, since each value can have many holders.
 fn most_in_a_batch(cx: &Context) -> usize {
     cx.settings().slice_limit.div_ceil(4)
@@ -359,12 +356,6 @@ impl Holdings {
         let number = self.account(to).next_batch_number();
         update.stand_ins = stand_ins.iter().map(|s| (s.handle.value, s.receiver)).collect();
         let mut batch = Batch { listed: Vec::new(), stand_ins };
-        // Most batches are short, and growing them step by step would cost more than filling them.
-        if RESERVED_FOR.contains(&changed.len()) {
-            update.adds.reserve_exact(changed.len());
-            update.deletes.reserve_exact(changed.len());
-            batch.listed.reserve_exact(changed.len());
-        }
         for (index, &value) in changed.iter().enumerate() {
             if update.adds.len() + update.deletes.len() >= most {
                 rest = &changed[index..];

@@ -163,3 +163,11 @@ In ten more runs of the same seed, side by side on free cores, no detour took ov
 
 **`test_sixty_nodes_come_to_rest_once_they_have_restarted_together_on_two_cores` has little margin, and had as little before.** It allows about 2.5 s of CPU in 6 s. Beside other work, 1e54caf3 took 1.9 and 2.8 s, and this build 1.9, 1.9, 2.6, 2.4 and 2.9.
 Each loop wakes 48 times a second there, at about 165 µs each on this virtual machine, and the nodes are still dialling the memberships that have died. The mend would be for a host to take no turns while it has only such peers to wait for. That is not done.
+
+## Two races in scenes
+
+Both showed in one more run of the fast tests, after a whole run had passed.
+
+- `arbiter_of` read the command line of each of a launcher's children, and one of them had ended since they were listed. It now passes over such a child, and still demands exactly one arbiter.
+- `test_values_on_a_hung_disk_do_not_hold_up_the_repair_of_another_group` found 7 MB spilled while it set its scene, and not 6. It drops a draft that fills the store, and at once has another host put. By reading, the first backup came before the node had heard of the drop.
+  The scene now waits until that room is back. We did not reproduce the failure.

@@ -159,6 +159,8 @@ def test_values_on_a_hung_disk_do_not_hold_up_the_repair_of_another_group(tmp_pa
         # The first host's group is the older, and so is repaired first.
         spilled = [Saved.put(here, 3 * MB) for _ in range(2)]
         here.create(16 * MB - MB // 2, "u1")
+        # A backup that came while that draft still had its room would go to the disk.
+        eventually(lambda: here.stats()["hosts"][sick.id]["used_bytes"] < MB)
         sound = [Saved.put(there, MB).hand(there, here) for _ in range(5)]
         assert here.stats()["spilled_bytes"] == 6 * MB
         faulty.delay_s = lambda: math.inf

@@ -127,9 +127,16 @@ def arbiter(directory, *flags, listen="127.0.0.1:0", how=FOUND):
             process.kill()
 
 
+def _is_arbiter(process):
+    try:
+        return "--arbiter" in process.cmdline()
+    except psutil.NoSuchProcess:  # Some other child has ended since they were listed.
+        return False
+
+
 def arbiter_of(launcher):
     children = psutil.Process(launcher.pid).children(recursive=True)
-    (found,) = (child for child in children if "--arbiter" in child.cmdline())
+    (found,) = filter(_is_arbiter, children)
     return found
 
 

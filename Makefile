@@ -6,6 +6,7 @@
 #        AUDIT=full does it under full load: 12 minutes on 32 cores. AUDIT=--help lists the rest
 # install  the C library and the Fortran modules, under PREFIX (default ~/.local)
 # dist   a manylinux wheel and a source archive, in DIST (default dist)
+# journal  the journal's indexes
 # site   the documents as a site, in build/site; a broken link fails it
 # compare  compare-sizes (beside Ray, MPI, ADIOS2 and a socket), then compare-load (beside Ray and Dask);
 #          COMPARE=--help lists the flags of each
@@ -33,7 +34,7 @@ require = $(BIN)/python -c 'import tomllib; \
 	$(@D)/bin/pip install --quiet --disable-pip-version-check -r $@.new && mv $@.new $@
 
 .PHONY: audit build compare demo test quick lint clean compare-sizes compare-load library header
-.PHONY: install deny dist site tools build-tests test-model test-sim test-rust test-package
+.PHONY: install journal deny dist site tools build-tests test-model test-sim test-rust test-package
 .PHONY: build-sim test-seeds test-expected test-slow test-fast test-heavy
 .NOTPARALLEL:
 
@@ -69,6 +70,9 @@ install: library
 dist: .tools/dist/requirements.txt
 	scripts/build-dist "$(DIST)"
 
+journal:
+	$(PYTHON) scripts/index_journal.py
+
 site: .tools/site/requirements.txt
 	PATH="$(CURDIR)/.tools/site/bin:$$PATH" mkdocs build
 
@@ -102,6 +106,7 @@ lint: .venv/requirements-test.txt
 	cargo fmt --all --check
 	$(BIN)/ruff format --check
 	$(BIN)/ruff check
+	$(BIN)/python scripts/index_journal.py --check
 	$(BIN)/mypy
 	for example in examples/*/; do $(BIN)/mypy $$example || exit; done
 	cargo clippy --target-dir $(TARGET)/lint --workspace --all-targets -- -D warnings

@@ -1,4 +1,4 @@
-"""The order of `make test`. journal/test-lanes.md has the figures behind it.
+"""The order of `make test`. journal/decisions/test-lanes.md has the figures behind it.
 
 A step is a target of the Makefile. Its output is in build/test/STEP.log, and is shown when it ends.
 The stages run one after another. A stage's lanes run at once, and a lane's steps in turn.

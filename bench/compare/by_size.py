@@ -89,7 +89,7 @@ def main() -> None:
     parser.add_argument("--sizes", nargs="+", type=int, default=[1, 16, 128, 2048], metavar="MB")
     # Gains the figure for a read on the putter's host: 2.7 times Ray's at 1 GB. Off, since the main
     # job crosses hosts. Turn it on to see what the backup costs. See
-    # journal/second-round-figures.md.
+    # journal/runs/second-round-figures.md.
     parser.add_argument("--same-host", action="store_true", help="for Moorings and Ray")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--rests", type=int, default=3, help="exchanges after a rest, in each run")

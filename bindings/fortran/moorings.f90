@@ -100,7 +100,7 @@ contains
     character(*), intent(in), optional :: address, name
     real(c_double), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
-    ! Off for the reasons at `connect` in python/moorings/_worker.py: journal/choosing-a-message.md.
+    ! Off for the reasons at `connect` in python/moorings/_worker.py: journal/decisions/choosing-a-message.md.
     logical, intent(in), optional :: replace
     character(:, c_char), allocatable, target :: address_text, name_text
     type(c_ptr) :: address_start, name_start
@@ -256,11 +256,11 @@ contains
     integer(c_int8_t), allocatable, intent(out) :: ticket(:)
     type(moorings_handle), intent(in), optional :: handles(..)
     character(*), intent(in), optional :: text, to(:)
-    ! Off for the reasons at `Terms` in crates/client/src/ticket.rs: journal/dask.md.
+    ! Off for the reasons at `Terms` in crates/client/src/ticket.rs: journal/decisions/dask.md.
     logical, intent(in), optional :: reusable
     real(c_double), intent(in), optional :: ttl, timeout
     integer, intent(out), optional :: stat
-    ! With no value's bytes in it. Off for the reasons at `Terms`: journal/reading-the-client.md.
+    ! With no value's bytes in it. Off for the reasons at `Terms`: journal/runs/reading-the-client.md.
     logical, intent(in), optional :: short
     logical :: is_short
     type(moorings_message), target :: parts, names

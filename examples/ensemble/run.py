@@ -57,7 +57,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("member", type=os.path.abspath, help="the program built from member.f90")
     # Gains a show of recovery; there is nothing to measure. Off, so that the plain run comes first.
-    # Turn it on to see a worker replaced. See journal/choosing-a-message.md.
+    # Turn it on to see a worker replaced. See journal/decisions/choosing-a-message.md.
     parser.add_argument("--kill", action="store_true", help="kill an assimilator in cycle 2")
     options = parser.parse_args()
     with moorings.LocalCluster(HOSTS) as cluster, contextlib.ExitStack() as stack:

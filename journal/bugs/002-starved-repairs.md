@@ -18,5 +18,5 @@ long `--expel-after` does not slow them.
 **Checks replaced.** The simulator's driver evicted spares and then refused the repair anyway, as the daemon did. It now takes that room.
 
 **Attacked.** A second reader ran the four scripts that first showed it again, on shared cores, and set repairs against each other, which found [bug 170](170-repairs-move-in-a-herd.md).
-The simulator's driver is now as the daemon is, and excuses less. The audit's `repair_may_run` and the check's allowance under `delay` were [tightened later](../test-changes.md#the-time-that-the-judges-give-a-repair-bug-2).
+The simulator's driver is now as the daemon is, and excuses less. The audit's `repair_may_run` and the check's allowance under `delay` were [tightened later](../runs/test-changes.md#the-time-that-the-judges-give-a-repair-bug-2).
 One record of the light run `spill-deaths` was judged again with no time for copying, so that each repair was due in 5 s and not in up to 29 s. It still held. That is too little to change the judge by.

@@ -25,7 +25,7 @@ A follower that finds a copy damaged says the same. Before, a newcomer that foun
 That adds a message. Finding each unreadable value takes up to a second, and the group's backup counts only after the last. A long pull that is quiet for 2 s may start again, and then has twice as long.
 If the other keeper is absent and not dead, the newcomer [joins beside it](280-failed-disk-beside-an-absent-keeper.md). It may have the only good copy, so it keeps its place, and ticket calls wait until it is back or said to be dead.
 
-The tests are `test_a_last_keepers_bad_disk_keeps_no_other_value_from_its_backup`, and four in `crates/protocol/tests/unreadable.rs`. The first [replaces](../test-changes.md) the expected failure.
+The tests are `test_a_last_keepers_bad_disk_keeps_no_other_value_from_its_backup`, and four in `crates/protocol/tests/unreadable.rs`. The first [replaces](../runs/test-changes.md) the expected failure.
 
 **Attacked.** A second reader put a last copy on one bad block. The first fix kept it for ever, so that no other value of its group got a backup again. The rule for bad blocks mends that, and its test failed without it.
 A tester of the rule for whole disks killed the other keeper without saying so, which gave [bug 280](280-failed-disk-beside-an-absent-keeper.md), and looked at `status` when the last copy's host had gone, which gave [bug 281](281-status-hides-a-value-without-bytes.md).

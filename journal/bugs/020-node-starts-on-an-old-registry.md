@@ -34,7 +34,7 @@ A stall of one node now spreads to all. There is a new kind of connection, a new
 **Test.** The tests of `tests/test_old_registry.py` in which a node restarts or a host is new, and `crates/protocol/tests/hosts/old_registry.rs`, which tries every choice of restarted and paused hosts among four. In `testing/sim/tests/rollbacks.rs` the simulator's registry goes back at random, and nodes restart on it, with and without their files. It has no restore, and never empties the registry.
 `test_new_hosts_on_an_old_registry_misread_no_ticket` has the ticket, and `test_a_host_that_joins_beside_a_silent_one_knows_a_spent_ticket` bounds its cost.
 
-**Checks replaced.** The case `is new` is replaced, as [the list of changes](../test-changes.md) says. `start_and_pause` in `hosts/replacements.rs` now serves reads until the host asks to join, which takes two.
+**Checks replaced.** The case `is new` is replaced, as [the list of changes](../runs/test-changes.md) says. `start_and_pause` in `hosts/replacements.rs` now serves reads until the host asks to join, which takes two.
 
 **Attacked.** A second reader restarted a node on an old registry while all the others were paused. It joined at once, and that is mended as above. Sixty nodes on an etcd of three were started at once,
 and restarted whole three times, with no false stall, though on four cores their links timed out so often that `status` did too. Twenty were also restarted while each member of etcd was paused in turn. The change to `start_and_pause` was only read.

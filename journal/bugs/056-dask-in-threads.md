@@ -25,7 +25,7 @@ No other rule can do better while the object is not copied. After `a = f.result(
 A tester found what is given up, which came with the fix. Handles that went to Dask as arguments, in a submitted closure or by `scatter` were dropped as usual.
 Another read the argument for giving up, and agrees: two owners of one object make the same call. The test of the failed attempt passes.
 
-**Since.** [The Dask adapter's last rules](../dask-stops-growing.md) says what became of this, and of its tests.
+**Since.** [The Dask adapter's last rules](../decisions/dask-stops-growing.md) says what became of this, and of its tests.
 
 ## Listed as open again
 

@@ -106,6 +106,6 @@ A narrower contract did not end this, so it is in the known issues again. Moorin
 
 `test_an_object_that_has_cached_its_pickle_can_be_fetched_twice`, in `tests/api/test_unfinished_pickles.py`, is expected to fail.
 
-**Given up.** The search through bytes was the attempt, and [it failed](../never-inside-bytes.md). Without it, such a put shows Moorings only bytes, so it can neither hold the handle nor refuse it.
+**Given up.** The search through bytes was the attempt, and [it failed](../decisions/never-inside-bytes.md). Without it, such a put shows Moorings only bytes, so it can neither hold the handle nor refuse it.
 
-**Looked at again.** [Nine bugs that seemed beyond a fix](../what-stays-unfixed.md) has one more attempt, and why it stands.
+**Looked at again.** [Nine bugs that seemed beyond a fix](../runs/what-stays-unfixed.md) has one more attempt, and why it stands.

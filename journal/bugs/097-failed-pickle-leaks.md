@@ -7,7 +7,7 @@
 **Cause.** The handle had already made its open ticket, and a pickler tells it nothing of what happens later.
 
 **Fix.** None. [Loading](034-interrupted-calls.md) now watches for an unpickler that ends with an exception, because a wrong guess there only frees a value late. The same guess for a pickler frees one early: `pickle.dump(obj, pipe)` looks
-the same from inside, and may have written the ticket before it fails. [The other options](../exceptions.md#plain-pickles) share that fault. `worker.dumps` leaves no ticket when it fails, and `moorings cancel` ends one that was left.
+the same from inside, and may have written the ticket before it fails. [The other options](../decisions/exceptions.md#plain-pickles) share that fault. `worker.dumps` leaves no ticket when it fails, and `moorings cancel` ends one that was left.
 
 **Cost.** None.
 

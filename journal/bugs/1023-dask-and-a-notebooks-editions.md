@@ -28,7 +28,7 @@ That now holds for a function's enumeration too, which used to be trusted.
 
 **Attacked again.** A tester saw the test of the enumeration fail without the fix, and pass in three runs with it. About 50 kinds of enumeration were loaded beside cloudpickle's copy, also after use and after a relay by cloudpickle. Those that use a masked array, or a strided one in Fortran order, are now two classes where they were one (bug 1534). The argument for the part given up was only read.
 
-**Since.** [One copy of a class](../class-identity.md) says what became of this, and of its tests.
+**Since.** [One copy of a class](../decisions/class-identity.md) says what became of this, and of its tests.
 
 ## Listed as open again
 
@@ -38,4 +38,4 @@ A narrower contract did not end this, so it is in the known issues again. There 
 
 **Given up.** The two attempts and the argument above still hold, and no third was made. Telling editions apart needs a digest of the class, which made equal classes unequal in six bugs. `test_an_older_instance_follows_the_latest_load_as_with_plain_cloudpickle` shows the same with no Moorings.
 
-**Looked at again.** [Nine bugs that seemed beyond a fix](../what-stays-unfixed.md) has one more attempt, and why it stands.
+**Looked at again.** [Nine bugs that seemed beyond a fix](../runs/what-stays-unfixed.md) has one more attempt, and why it stands.

@@ -23,4 +23,4 @@ We tried sorting by a digest of all that each member refers to (`outline`). That
 
 **Attacked again.** A tester sent about 80 kinds of class, each from a function and from the top level, through a relay and beside cloudpickle's copy, before and after the fix. Several now arrive as one class that did not. One that uses a masked array, or a strided array in Fortran order, is still another once it is relayed in a message (bug 1533). The part given up was read, and its test fails as expected.
 
-**Since.** [One copy of a class](../class-identity.md) says what became of this, and of its tests.
+**Since.** [One copy of a class](../decisions/class-identity.md) says what became of this, and of its tests.

@@ -10,4 +10,4 @@
 
 **Test.** `test_nor_does_one_that_is_killed_while_the_schedulers_node_is_down` in `tests/integrations/test_dask.py` is expected to fail.
 
-**Since.** [The Dask adapter's last rules](../dask-stops-growing.md) says what became of this, and of its tests.
+**Since.** [The Dask adapter's last rules](../decisions/dask-stops-growing.md) says what became of this, and of its tests.

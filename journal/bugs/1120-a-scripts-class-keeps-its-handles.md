@@ -10,7 +10,7 @@
 
 **Test.** `test_the_dropped_handle_of_a_scripts_class_lets_go_once_its_task_has` in `tests/integrations/test_dask.py` is expected to fail.
 
-**Since.** [The Dask adapter's last rules](../dask-stops-growing.md) says what became of this, and of its tests.
+**Since.** [The Dask adapter's last rules](../decisions/dask-stops-growing.md) says what became of this, and of its tests.
 
 ## Listed as open again
 

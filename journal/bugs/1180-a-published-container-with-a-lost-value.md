@@ -4,7 +4,7 @@
 
 **Found by.** A tester of the core, by reading. A developer showed it on real nodes.
 
-**No bug.** It is what [P47](../promise-list.md) promises: a lost value in a container "fails only its own fetch". The fixes of bugs [18](018-publish-loses-last-copy.md) and [402](402-publish-confirms-a-value-lost-on-disk.md) kept that on purpose.
+**No bug.** It is what [P47](../runs/promise-list.md) promises: a lost value in a container "fails only its own fetch". The fixes of bugs [18](018-publish-loses-last-copy.md) and [402](402-publish-confirms-a-value-lost-on-disk.md) kept that on purpose.
 To refuse would break that promise, and a container with one lost value anywhere in its nest could never be published again, though all the rest was sound.
 Nothing wrong is read: that value raises `ValueLost`, and the others are whole. The old object ends because its name was given to another.
 

@@ -37,7 +37,7 @@ A worker keeps its name, against a `connect` without `replace`, if its successor
 
 **Test.** `test_a_workers_name_is_neither_unknown_nor_free_until_the_restore` in `tests/test_old_registry.py`. `test_losing_only_the_moment_of_a_claim_frees_no_name` and `test_a_lost_claim_frees_no_name_though_its_host_is_silent` are there too.
 `test_two_hosts_that_are_cut_off_from_each_other_give_a_name_out_once` is in `tests/test_unnoticed_rollbacks.py`, with `test_a_take_over_on_a_host_that_is_cut_off_outlives_a_rollback`
-and `test_a_take_over_waits_for_a_quorum_but_not_for_the_old_workers_host`. Four tests [were changed](../test-changes.md) for that. `tests/test_take_over_quorums.py` has a test for each of bugs 551, 552 and 555.
+and `test_a_take_over_waits_for_a_quorum_but_not_for_the_old_workers_host`. Four tests [were changed](../runs/test-changes.md) for that. `tests/test_take_over_quorums.py` has a test for each of bugs 551, 552 and 555.
 
 **Attacked.** A second reader read the fix, and ran its tests under load.
 A tester made 400 named connects at once on six real nodes, and none failed or took over 1.6 s. Of twelve that raced for one name, exactly one won in each of 8 rounds, and so of eight that raced with `replace`, in 30 rounds.

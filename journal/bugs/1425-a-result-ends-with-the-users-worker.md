@@ -23,7 +23,7 @@ Nor is it plainly right. The user may still have that very object, which would t
 
 **The deep copy, attacked.** A tester returned about 45 kinds of result from tasks on Dask workers in processes, with and without the fix. With it, the original's clean-up ran under the stored copy, which deleted a temporary directory and dropped handles (bug 1600); shared lists and dicts were split (1601); a memory map and a future stopped working (1602); and some results took quadratic time (1603). The first case passed, but the tester judged the fix worse than its bug. Dask in threads and faults were not tried.
 
-**Since.** [The Dask adapter's last rules](../dask-stops-growing.md) says what became of this, and of its tests.
+**Since.** [The Dask adapter's last rules](../decisions/dask-stops-growing.md) says what became of this, and of its tests.
 
 ## Listed as open again
 

@@ -17,4 +17,4 @@ We wrote and ran a second load that fills the class in again if the first did no
 
 **Attacked.** A tester reran the first case, which passed, and saw the test fail without the fix. Of four other shapes of the interrupted value, three passed. The orders are still lost if the set is written before its class and its members refer to that class (bug 1605).
 
-**Since.** [One copy of a class](../class-identity.md) says what became of this, and of its tests.
+**Since.** [One copy of a class](../decisions/class-identity.md) says what became of this, and of its tests.

@@ -19,4 +19,4 @@ Untried: to have the sender keep its first order, which cloudpickle's copy would
 
 **Attacked.** A tester reran the first case, which passed, and saw the test fail without the fix. A large cache in members without a `repr` makes no edition, but a small one still does, as it did before (bug 1606). Members with other hooks than `__getstate__` were not tried.
 
-**Since.** [One copy of a class](../class-identity.md) says what became of this, and of its tests.
+**Since.** [One copy of a class](../decisions/class-identity.md) says what became of this, and of its tests.

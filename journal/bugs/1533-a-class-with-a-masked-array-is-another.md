@@ -25,4 +25,4 @@ A digest that overlooked the mask and the fill value was written, and undone, as
 
 **Attacked.** A tester relayed classes with arrays of 14 dtypes, 9 layouts and 4 kinds of mask, in messages and in values, between three processes. All 1,008 arrived as one class with the right data, mask and fill value; before the fixes 420 did not. The first case passes, and the tests fail without the fixes. Arrays of objects and subclasses were not tried.
 
-**Since.** [One copy of a class](../class-identity.md) says what became of this, and of its tests.
+**Since.** [One copy of a class](../decisions/class-identity.md) says what became of this, and of its tests.

@@ -15,4 +15,4 @@ Give the array a `fill_value` and a full mask, or put the enumeration in a modul
 
 **The first fix, attacked.** A tester reran the first case, which passed, and saw the test fail without the fix. Of 35 arrays in an enumeration on a Dask worker, most of them masked, only a big-endian masked one still gave two classes (bug 1604). The cases that bug 1533's page leaves open were not tried.
 
-**Since.** [One copy of a class](../class-identity.md) says what became of this, and of its tests.
+**Since.** [One copy of a class](../decisions/class-identity.md) says what became of this, and of its tests.

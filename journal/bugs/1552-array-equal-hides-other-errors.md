@@ -18,7 +18,7 @@ We first held that no fix was possible. A tester showed that to be wrong for lis
 
 **Attacked.** A tester saw the new case fail on the code before, and found more that still says False: a list of handles to NumPy scalars or Python numbers, a list whose first element is no handle, two lists of handles, and a broadcast (bug 1612). The argument does not hold for lists, since NumPy calls the `__array__` of each handle from the comparison, and then the `__eq__` of one that gave an array of objects. The argument about xarray was only read.
 
-**Since.** [Handles and elements](../handles-and-elements.md) says what became of this, and of its tests.
+**Since.** [Handles and elements](../decisions/handles-and-elements.md) says what became of this, and of its tests.
 
 ## Listed as open again
 

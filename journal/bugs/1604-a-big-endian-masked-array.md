@@ -13,4 +13,4 @@ Convert the array to the machine's byte order, or put the class in a module.
 
 **Test.** In `tests/test_editions.py`, `test_cloudpickles_copy_serves_though_it_has_a_big_endian_masked_array` is expected to fail. `test_another_byte_order_makes_another_edition` is what the attempt failed.
 
-**Since.** [One copy of a class](../class-identity.md) says what became of this, and of its tests.
+**Since.** [One copy of a class](../decisions/class-identity.md) says what became of this, and of its tests.

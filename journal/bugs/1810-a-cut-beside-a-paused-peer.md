@@ -3,7 +3,7 @@
 **How it showed.** The simulator's seed 1076, with `--ambush`. A host's only peer was paused at 58 s. The host was cut off from two other machines at 65 s, and
 those joined at 81 s. At 89.6 s they were most of the members, and it resigned, after a cut of 24 s. Its workers are expelled. No value is lost.
 
-**Cause.** A stranded host resigns once nobody has answered it for 30.5 s, since [the members take some seconds to agree](../beats-and-leases.md) that it is stranded.
+**Cause.** A stranded host resigns once nobody has answered it for 30.5 s, since [the members take some seconds to agree](../decisions/beats-and-leases.md) that it is stranded.
 That count began with its peer's pause, when there was nobody who could have answered.
 
 Seed 1449, with `--ambush --plots`, then showed the same after a crash of the host's peers.

@@ -24,4 +24,4 @@ Their puts worked again as soon as `moorings recover` had returned.
 
 ## The fix
 
-An owner [opens a group by itself](../opening-groups.md), and the log records it later.
+An owner [opens a group by itself](../decisions/opening-groups.md), and the log records it later.

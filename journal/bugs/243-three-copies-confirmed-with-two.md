@@ -12,7 +12,7 @@
 So three hosts with three copies take no puts while one is away: run one more host than `--copies`. Nor do they take a `publish`, which is a put too. Tickets for values that are already saved work as before.
 
 **Test.** `a_put_with_three_copies_goes_round_a_silent_host_only_if_there_is_a_fourth` and `a_put_with_three_copies_is_refused_with_two_hosts_and_works_whenever_the_third_is_back`.
-They [replace](../test-changes.md#two-copies-are-not-three-bug-243) two tests that demanded the old behaviour.
+They [replace](../runs/test-changes.md#two-copies-are-not-three-bug-243) two tests that demanded the old behaviour.
 
 **Attacked.** A tester repeated the first case, in which the put now raises `NotSaved`. With a host dead or expelled, so did a small put and a `publish`. The audit's `storm-of-three` held.
 Its `three-copies` failed only for eight lookups that two silent hosts held up. That was [bug 290](290-two-silent-hosts-hold-up-names.md), which was not yet fixed.

@@ -3,7 +3,7 @@
 **How it showed.** A keeper was paused and replaced. A worker there held the value, so its spilled copy stayed as a spare. That copy and the owner's went bad unseen.
 The host with the good copy was then drained, the former keeper took its place at once, and the value raised `ValueLost`. It happened with two copies and with three.
 
-**Found by.** A developer who followed up a suspicion in [the page on unreadable copies](../unreadable-copies.md).
+**Found by.** A developer who followed up a suspicion in [the page on unreadable copies](../decisions/unreadable-copies.md).
 
 **Cause.** A newcomer confirmed any copy that it already had, without reading it. So nothing was read at all, and nobody learned of the damage.
 

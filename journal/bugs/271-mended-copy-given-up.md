@@ -3,7 +3,7 @@
 **How it showed.** Only in a script of the protocol. The owner and one backup could not read a value, and that backup said so. It then took over, and was mended from the third keeper.
 The third's copy went bad, and it told the old owner, which called the value lost. When that node owned the group again, its inventory made the backup throw away the good copy.
 
-**Found by.** A developer who followed up a suspicion in [the page on unreadable copies](../unreadable-copies.md).
+**Found by.** A developer who followed up a suspicion in [the page on unreadable copies](../decisions/unreadable-copies.md).
 
 **Cause.** "I lack it too" stays true only while the follower is in that epoch. The owner added up answers that had never been true together.
 

@@ -11,7 +11,7 @@ The owner was killed 25 s later, the third host threw its copy away, and the val
 
 **Cost.** The newcomer counts only when the silent keeper has been expelled, so those values have one keeper for up to `expel_after`, as they do beside a bad block. Ticket calls still wait for the absent keeper. If it returns, the group takes the room of one more copy until all can be read.
 
-**Test.** `test_a_bad_disk_beside_an_absent_keeper_keeps_no_other_value_from_its_backup`, and `a_newcomer_that_lacks_a_value_joins_beside_an_absent_keeper_which_goes_once_it_has_it` in `crates/protocol/tests/unreadable.rs`. [One oracle changed](../test-changes.md).
+**Test.** `test_a_bad_disk_beside_an_absent_keeper_keeps_no_other_value_from_its_backup`, and `a_newcomer_that_lacks_a_value_joins_beside_an_absent_keeper_which_goes_once_it_has_it` in `crates/protocol/tests/unreadable.rs`. [One oracle changed](../runs/test-changes.md).
 Its author ran 28 rounds of failing and hanging disks, expulsions and deaths on five real nodes, with two and three copies. Groups grew to five keepers, always shrank again, and none of 953 reads failed. The fix has had no other tester.
 
 **Attacked.** A tester gave groups on real nodes up to three keepers too many. With two copies and with three, the absent keepers then returned and died, the owner was drained, all but the last newcomer died, and puts were made.

@@ -1,6 +1,6 @@
 # Bug 2901: a ready line misses a group
 
-**Cause.** A new node took "no member that answers knows of a group" for "there is none". [The reading that found it](../reading-groups-and-sums.md#bug-2901-a-ready-line-misses-a-group) has the scene.
+**Cause.** A new node took "no member that answers knows of a group" for "there is none". [The reading that found it](../runs/reading-groups-and-sums.md#bug-2901-a-ready-line-misses-a-group) has the scene.
 
 **Fix.** A keeper that reaches the log has its group recorded, so a group stays unrecorded only if the log loses all its keepers. A new node notes the members that the log last heard within 1 s of its predecessor.
 It treats them as the last keepers of a recorded group: it waits while they are silent, and warns if they are expelled. One that renews, leaves, is restarted or is called dead no longer counts.

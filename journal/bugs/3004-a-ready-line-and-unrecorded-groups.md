@@ -6,6 +6,6 @@
 
 **Cause.** A node that an operator had expelled was not listed as a stray. And a node at a new address passed over every older stray.
 
-**Fix.** Every expelled node is a stray until it is known to have ended, and [the line warns of any](../who-may-keep.md).
+**Fix.** Every expelled node is a stray until it is known to have ended, and [the line warns of any](../decisions/who-may-keep.md).
 
 **Test.** `a_successor_warns_of_a_keeper_that_an_operator_has_expelled` and the two after it, in `crates/protocol/tests/hosts/restarts.rs`.

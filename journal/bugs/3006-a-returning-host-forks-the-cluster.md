@@ -7,6 +7,6 @@ in which lookups were stale and an expelled worker went on.
 
 **Cause.** The new process proved the old one dead, so one voter of two found its recovery whole. Nobody told it of the later generation, and it ignored a report that came from one.
 
-**Fix.** [It is told, waits to be told, and remembers](../later-generations.md).
+**Fix.** [It is told, waits to be told, and remembers](../decisions/later-generations.md).
 
 **Test.** The two named `a_host_that_was_left_out_…`, in `crates/control/tests/log/recovery.rs`.

@@ -21,4 +21,4 @@ a lookup would give an object after an earlier one had called it lost, and its p
 
 ## How it ended
 
-The death can still be committed late, but the host now [freezes](../freezing.md) with its last copies, and `moorings salvage` saves them. The objection above was to giving them new ids unasked. An operator's `load` is a publish that somebody made. The tests are `a_host_that_is_struck_late_freezes_with_its_copies`, `test_an_expel_dead_that_failed_destroys_no_copy_of_a_host_that_is_back`, and those of `tests/faults/test_frozen_nodes.py`.
+The death can still be committed late, but the host now [freezes](../decisions/freezing.md) with its last copies, and `moorings salvage` saves them. The objection above was to giving them new ids unasked. An operator's `load` is a publish that somebody made. The tests are `a_host_that_is_struck_late_freezes_with_its_copies`, `test_an_expel_dead_that_failed_destroys_no_copy_of_a_host_that_is_back`, and those of `tests/faults/test_frozen_nodes.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** A spilled block's checksum is looked at only when a fetch or a repair reads it. Backups, which nothing reads while the owner lives, are the first to be spilled.
 
-**Fix.** A node [reads its spilled copies in the background](../scrubbing.md), and mends those that are damaged. That page has the cost, and how long a round takes.
+**Fix.** A node [reads its spilled copies in the background](../decisions/scrubbing.md), and mends those that are damaged. That page has the cost, and how long a round takes.
 
 **Test.** `test_values_survive_a_death_10_s_after_their_spilled_backups_were_damaged`, in `tests/faults/test_stranded_copies.py`, failed before. It waits the 10 s that two faults are promised to need between them.

@@ -6,6 +6,6 @@
 
 **Cause.** An earlier save counted as replaced if its names began with the new prefix, whether or not this cluster had ever had them.
 
-**Fix.** A save removes only what it descends from. See [A save's lineage](../lineage-of-saves.md).
+**Fix.** A save removes only what it descends from. See [A save's lineage](../superseded/lineage-of-saves.md).
 
 **Test.** `test_a_save_removes_none_that_its_cluster_never_loaded`, in `tests/api/test_lineage_of_saves.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** It waited 1 s for the lock, and was tried once.
 
-**Fix.** It waits while the holder's files grow, and goes ahead once they have stood still for 60 s. See [A job's last save](../last-saves.md).
+**Fix.** It waits while the holder's files grow, and goes ahead once they have stood still for 60 s. See [A job's last save](../decisions/last-saves.md).
 
 **Test.** `test_the_last_save_waits_for_the_lock_unless_its_holder_stands_still`, in `tests/operations/test_last_saves.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Python made the put before the team knew of the call.
 
-**Fix.** The put is made in Rust, inside the call, which is entered first. See [keeping teams in step](../teams-in-step.md).
+**Fix.** The put is made in Rust, inside the call, which is entered first. See [keeping teams in step](../decisions/teams-in-step.md).
 
 **Test.** `test_a_put_global_that_timed_out_in_its_put_takes_no_other_tile` in `tests/api/test_teams_repeats.py`. It fails on cf8c3f30.

@@ -6,6 +6,6 @@
 
 **Cause.** Python took the team's lock before the `try` that released it.
 
-**Fix.** Python has no lock now. The call's state is in Rust, and is given back when its holder is dropped. See [keeping teams in step](../teams-in-step.md).
+**Fix.** Python has no lock now. The call's state is in Rust, and is given back when its holder is dropped. See [keeping teams in step](../decisions/teams-in-step.md).
 
 **Test.** `test_a_signal_at_any_moment_leaves_a_team_usable` in `tests/api/test_teams_repeats.py`. It fails on cf8c3f30.

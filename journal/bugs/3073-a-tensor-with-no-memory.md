@@ -6,6 +6,6 @@
 
 **Cause.** Such a subclass wraps another tensor. DLPack gives a null pointer for it, and NumPy then allocates memory and leaves it unwritten.
 
-**Fix.** By [one conversion](../one-conversion.md), a subclass gives its elements through its own `numpy()`, or is refused. For any other class, an array that NumPy allocated in `from_dlpack` is never used.
+**Fix.** By [one conversion](../decisions/one-conversion.md), a subclass gives its elements through its own `numpy()`, or is refused. For any other class, an array that NumPy allocated in `from_dlpack` is never used.
 
 **Test.** `test_a_tensor_with_no_memory_of_its_own_gives_its_elements_or_is_refused`, in `tests/integrations/tensors.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `crates/python/src/numeric.rs` uses PyO3's `intern!` and `PyOnceLock`, which give up the GIL while they are marked as being filled.
 
-**Fix.** It uses the cells of `forks.rs`, which nobody waits for. The crate's `clippy.toml` now forbids PyO3's, and that found them in the first send of a class's instance too. See [forks](../a-child-waits-for-no-thread.md).
+**Fix.** It uses the cells of `forks.rs`, which nobody waits for. The crate's `clippy.toml` now forbids PyO3's, and that found them in the first send of a class's instance too. See [forks](../decisions/a-child-waits-for-no-thread.md).
 
 **Test.** `test_a_child_that_is_forked_beside_the_first_put_of_an_array_can_put_one`, in `tests/api/test_forks_during_calls.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** The worker's own thread is importing the library. `python/moorings/_forks.py` does not cover that import, and no fork waits for it.
 
-**Fix.** A fork waits for any module that another thread is importing to unpack a value. See [forks](../a-child-waits-for-no-thread.md).
+**Fix.** A fork waits for any module that another thread is importing to unpack a value. See [forks](../decisions/a-child-waits-for-no-thread.md).
 
 **Cost.** That fork takes as long as the rest of the import.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The queue's own thread pickles later, and only that makes the ticket.
 
-**Fix.** [A spare holds what waits in a queue](../holding-what-waits-in-a-queue.md). It covers `ProcessPoolExecutor.submit` too, which had the same fault.
+**Fix.** [A spare holds what waits in a queue](../decisions/holding-what-waits-in-a-queue.md). It covers `ProcessPoolExecutor.submit` too, which had the same fault.
 
 **Test.** `tests/integrations/test_queued_handles.py`. It also checks that the handles which are in no queue are freed while that is stalled.

@@ -6,7 +6,7 @@
 
 **Cause.** Until it arrives, a message is only in its sender's node. The copy of a direct one waits there for up to a `--window`, and its datagram is void in the next view. A long body has no backup, and is pulled from the sender's node.
 
-**Fixed: the window.** The copy of a direct message waits only if it has no handles. So such a message leaves its host at once. That gives up the nodes' batching of those copies, which is what [direct delivery](../direct-delivery.md) had saved them.
+**Fixed: the window.** The copy of a direct message waits only if it has no handles. So such a message leaves its host at once. That gives up the nodes' batching of those copies, which is what [direct delivery](../superseded/direct-delivery.md) had saved them.
 `test_a_direct_message_with_a_handle_waits_for_no_window` shows it.
 
 **Cost.** Three runs each of `moorings bench counts --duration 8`, in turn, on 32 idle cores:
@@ -21,6 +21,6 @@ That is an eighth of a core more for each host. But with all 60 on one machine t
 To send no datagram with a handle in it should give about the last row. That was not built.
 
 **Fixed: a receiver that is paused, cut off or full.** This was first given up. Pushing long bodies would not have helped: of 300 short messages of 30 KB to a paused node, 7 outlived their sender's, which is what the sockets held.
-Now such mail also goes to [a deputy](../deputies.md). What is left is [bug 3895](3895-a-message-that-has-not-left-its-host.md).
+Now such mail also goes to [a deputy](../superseded/deputies.md). What is left is [bug 3895](3895-a-message-that-has-not-left-its-host.md).
 
 **Test.** `test_a_long_message_to_a_paused_host_outlives_its_senders_host`, in `tests/faults/test_unflushed_messages.py`, and the two after it. Without the fix, 2 of the second one's 80 messages arrived.

@@ -6,6 +6,6 @@
 
 **Cause.** That shuffle pickles through `partd`, which `nearest_pickler` in `python/moorings/dask/_pickles.py` does not know. So each handle is an open ticket, which the first attempt spends.
 
-**Fix.** By [the rule for what Dask keeps](../what-dask-keeps.md): before a batch is written, it gets a ticket that the shuffle's directory owns.
+**Fix.** By [the rule for what Dask keeps](../decisions/what-dask-keeps.md): before a batch is written, it gets a ticket that the shuffle's directory owns.
 
 **Test.** `test_a_retry_after_a_disk_shuffle_finds_its_values`, in `tests/integrations/test_dask_side_paths.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** The call is pickled later, on the client's event loop, and nothing takes hold of its arguments before that. The pickling then raises `HandleDropped` where no caller sees it.
 
-**Fix.** By [the rule for what Dask keeps](../what-dask-keeps.md): the call takes hold of its handles before it returns, and its later pickle is made from those. If that pickle fails, the future raises the reason.
+**Fix.** By [the rule for what Dask keeps](../decisions/what-dask-keeps.md): the call takes hold of its handles before it returns, and its later pickle is made from those. If that pickle fails, the future raises the reason.
 
 **Test.** `test_the_argument_of_an_actors_call_may_be_dropped_at_once` and the one after it, in `tests/integrations/test_dask_side_paths.py`.

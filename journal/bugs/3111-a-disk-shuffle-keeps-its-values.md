@@ -6,6 +6,6 @@
 
 **Cause.** As in [bug 3105](3105-a-retry-after-a-disk-shuffle.md), each handle is an open ticket. Here nobody loads it.
 
-**Fix.** By [the rule for what Dask keeps](../what-dask-keeps.md): the scheduler cancels the tickets once Dask needs the shuffle's directory no more.
+**Fix.** By [the rule for what Dask keeps](../decisions/what-dask-keeps.md): the scheduler cancels the tickets once Dask needs the shuffle's directory no more.
 
 **Test.** `test_a_disk_shuffle_frees_the_values_that_nobody_reads` and `test_a_dataframes_disk_shuffle_lets_go_once_its_result_is_made`, in `tests/integrations/test_dask_side_paths.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** When the second rack's first host joins, each empty group of the first is repaired to span racks, and that host is the only choice. At later joins `spanning`, in `crates/protocol/src/placement/choosing.rs`, counts groups and not different backups, so nothing evens it out.
 
-**Fix.** A host whose backups have half of its store says that it is [laden](../placing-by-room.md). Puts then go elsewhere, in a new group if need be. The first choice of backups is as uneven as before.
+**Fix.** A host whose backups have half of its store says that it is [laden](../decisions/placing-by-room.md). Puts then go elsewhere, in a new group if need be. The first choice of backups is as uneven as before.
 
 **Test.** `test_the_guides_example_fits_in_two_racks`, in `tests/operations/test_placing_backups.py`, failed before.

@@ -6,6 +6,6 @@
 
 **Cause.** Each owner's three groups are opened as soon as there are three other members, and are never chosen again (`crates/protocol/src/placement/choosing.rs`).
 
-**Fix.** A host whose backups have half of its store says that it is [laden](../placing-by-room.md). Puts then go elsewhere, in a new group if need be. The first choice of backups is as uneven as before.
+**Fix.** A host whose backups have half of its store says that it is [laden](../decisions/placing-by-room.md). Puts then go elsewhere, in a new group if need be. The first choice of backups is as uneven as before.
 
 **Test.** `test_even_puts_fit_in_hosts_that_joined_in_turn`, in `tests/operations/test_placing_backups.py`, failed before.

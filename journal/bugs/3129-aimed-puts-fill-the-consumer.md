@@ -6,6 +6,6 @@
 
 **Cause.** An aimed put prefers a group that the consumer keeps, whatever that host's load (`crates/protocol/src/calls/puts/mod.rs`). A backup never moves, and no room is kept for a host's own workers.
 
-**Fix.** A host whose backups have half of its store says that it is [laden](../placing-by-room.md). Puts then go elsewhere, in a new group if need be. The first choice of backups is as uneven as before.
+**Fix.** A host whose backups have half of its store says that it is [laden](../decisions/placing-by-room.md). Puts then go elsewhere, in a new group if need be. The first choice of backups is as uneven as before.
 
 **Test.** `test_aimed_puts_leave_room_for_the_consumers_own`, in `tests/operations/test_placing_backups.py`, failed before.

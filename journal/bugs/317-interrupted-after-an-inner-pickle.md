@@ -44,7 +44,7 @@ It still missed a decorator that is no Python function, a method that was define
 The pickle that imports Moorings then kept its ticket. But Python calls a class's `__init__` in that way too. A loop in one, which put, loaded and dropped a MiB at a time, raised `StoreFull` after 64 turns, as none of its tickets was spent.
 Three cases that guard against late frees failed as well, and the two with their own `find_class` still did not pass. To fill the store of a program that has no signal or inner pickle is worse, so that was undone.
 
-**Check replaced.** The test of an unpickler's own table waited for the store to be empty before its retry, so no fix could have passed it. [It now fetches the value](../test-changes.md#a-retry-that-waited-for-its-value-to-go).
+**Check replaced.** The test of an unpickler's own table waited for the store to be empty before its retry, so no fix could have passed it. [It now fetches the value](../runs/test-changes.md#a-retry-that-waited-for-its-value-to-go).
 
 **Attacked again.** A tester agrees that the old test of an unpickler's own table could not have passed, and that the new one is stricter. The arguments about the first import, a table that never asks its base, and the late free were read, and are sound. But a `find_class` with a decorator or a helper has a fix left: tag the caller of the frame whose code is that of `type(self).find_class`. A trial build with that passed the script of bug 583 and that case of the test, and of 38 tests of inner pickles and unpicklers only the three other expected failures failed.
 
@@ -75,4 +75,4 @@ A narrower contract did not end this, so it is in the known issues again. The ho
 **Given up.** Each attempt above still freed values early, or filled the store. What is left to try is to keep a value whose handle is collected while an exception is being raised.
 But `pickle.loads(data)` and `pickle.loads(socket.recv(n))` look the same to a handle. After an interruption the first must keep its value, and the second, whose bytes are gone, would keep it for good. `worker.loads` takes the late side, and says so.
 
-**Looked at again.** [Nine bugs that seemed beyond a fix](../what-stays-unfixed.md) has one more attempt, and why it stands.
+**Looked at again.** [Nine bugs that seemed beyond a fix](../runs/what-stays-unfixed.md) has one more attempt, and why it stands.

@@ -6,6 +6,6 @@
 
 **Cause.** `find_sender` marks the name as vacant, and gives up its `Resolve` when the call returns, so nothing says when the name is taken. `known_sender` trusts the mark for good, and the old letter is found before the ring is read.
 
-**Fix.** [A call acts on a vacancy only if it has just seen it](../a-vacancy-is-not-remembered.md). `known_sender` no longer answers for a vacant name.
+**Fix.** [A call acts on a vacancy only if it has just seen it](../decisions/a-vacancy-is-not-remembered.md). `known_sender` no longer answers for a vacant name.
 
 **Test.** `test_recv_by_name_passes_over_a_dead_holder_once_the_name_is_taken`, in `tests/api/test_names_taken_again.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `find_sender` and `identify` keep the error of their first look, and give it in place of a later timeout, with no new look.
 
-**Fix.** [A call acts on a vacancy only if it has just seen it](../a-vacancy-is-not-remembered.md). Both calls look again when their time is up.
+**Fix.** [A call acts on a vacancy only if it has just seen it](../decisions/a-vacancy-is-not-remembered.md). Both calls look again when their time is up.
 
 **Test.** `test_a_worker_that_starts_while_the_askers_node_is_paused_is_not_gone`, in `tests/faults/test_names_taken_in_a_pause.py`.

@@ -8,6 +8,6 @@ The owner's death then left 20 of 40 values with no copy.
 **Cause.** The protocol is told nothing of a failed read. The only mend is into the same host's memory, which is full and can't spill any more, and no copy is condemned
 while the whole disk fails. A scrub would not help, since the failure has been seen.
 
-**Fix.** Such a copy is [in doubt](../scrubbing.md): it is kept, but does not count, and its group moves to another host.
+**Fix.** Such a copy is [in doubt](../decisions/scrubbing.md): it is kept, but does not count, and its group moves to another host.
 
 **Test.** `test_the_copies_on_a_dead_disk_are_made_again_elsewhere`, `test_a_bad_disk_that_nobody_reads_is_replaced` and `test_copies_do_not_count_during_an_outage_of_their_disk` in `tests/operations/test_failed_spill_disks.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `bring_back` and `mend_files` keep the other keeper's bytes in the room that is meant for fetches, and give up the file. Such a copy can be neither evicted nor spilled.
 
-**Fix.** A file that has failed is given up only if its bytes fit within the capacity, or the disk has passed a trial. Otherwise it stays, [in doubt](../scrubbing.md), so the fetched bytes can leave memory again.
+**Fix.** A file that has failed is given up only if its bytes fit within the capacity, or the disk has passed a trial. Otherwise it stays, [in doubt](../decisions/scrubbing.md), so the fetched bytes can leave memory again.
 
 **Test.** `test_a_host_with_a_dead_disk_fetches_from_the_other_keeper` in `tests/operations/test_failed_spill_disks.py`.

@@ -2,7 +2,7 @@
 
 **Found by.** A model that listed what the project's own records admit.
 
-**How it shows.** With four nodes at full load, a pause of 20 s [filled the other three stores](../four-hosts.md).
+**How it shows.** With four nodes at full load, a pause of 20 s [filled the other three stores](../decisions/four-hosts.md).
 
 **Cause.** Nothing that was sent to a silent host can be freed until it answers or is expelled, and nothing slows those who send to it.
 

@@ -12,4 +12,4 @@ Nor can a fetch go on with no leader: to a host, that is the same as being cut o
 
 **Test.** `test_a_default_cluster_outlives_its_arbiter`, in `tests/faults/test_endless_waits.py`, is expected to fail.
 
-**How it ended.** Fixed: [a launcher replaces its arbiter](../launchers-replace-their-arbiter.md), and a recovery that every host answers leaves no doubt. That test passes, and `tests/faults/test_dead_arbiters.py` has the rest.
+**How it ended.** Fixed: [a launcher replaces its arbiter](../decisions/launchers-replace-their-arbiter.md), and a recovery that every host answers leaves no doubt. That test passes, and `tests/faults/test_dead_arbiters.py` has the rest.

@@ -4,10 +4,10 @@
 
 **How it showed.** One of two hosts was cut off and declared dead. A third was added, and a name was published again. The cut healed while the first was being restarted and the third was paused. A lookup on the returning host gave the older edition.
 
-**Cause.** The new process proves the old one dead, so one voter of two recovers by itself. Only a node of the [later generation](../later-generations.md) could tell it not to, since nothing is on a disk.
+**Cause.** The new process proves the old one dead, so one voter of two recovers by itself. Only a node of the [later generation](../decisions/later-generations.md) could tell it not to, since nothing is on a disk.
 
 **Fix.** That proof holds only until the machine boots again, so a small file lasts long enough. A node whose generation has left voters out writes the id of the one before beside its socket, before it acts on the new one.
-Its successor tells whoever asks from such a generation, and that node's recovery is then never whole. See [later generations](../later-generations.md).
+Its successor tells whoever asks from such a generation, and that node's recovery is then never whole. See [later generations](../decisions/later-generations.md).
 
 If that file is lost, [bug 3864](3864-an-emptied-folder-lets-a-generation-fork.md) remains.
 

@@ -12,4 +12,4 @@ Two fixes were then built. Loading both saves passed this test, but by the same 
 
 **Test.** `test_a_load_takes_every_prefix_that_was_saved_in_version_1`, in `tests/api/test_lineage_of_saves.py`, is expected to fail.
 
-**How it ended.** Such a directory is now [refused](../saves-in-doubt.md), and `--checkpoint` alone goes on from the newer save. The test is now `test_a_load_leaves_out_no_prefix_that_was_saved_in_version_1`. It expects the refusal, and then both prefixes by their paths.
+**How it ended.** Such a directory is now [refused](../decisions/saves-in-doubt.md), and `--checkpoint` alone goes on from the newer save. The test is now `test_a_load_leaves_out_no_prefix_that_was_saved_in_version_1`. It expects the refusal, and then both prefixes by their paths.

@@ -86,4 +86,4 @@ A narrower contract did not end this, so it is in the known issues again. The un
 
 **Given up** for a call through `functools.partial`, `*args` or `**kwargs`, which is the expected failure. Python throws that result away outside any code of ours, and the four series of attempts above each caused further bugs.
 
-**Looked at again.** [Nine bugs that seemed beyond a fix](../what-stays-unfixed.md) has one more attempt, and why it stands.
+**Looked at again.** [Nine bugs that seemed beyond a fix](../runs/what-stays-unfixed.md) has one more attempt, and why it stands.

@@ -6,6 +6,6 @@
 
 **Cause.** A group moves whole, onto one host, and below eight members, or with one copy, its size has no limit. Each newcomer fills up, is replaced, and discards what it had pulled. The fix of bug 3001 left this.
 
-**Fix.** Every cluster now keeps its groups to a sixteenth of a store, by twins. [Placing by room](../placing-by-room.md) has the cost, and what is left.
+**Fix.** Every cluster now keeps its groups to a sixteenth of a store, by twins. [Placing by room](../decisions/placing-by-room.md) has the cost, and what is left.
 
 **Test.** `test_a_stop_spreads_its_values_over_smaller_hosts` in `tests/operations/test_stops_short_of_room.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `Host::hand_over` orders a plain drain, which also moves groups that have an heir. Last copies don't come first, and no backup gives way to one. The fix of bug 3002 left this.
 
-**Fix.** Once no host has room for last copies, [backups give way to them](../placing-by-room.md).
+**Fix.** Once no host has room for last copies, [backups give way to them](../decisions/placing-by-room.md).
 
 **Test.** `test_last_copies_get_room_before_backups` in `tests/operations/test_stops_short_of_room.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `Family::succession` lets a save with no prefix excuse every unreadable one, whoever made it.
 
-**Fix.** A save has an outline beside its manifest, so a load knows that it needs the damaged one, and is refused. No save excuses another by its prefix alone any more. See [A save carries its history](../histories-of-saves.md).
+**Fix.** A save has an outline beside its manifest, so a load knows that it needs the damaged one, and is refused. No save excuses another by its prefix alone any more. See [A save carries its history](../decisions/histories-of-saves.md).
 
 **Test.** `test_a_whole_save_does_not_excuse_damage_to_another_runs_prefix` in `tests/api/test_whole_saves_beside_damage.py`.

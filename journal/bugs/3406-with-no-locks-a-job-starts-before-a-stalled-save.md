@@ -17,7 +17,7 @@ Two more fixes were built:
 
 **Test.** `test_with_no_locks_a_job_waits_for_a_save_that_stalls_but_lives` in `tests/operations/test_stalled_saves_without_locks.py`, and `test_with_no_locks_a_job_does_not_start_from_before_a_stalled_save` for what is open.
 
-**How it ended.** The save [listens on a port](../saves-in-doubt.md#the-port-in-the-locks-file), which tells a suspended process from a killed one. The old test only renamed a finished save, with no process behind it, which is just what a kill leaves. It now suspends a real save, and then expects the job to be refused. The next one starts from that save if it was resumed, and without it if it was killed.
+**How it ended.** The save [listens on a port](../decisions/saves-in-doubt.md#the-port-in-the-locks-file), which tells a suspended process from a killed one. The old test only renamed a finished save, with no process behind it, which is just what a kill leaves. It now suspends a real save, and then expects the job to be refused. The next one starts from that save if it was resumed, and without it if it was killed.
 
 **What is still open.** A saving host that can't be reached by its name looks like one that has crashed, and refusing then would let one crash stop every later job. Writing its addresses in place of its name would help only where names don't resolve, and a bridge's address can mean another machine on each host.
 `test_nor_does_it_if_the_saving_host_is_out_of_reach` is the expected failure.

@@ -8,6 +8,6 @@ cf8c3f30 has it too. The ranks are in the call together, which, by the code, the
 
 **Cause.** Only a call that has stopped waiting notes a doubt (`note_unfinished` in session/teams.rs). While it still waits, its rank's next team is matched with the other rank's current one.
 
-**Fix.** A doubt is noted as soon as a call hears of it, and later teams wait until it is settled. See [a team's identity](../team-identity.md), which has the cost. If the first call had ended before the other rank began its own, that is [bug 3418](3418-a-late-rank-with-a-spare-team-mixes-steps.md).
+**Fix.** A doubt is noted as soon as a call hears of it, and later teams wait until it is settled. See [a team's identity](../superseded/team-identity.md), which has the cost. If the first call had ended before the other rank began its own, that is [bug 3418](3418-a-late-rank-with-a-spare-team-mixes-steps.md).
 
 **Test.** `test_a_kept_spare_team_mixes_no_steps_that_overlap` in `tests/api/test_spare_teams_in_overlapping_steps.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** A stopping node has itself drained only if it has last copies. Otherwise the view shows it as staying, so owners name it as their newcomer. It pulls everything, but `Follower::confirm` says nothing because it is stopping. It is not silent, full or slow, so `Repair::step_as_owner` never names another.
 
-**Fix.** A stopping node tells the owners of its groups so, as its [load](../placing-by-room.md). They name another newcomer, and their puts prefer other backups.
+**Fix.** A stopping node tells the owners of its groups so, as its [load](../decisions/placing-by-room.md). They name another newcomer, and their puts prefer other backups.
 
 **Test.** `test_a_repair_goes_round_a_node_that_is_stopping` in `tests/operations/test_repairs_beside_a_stop.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** `_shuffles.ticket_for` holds the shards by an open ticket with no `ttl`, which therefore gets the node's default.
 
-**Fix.** [Named tickets](../what-dask-keeps.md) have no deadline.
+**Fix.** [Named tickets](../decisions/what-dask-keeps.md) have no deadline.
 
 **Test.** `test_a_shuffle_may_take_longer_than_the_ticket_ttl` in `tests/integrations/test_shuffles_with_a_ticket_ttl.py`.

@@ -12,4 +12,4 @@ A build in which a save of version 1 descends from every earlier one passed this
 
 **Test.** `test_an_upgraded_run_keeps_only_two_saves` in `tests/operations/test_upgraded_checkpoints.py`.
 
-**How it ended.** The upgraded run's next save [renames the older one to `aside-N`](../saves-in-doubt.md). It is still the user's to remove, but no load needs it.
+**How it ended.** The upgraded run's next save [renames the older one to `aside-N`](../decisions/saves-in-doubt.md). It is still the user's to remove, but no load needs it.

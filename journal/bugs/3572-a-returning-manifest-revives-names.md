@@ -6,6 +6,6 @@
 
 **Cause.** `succession` supersedes an unreadable save by its number, with no id, and begins a new `run`. `verdicts` goes only by ids, so once that save is readable it passes for another run's.
 
-**Fix.** It was found before version 3, which ended it: a save takes its ancestors from its cluster's log, and not from the directory. See [A save carries its history](../histories-of-saves.md).
+**Fix.** It was found before version 3, which ended it: a save takes its ancestors from its cluster's log, and not from the directory. See [A save carries its history](../decisions/histories-of-saves.md).
 
 **Test.** `test_a_manifest_that_comes_back_revives_no_removed_name` in `tests/operations/test_manifests_that_come_back.py`.

@@ -8,11 +8,11 @@
 
 **A failed attempt.** In e31f3248 it became a keeper again as it joined. A first keeper that was alive, and came back later, then discarded what only it had: [bug 3931](3931-a-reinstated-keeper-overrules-the-first.md). That was undone.
 
-**Fix.** It becomes a [reserve](../going-back.md#places-that-a-lost-view-gave), which keeps its copies and serves fetches, and owns the group only once all the keepers are dead.
+**Fix.** It becomes a [reserve](../superseded/going-back.md#places-that-a-lost-view-gave), which keeps its copies and serves fetches, and owns the group only once all the keepers are dead.
 Bugs [3871](3871-a-repaired-copy-comes-back-too-late.md) and [4101](4101-a-reserve-has-missed-a-ticket.md) remain.
 
 **Test.** `test_a_host_that_goes_back_keeps_a_repaired_last_copy` and the one after it, in `tests/faults/test_repairs_in_lost_views.py`, and those in `tests/faults/test_reserves.py`.
 
 ## How it ended
 
-Going back and reserves were deleted: see [freezing](../freezing.md). Its scene is `only_a_repaired_copy_is_left`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged.
+Going back and reserves were deleted: see [freezing](../decisions/freezing.md). Its scene is `only_a_repaired_copy_is_left`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged.

@@ -3,7 +3,7 @@
 **How it showed.** A host was cut off from the others and from the registry, and another host joined again meanwhile. A `send` to the id of a worker there waited for its `timeout`, and raised
 `PeerGone: no node of this cluster has had that worker`. That worker was alive. It breaks promise P43: a program may give up a live worker. Nothing is lost, since the `send` has raised.
 
-**Found by.** [The check of every promise](../earlier-promise-checks.md) on 39e0266, once under load.
+**Found by.** [The check of every promise](../runs/earlier-promise-checks.md) on 39e0266, once under load.
 
 **Cause.** A call that gives the id of a node which the view does not know waits for a newer view (`resolve_id` in `daemon/src/workers/call_handler.rs`). When its time was up, `failures.rs` said `PeerGone`,
 whether or not the node had read the registry since the call began. For `Call::Holder` it already said `Unavailable`. Under load the id had come through a file.

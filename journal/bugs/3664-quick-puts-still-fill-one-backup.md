@@ -14,6 +14,6 @@ So a backup that is avoided now counts as none. With that and 1 s, none of 35 fa
 
 **Given up.** After those attempts the test still failed once in 20 runs on a busy machine, and the cause was not found. So no small change is sure, and a longer wait would hold up ordinary puts. The error is explicit, and nothing is lost.
 
-**Fix.** It no longer matters how a host came to be full: it [moves backups away](../overdrafts-and-moves.md) a second later.
+**Fix.** It no longer matters how a host came to be full: it [moves backups away](../decisions/overdrafts-and-moves.md) a second later.
 
 **Test.** `test_quick_puts_fit_in_a_cluster_that_is_sized_by_the_guide` in `tests/operations/test_moving_backups.py`.

@@ -21,4 +21,4 @@ The histories differ only in their names, so no rule is right for both.
 
 **Test.** `test_loading_one_dataset_gives_no_right_to_remove_its_makers_other` in `tests/api/test_what_a_cluster_has_seen.py`.
 
-**How it ended.** Both histories are now [refused at the load](../saves-in-doubt.md), which lists the paths. `test_loading_one_dataset_does_not_hide_its_makers_other` expects that, also for a manifest as the last release wrote it.
+**How it ended.** Both histories are now [refused at the load](../decisions/saves-in-doubt.md), which lists the paths. `test_loading_one_dataset_does_not_hide_its_makers_other` expects that, also for a manifest as the last release wrote it.

@@ -8,7 +8,7 @@ The fix of bug 3371 (849de6d4) caused it: cf8c3f30 gives (1, 0).
 
 **Cause.** An empty part passes every check of `_is_cut_from` in _pickling.py, so it takes its base's order though it is transposed.
 
-**Fix.** An empty axis counts as cut only from one with at least two elements. See [the order of a row](../order-of-a-row.md).
+**Fix.** An empty axis counts as cut only from one with at least two elements. See [the order of a row](../decisions/order-of-a-row.md).
 
 **Cost.** `row[:0, :1]` can't be told from `row.T[:0]`, so it is in C order again, as in cf8c3f30 ([bug 3902](3902-an-empty-part-of-a-row-is-in-c-order.md)).
 

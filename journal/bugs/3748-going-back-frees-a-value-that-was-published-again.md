@@ -4,7 +4,7 @@
 
 **How it showed.** Entries that a recovery loses publish a value again, and end the edition that first held it. When its keepers go back, they free the value, and the first name raises an error for good.
 
-The finder withdrew its first case, rightly. There the lost entries had also freed the edition's body, which [stays freed](../going-back.md#what-is-left). The bug shows when the recovered host keeps the body, and only the others keep the value. That lookup works with `end_unpublished` switched off, and failed with it.
+The finder withdrew its first case, rightly. There the lost entries had also freed the edition's body, which [stays freed](../superseded/going-back.md#what-is-left). The bug shows when the recovered host keeps the body, and only the others keep the value. That lookup works with `end_unpublished` switched off, and failed with it.
 
 **Cause.** The lost entries ended the first edition's ticket, and `end_unpublished` ended the second's. The recovered table has the first edition, but nothing held its value any more. `end_unpublished` came with the fix of bug 3642.
 
@@ -16,4 +16,4 @@ The finder withdrew its first case, rightly. There the lost entries had also fre
 
 ## How it ended
 
-Going back and reserves were deleted: see [freezing](../freezing.md). Its scene is `the_others_run_on_and_change_names`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged. Once it is restarted, a handle that is still held raises `ValueLost`, and nothing stays stored.
+Going back and reserves were deleted: see [freezing](../decisions/freezing.md). Its scene is `the_others_run_on_and_change_names`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged. Once it is restarted, a handle that is still held raises `ValueLost`, and nothing stays stored.

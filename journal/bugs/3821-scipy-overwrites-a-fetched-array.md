@@ -12,4 +12,4 @@
 
 **Test.** `test_scipy_solves_with_a_fetched_array_that_it_may_overwrite` in `tests/api/test_overwriting_solvers.py`.
 
-**Looked at again.** [Nine bugs that seemed beyond a fix](../what-stays-unfixed.md) has one more attempt, and why it stands.
+**Looked at again.** [Nine bugs that seemed beyond a fix](../runs/what-stays-unfixed.md) has one more attempt, and why it stands.

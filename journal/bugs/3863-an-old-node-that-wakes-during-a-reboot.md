@@ -10,4 +10,4 @@
 
 **Test.** The case "in a reboot" of `test_a_node_of_an_earlier_cluster_captures_no_restarted_node`, in `tests/faults/test_nodes_behind_the_operator.py`, is expected to fail.
 
-**Narrowed.** The argument needs a node that remembers nothing, and a reboot need not make one. The note is now [kept in the home directory too](../notes-for-a-successor.md), and "in a reboot" passes. The case "after a wipe" is what is left, and is expected to fail.
+**Narrowed.** The argument needs a node that remembers nothing, and a reboot need not make one. The note is now [kept in the home directory too](../decisions/notes-for-a-successor.md), and "in a reboot" passes. The case "after a wipe" is what is left, and is expected to fail.

@@ -10,4 +10,4 @@
 
 **Test.** `test_nor_does_it_if_the_restarted_node_has_lost_its_files`, in `tests/faults/test_unheard_generations.py`, is expected to fail.
 
-**Narrowed.** Another place can be emptied too, but not by a reboot or a cleaner of `/tmp`. The note is now [kept in the home directory too](../notes-for-a-successor.md), and that test passes. `test_nor_does_it_if_the_restarted_node_has_a_wiped_disk` is what is left, and is expected to fail.
+**Narrowed.** Another place can be emptied too, but not by a reboot or a cleaner of `/tmp`. The note is now [kept in the home directory too](../decisions/notes-for-a-successor.md), and that test passes. `test_nor_does_it_if_the_restarted_node_has_a_wiped_disk` is what is left, and is expected to fail.

@@ -7,7 +7,7 @@ By reading, it does so too if it never heard that its repair was complete, or if
 
 **Cause.** The recovered table knows only the first keepers, so with their deaths the group is lost.
 
-**Given up,** after an attempt that failed. We built [a revival](../going-back.md#reviving-a-group): the host's join brings the lost group back, with itself as the keeper. The test passed.
+**Given up,** after an attempt that failed. We built [a revival](../superseded/going-back.md#reviving-a-group): the host's join brings the lost group back, with itself as the keeper. The test passed.
 But a worker whose `publish` or `dumps` had raised `ValueLost` then saw the same call succeed, and a host whose fetch had raised it went on doing so while another read the value. `ValueLost` must be final, so it did not land.
 Nor can the error be put off: once all of a value's keepers are known to be dead a fetch must raise it, and the survivors have seen the same whether or not there was a repair.
 To wait for every host that the recovery left out would not be enough, since the repair may have gone to one that joined in the lost entries.
@@ -18,4 +18,4 @@ No fix was tried for the other two cases. A host that may have only part of a gr
 
 ## How it ended
 
-Going back and reserves were deleted: see [freezing](../freezing.md). Its scene is `only_a_repaired_copy_is_left`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged.
+Going back and reserves were deleted: see [freezing](../decisions/freezing.md). Its scene is `only_a_repaired_copy_is_left`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged.

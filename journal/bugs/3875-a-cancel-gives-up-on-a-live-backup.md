@@ -1,6 +1,6 @@
 # 3875: a cancel gives up on a live backup
 
-**Found by** a model that [narrowed the simulator's excuses](../narrower-excuses.md).
+**Found by** a model that [narrowed the simulator's excuses](../decisions/narrower-excuses.md).
 
 **How it showed.** A group was opened without the log, and its opener was restarted. Until its backup had it recorded, a `cancel` on another host raised `Unavailable` at once.
 

@@ -1,6 +1,6 @@
 # Bug 3892: `fire_and_forget` keeps a quick task's arguments for good
 
-**Found by.** The model that wrote [the Dask layer](../dask.md), which left it to Dask.
+**Found by.** The model that wrote [the Dask layer](../decisions/dask.md), which left it to Dask.
 
 **How it showed.** A task ends before the scheduler hears of its `fire_and_forget`. Its arguments' values stay for as long as the scheduler runs.
 

@@ -3,7 +3,7 @@
 **Found by.** The model that fixed [bug 3104](3104-an-unflushed-message-is-lost.md), of which it is what is left.
 
 **How it shows.** A host dies just after `send` has returned, or within about 1.5 s if the receiver's host is silent. The receiver gets `PeerGone`, and what only the message held is freed.
-The time is 1 to 3 s longer if [the first deputy](../deputies.md) is silent too or has no room, and has no limit if both are.
+The time is 1 to 3 s longer if [the first deputy](../superseded/deputies.md) is silent too or has no room, and has no limit if both are.
 
 **Cause.** When `send` returns, the message is on one host. If that dies before another has the bytes, no survivor has them.
 
@@ -14,7 +14,7 @@ It also stops each sender for as long as any receiver's node is paused, and one 
 
 | the message waits for | arrived before | now |
 | --- | --- | --- |
-| a paused receiver, whose deputy is paused too | 2 of 80 | all, by [a second deputy](../deputies.md#a-second-deputy) |
+| a paused receiver, whose deputy is paused too | 2 of 80 | all, by [a second deputy](../superseded/deputies.md#a-second-deputy) |
 | a paused receiver, whose deputy has no room for the body | 0 of 1 | 1, likewise |
 | a receiver that does not read, until `send` blocks | not run | 608 of 608 of 30 KB, and 170 of 170 of 200 KB |
 | a paused receiver, behind 16 MiB of others | not run | lost: [bug 4111](4111-more-than-a-deputy-takes.md) |
@@ -22,6 +22,6 @@ It also stops each sender for as long as any receiver's node is paused, and one 
 
 The third was a wrong guess of this page's. A throttled sender waits inside `send`, and its ring is still read, so there was nothing to mend.
 
-**How it ended.** [Safe mail](../safe-mail.md) closed every longer gap, and `publish`, `dumps`, `close` and an exit now wait for earlier mail. What is left is the instant after a `send` that does not wait, which [the reference](../../docs/reference/api.md#when-a-message-is-safe) states.
+**How it ended.** [Safe mail](../decisions/safe-mail.md) closed every longer gap, and `publish`, `dumps`, `close` and an exit now wait for earlier mail. What is left is the instant after a `send` that does not wait, which [the reference](../../docs/reference/api.md#when-a-message-is-safe) states.
 
 **Test.** `test_a_message_outlives_a_host_that_dies_just_after_send`, in `tests/faults/test_unflushed_messages.py`, is expected to fail. It used to close its sender, which now makes the message safe, so it no longer does.

@@ -1,6 +1,6 @@
 # Bug 3896: a silent keeper is dropped in favour of one that has stopped answering
 
-**Found by.** The simulator, once [deputies](../deputies.md) had shifted its random numbers. It was not shown on real processes.
+**Found by.** The simulator, once [deputies](../superseded/deputies.md) had shifted its random numbers. It was not shown on real processes.
 
 **How it showed.** A group had three keepers, of which one was paused. Its owner dropped that one, though the other backup had acknowledged nothing for 0.7 s, and was dead. That left one copy.
 

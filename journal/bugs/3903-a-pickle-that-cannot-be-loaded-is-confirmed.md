@@ -1,6 +1,6 @@
 # 3903: an object whose own pickle can't be loaded is confirmed
 
-**Found by** reading [one conversion](../one-conversion.md), which admitted it without a number.
+**Found by** reading [one conversion](../decisions/one-conversion.md), which admitted it without a number.
 
 **How it showed.** An exception whose `__init__` takes two arguments and passes on one is put or published. The call returns, and every fetch or lookup raises. The name's earlier object is gone. cf8c3f30 has it too, and so has `pickle.dump` to a file.
 
@@ -18,5 +18,5 @@ No check can be exact. Whether a load works depends on the reader's modules and 
 ## Fixed
 
 The argument above is about running the code. The case that was reported needs no run: the pickle's arguments don't bind to the class's `__new__` or `__init__`. Such an object is now refused by `put`, `send`, `dumps` and `publish`,
-before anything has changed. [The decision](../lazy-objects.md#pickles-that-no-reader-can-load) has the details, and `tests/api/test_unloadable_pickles.py` the cases, which replace the test above.
+before anything has changed. [The decision](../decisions/lazy-objects.md#pickles-that-no-reader-can-load) has the details, and `tests/api/test_unloadable_pickles.py` the cases, which replace the test above.
 An object whose own code raises as it is loaded still fails only at the reader. Its bytes are kept, and a reader that has what it needs can load them.

@@ -13,10 +13,10 @@ If the owner is back first, both are kept. Before the fix of [bug 3641](3641-goi
 
 **Cause.** `Change::Reinstate` makes the returning host the only keeper that is a member, and so the owner. A keeper that returns later follows its inventory. `table/dormant.rs` shows that nothing was confirmed since the recovery, but not that the host has all that the other keepers have.
 
-**Fix.** The fix of bug 3641 was undone, and that bug was later fixed with reserves, which never overrule a keeper. At the time we saw no small repair: either host may have what the other lacks, and a group has one owner's inventory. [The options](../going-back.md#places-that-a-lost-view-gave) are with the design.
+**Fix.** The fix of bug 3641 was undone, and that bug was later fixed with reserves, which never overrule a keeper. At the time we saw no small repair: either host may have what the other lacks, and a group has one owner's inventory. [The options](../superseded/going-back.md#places-that-a-lost-view-gave) are with the design.
 
 **Test.** Both in `tests/faults/test_keepers_that_return_after_an_heir.py`.
 
 ## How it ended
 
-Going back and reserves were deleted: see [freezing](../freezing.md). Its scene is `an_owner_returns_with_an_object_that_was_replaced`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged. The ticket is in `only_a_ticket_that_was_made_since_holds_a_value`.
+Going back and reserves were deleted: see [freezing](../decisions/freezing.md). Its scene is `an_owner_returns_with_an_object_that_was_replaced`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged. The ticket is in `only_a_ticket_that_was_made_since_holds_a_value`.

@@ -1,6 +1,6 @@
 # Bug 3951: a silent deputy hides a sender's death
 
-**Found by.** A model that tested [deputies](../deputies.md).
+**Found by.** A model that tested [deputies](../superseded/deputies.md).
 
 **How it shows.** A sender's host is expelled while an unrelated host is paused. A `recv` that names the sender raises `PeerGone` after 32 s, where it took 2 ms before there were deputies. That is so even if the sender had flushed and closed before either fault.
 

@@ -1,6 +1,6 @@
 # Bug 3952: a deputy that was full for a moment never takes a long body again
 
-**Found by.** A model that tested [deputies](../deputies.md).
+**Found by.** A model that tested [deputies](../superseded/deputies.md).
 
 **How it shows.** A message of 30 MiB waits for a paused host. A worker on the deputy puts 36 MiB into its store of 64, and drops that at once. The sender's host dies 18 s later, and the message is lost. So it is if the deputy was full at first, and has had room for 8 s.
 
@@ -10,4 +10,4 @@
 
 **Fix.** The sender repeats its list of bodies every 2 s, and the deputy expects all of them each time. A deputy that keeps evicting a body may pull it that often.
 
-**Test.** `test_one_for_a_paused_host_outlives_its_senders_though_a_third_has_been_full`, in `tests/faults/test_long_messages.py`. [No deputy keeps a body](../safe-mail.md) any more.
+**Test.** `test_one_for_a_paused_host_outlives_its_senders_though_a_third_has_been_full`, in `tests/faults/test_long_messages.py`. [No deputy keeps a body](../decisions/safe-mail.md) any more.

@@ -1,6 +1,6 @@
 # Bug 3954: a cut from the deputy hides a sender's death for as long as it lasts
 
-**Found by.** A model that tested [deputies](../deputies.md).
+**Found by.** A model that tested [deputies](../superseded/deputies.md).
 
 **How it shows.** Two of three hosts can't reach each other, and the third dies. A `recv` that names a worker of the dead host still waits after 45 s, with an `expel_after` of 8 s. Before there were deputies it raised at once.
 

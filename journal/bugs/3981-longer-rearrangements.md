@@ -4,17 +4,17 @@
 
 **How it shows.** A large value loses a keeper. It would fit if a second host made way for several groups of the first, or if three hosts made way in turn. It stays short of a backup, so a second death loses it.
 
-**Cause.** A newcomer asks [a second host](../making-way.md#a-second-host) for room for one group only, and that host asks nobody.
+**Cause.** A newcomer asks [a second host](../superseded/making-way.md#a-second-host) for room for one group only, and that host asks nobody.
 
 **Given up.** The fix of bug 3881 was the attempt, and this test still fails with it. There one host can tell that its moves will be enough. With several, each would move groups before it knew that the others could.
 That needs one planner that knows every group's size, which was not built.
 
-**Fix.** The planner is gone. A group that fits nowhere [overdraws its newcomer](../overdrafts-and-moves.md), as far as the job has memory free.
+**Fix.** The planner is gone. A group that fits nowhere [overdraws its newcomer](../decisions/overdrafts-and-moves.md), as far as the job has memory free.
 
-In a job with no memory free beyond its stores, groups move out of the way, and then [at random](../shuffles.md).
+In a job with no memory free beyond its stores, groups move out of the way, and then [at random](../decisions/shuffles.md).
 
 **What is left.** Layouts from which no series of moves leads to an arrangement, since a move must copy a group before it frees it. They are 5 of 1,647 tight ones in such a job, and none in a job with memory to spare.
-[No rule can repair them from there](../shuffles.md#what-no-rule-can-do) unless it leaves a whole value with one copy, or in one rack, or takes memory that the job does not have.
+[No rule can repair them from there](../decisions/shuffles.md#what-no-rule-can-do) unless it leaves a whole value with one copy, or in one rack, or takes memory that the job does not have.
 But three of the five had a way at the death, which the repairs of other groups closed.
 
 **Test.** `test_a_host_makes_way_for_two_groups_of_another`, in `tests/faults/test_room_among_repairs.py`, passes. So does `so_does_one_whose_job_has_no_memory_to_spare_if_any_moves_lead_there`, in `testing/sim/tests/layouts/main.rs`.

@@ -10,7 +10,7 @@ An executor with `max_tasks_per_child` hangs in the same way. So does a pool who
 
 **Cause.** The pool pickles `initargs` again for each child, on its `_handle_workers` thread. `_waiting.py` looks only at tasks and queued items, and does not count that thread as a pickler, so the handle gets no spare.
 
-**Fix.** A handle is noted as it is pickled for a pool's or an executor's child. While that may start another, with no child's death ([bug 4162](4162-a-plain-pool-keeps-dropped-initargs.md)), the handle counts as [waiting](../holding-what-waits-in-a-queue.md), so a `drop` or a `close` leaves a spare.
+**Fix.** A handle is noted as it is pickled for a pool's or an executor's child. While that may start another, with no child's death ([bug 4162](4162-a-plain-pool-keeps-dropped-initargs.md)), the handle counts as [waiting](../decisions/holding-what-waits-in-a-queue.md), so a `drop` or a `close` leaves a spare.
 To search `initargs` was rejected on paper: it would also hold what a `__getstate__` leaves out, for the pool's whole life.
 
 Any other error of ours would have ended that thread too. So it now does as a queue's does: it waits for a fault that may pass, and otherwise gives the child a stand-in.

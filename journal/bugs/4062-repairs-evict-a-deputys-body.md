@@ -1,6 +1,6 @@
 # Bug 4062: the repairs after a sender's death evict its deputy's body
 
-**Found by.** A model that tested [deputies](../deputies.md) with spilling.
+**Found by.** A model that tested [deputies](../superseded/deputies.md) with spilling.
 
 **How it shows.** A message of 100 kB waits for a paused host, and the deputy has its body. The sender's host dies, with more values than the deputy has memory for. They are repaired onto the deputy, which has a disk.
 Once the sender is expelled, the receiver gets `PeerGone`. With fewer values it gets the message. Before there were deputies it was lost too.
@@ -15,6 +15,6 @@ That is worse than losing a message that was never flushed. Never to evict a bod
 
 To hold it only on a deputy that can spill was not tried.
 
-**Fixed,** by [safe mail](../safe-mail.md#long-bodies). No deputy keeps a body. One for a silent host is put like any value, so it is spilled and repaired, and never evicted.
+**Fixed,** by [safe mail](../decisions/safe-mail.md#long-bodies). No deputy keeps a body. One for a silent host is put like any value, so it is spilled and repaired, and never evicted.
 
 **Test.** `test_one_for_a_paused_host_outlasts_the_repairs_after_its_senders_death`, in `tests/faults/test_long_messages.py`.

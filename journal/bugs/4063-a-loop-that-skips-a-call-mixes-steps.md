@@ -9,6 +9,6 @@ With `step=` and one team a day, every later call is refused. With `step=` and t
 
 **Cause.** The loop lets go of the skipped team, so `find_spare`, in `session/teams.rs`, takes it for a spare. That refuses rank 0's day 2 and rank 1's day 3, and both count afresh. The fix of bug 3726 compares steps only for a team that is kept.
 
-**Fix.** A doubt outlives the new count, so every later team of those workers is refused. Ranks that make the same teams can no longer be joined wrongly. A program with a spare no longer recovers by itself, and this loop's later days are refused: [bug 4021](4021-a-rebound-team-after-a-skipped-step.md). See [a team's identity](../team-identity.md).
+**Fix.** A doubt outlives the new count, so every later team of those workers is refused. Ranks that make the same teams can no longer be joined wrongly. A program with a spare no longer recovers by itself, and this loop's later days are refused: [bug 4021](4021-a-rebound-team-after-a-skipped-step.md). See [a team's identity](../superseded/team-identity.md).
 
 **Test.** `tests/api/test_skipped_teams_that_are_dropped.py`, and `tests/api/test_programs_of_teams.py`, which plays 120 programs.

@@ -10,7 +10,7 @@
 
 **Test.** `test_so_it_may_if_the_message_itself_is_long`, in `tests/integrations/test_isend_before_a_plan.py`, is expected to fail.
 
-**How it ended.** Fixed: [`isend` puts a long body](../naming-teams.md#a-long-isend), and sends its ticket. The test is unchanged, but for its mark. If the store has no room for the body, it goes in the message as before, and `test_and_if_the_store_has_no_room_for_that_message` is expected to fail.
+**How it ended.** Fixed: [`isend` puts a long body](../decisions/naming-teams.md#a-long-isend), and sends its ticket. The test is unchanged, but for its mark. If the store has no room for the body, it goes in the message as before, and `test_and_if_the_store_has_no_room_for_that_message` is expected to fail.
 
-**Since then** that put has gone, as it [filled stores](5291-unreceived-isends-fill-the-store.md) and [missed short messages](5292-a-short-isend-to-a-new-peer-waits.md). [A thread keeps the message moving](../moving-isends.md), and both tests pass.
+**Since then** that put has gone, as it [filled stores](5291-unreceived-isends-fill-the-store.md) and [missed short messages](5292-a-short-isend-to-a-new-peer-waits.md). [A thread keeps the message moving](../decisions/moving-isends.md), and both tests pass.
 The wait is left only where MPI was started below `MPI_THREAD_MULTIPLE`, and `test_and_if_mpi_allows_only_one_thread` is expected to fail.

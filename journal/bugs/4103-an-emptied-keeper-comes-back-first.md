@@ -10,10 +10,10 @@ The replacement then comes back, and discards the last copies. Their names mean 
 **Cause.** The group has no reserve when the backup joins, so the backup keeps its place and serves it.
 
 **Given up.** The fix of bug 4171 was built and run on this scene, and does not reach it. Nothing was built for this order alone.
-If the backup gave up its place here too, the group would be lost before the replacement came, which is [bug 3871](3871-a-repaired-copy-comes-back-too-late.md). The attempt to [revive such a group](../going-back.md#reviving-a-group) failed.
+If the backup gave up its place here too, the group would be lost before the replacement came, which is [bug 3871](3871-a-repaired-copy-comes-back-too-late.md). The attempt to [revive such a group](../superseded/going-back.md#reviving-a-group) failed.
 
 **Test.** `test_nor_a_repaired_copy_that_comes_back_after_it` in `tests/faults/test_keepers_that_return_empty.py` may fail. In 19 of its first 21 runs the backup waited for the replacement, probably because it had also discarded a group that it shared with that host.
 
 ## How it ended
 
-Going back and reserves were deleted: see [freezing](../freezing.md). Its scene is `a_backup_that_was_emptied_returns_before_its_heir`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged.
+Going back and reserves were deleted: see [freezing](../decisions/freezing.md). Its scene is `a_backup_that_was_emptied_returns_before_its_heir`, in `tests/faults/test_hosts_left_out.py`. Without `--force` the recovery is refused, and all is whole once the hosts are back. With it, the host freezes and is salvaged.

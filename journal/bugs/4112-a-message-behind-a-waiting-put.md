@@ -9,6 +9,6 @@
 **Open. No fix was built,** for want of time. The node could give the receiver's host a provisional copy of each, with a failed handle for every open put, to be opened only if the sender's host is expelled.
 That needs a second numbering, a way to withdraw the copies, and rules for direct messages.
 
-**Fixed,** by [safe mail](../safe-mail.md#futures). The message leaves at once and waits on its receiver's node, so it needs no second numbering.
+**Fixed,** by [safe mail](../decisions/safe-mail.md#futures). The message leaves at once and waits on its receiver's node, so it needs no second numbering.
 
 **Test.** `test_a_message_behind_a_waiting_put_outlives_its_senders_host`, in `tests/faults/test_unflushed_messages.py`.

@@ -8,8 +8,8 @@ cf8c3f30 mixes such programs too. It is [bug 3418](3418-a-late-rank-with-a-spare
 
 **Cause.** Nobody is in a call of the spare when its news comes, so nobody doubts it. Both fields have one step.
 
-**Given up.** No fix is possible. Rank 0 gives up heat in its first team, and puts salt in its second. Rank 1 never uses its first, and calls in its second. In a correct program it has skipped heat, and gives salt. With a spare it gives heat. The two differ only in the tile's elements. A different `step=` for each call tells them apart. See [a team's identity](../team-identity.md).
+**Given up.** No fix is possible. Rank 0 gives up heat in its first team, and puts salt in its second. Rank 1 never uses its first, and calls in its second. In a correct program it has skipped heat, and gives salt. With a spare it gives heat. The two differ only in the tile's elements. A different `step=` for each call tells them apart. See [a team's identity](../superseded/team-identity.md).
 
 **Test.** `test_a_late_rank_with_a_spare_team_mixes_no_fields_of_one_step` in `tests/api/test_spare_teams_of_late_ranks.py`, an expected failure.
 
-**How it ended.** Fixed by [the local rule](../naming-teams.md), as bug 3418 was. The test is unchanged, but for its mark.
+**How it ended.** Fixed by [the local rule](../decisions/naming-teams.md), as bug 3418 was. The test is unchanged, but for its mark.

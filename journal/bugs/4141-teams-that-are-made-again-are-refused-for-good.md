@@ -18,10 +18,10 @@ But a program that is refused today got one rank's salt beside another's heat, 3
 
 The second program has such a twin too. A rank drops a spare and calls in its next team, while the other is refused and goes on to its next field, at the same step.
 
-To undo the fix of bug 4063 would bring back a wrong answer in a plain loop, which is worse. See [a team's identity](../team-identity.md).
+To undo the fix of bug 4063 would bring back a wrong answer in a plain loop, which is worse. See [a team's identity](../superseded/team-identity.md).
 
 The error used to say "connect a new team". It now names what helps: new workers, or the ids in a new order. Making a plan in each team before any run avoids the first program's trouble.
 
 **Test.** The first two tests in `tests/api/test_teams_made_again_after_errors.py` are expected to fail. Beside them are the twin, and the guide's way round.
 
-**How it ended.** Under [the local rule](../naming-teams.md), teams that are made again under a new name always work, and both tests now give one for each try. Without a name they are still refused, as the twin must be, and the error says what to do. The guide names every team that it makes again.
+**How it ended.** Under [the local rule](../decisions/naming-teams.md), teams that are made again under a new name always work, and both tests now give one for each try. Without a name they are still refused, as the twin must be, and the error says what to do. The guide names every team that it makes again.

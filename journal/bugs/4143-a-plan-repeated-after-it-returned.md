@@ -12,4 +12,4 @@
 
 **Test.** `tests/api/test_plans_repeated_after_they_returned.py` is expected to fail.
 
-**How it ended.** Fixed by [one series of calls](../naming-teams.md) for a team and all its plans. The second `plan` and the run have one number, so the first rank to see the other's message ends the team. The twin, which runs a plan in one thread and makes another in a second, is now refused, and needs two teams. The test is unchanged, but for its mark.
+**How it ended.** Fixed by [one series of calls](../decisions/naming-teams.md) for a team and all its plans. The second `plan` and the run have one number, so the first rank to see the other's message ends the team. The twin, which runs a plan in one thread and makes another in a second, is now refused, and needs two teams. The test is unchanged, but for its mark.

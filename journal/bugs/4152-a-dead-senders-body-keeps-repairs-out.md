@@ -1,6 +1,6 @@
 # Bug 4152: a dead sender's body keeps repairs out
 
-**Found by.** A model that tested [deputies](../deputies.md).
+**Found by.** A model that tested [deputies](../superseded/deputies.md).
 
 **How it shows.** Two of four hosts keep twelve published values of 4 MiB. One of them sends 50 MiB to a full host, and dies. The deputy, with 64 MiB and no disk, takes the repairs of only three values.
 The other keeper dies 10 s later, and nine values can't be fetched. Before the fix of [bug 4062](4062-repairs-evict-a-deputys-body.md) all twelve were repaired and read, and the message was lost.

@@ -13,4 +13,4 @@ It also shows with no fault, if a rank's `plan` times out and the team is given 
 
 **Test.** `test_a_rank_lets_go_of_the_parts_of_a_plan_that_it_never_got`, in `tests/api/test_parts_of_unmade_plans.py`, is expected to fail.
 
-**How it ended.** Fixed by [one series of calls](../naming-teams.md). A plan has no tag of its own any more, so the team's end lets go of every part. The test is unchanged, but for its mark.
+**How it ended.** Fixed by [one series of calls](../decisions/naming-teams.md). A plan has no tag of its own any more, so the team's end lets go of every part. The test is unchanged, but for its mark.

@@ -27,7 +27,7 @@ At first only an instruction that had asked for the array got the element. But `
 
 **Attacked again.** A tester of the one rule saw its tests fail without it, and found no wrong element for arrays of no dimensions, masked, swapped and object ones among them; the first script now fails only on its sum of reals, which was given up for a sound reason. The replaced test demanded a truth that no document promised, and the new ones are as strict, though `if handle:` and `print(handle)` now raise for a dropped handle or a record. But `flags[i] = handle` still stores true for a false NumPy scalar, such as `mask.any()` gives, or an array of shape `(1,)` (bug 856). And Dask's `LostHandle` is true where its handle would be false (bug 850).
 
-**Since.** [Handles and elements](../handles-and-elements.md) says what became of this, and of its tests.
+**Since.** [Handles and elements](../decisions/handles-and-elements.md) says what became of this, and of its tests.
 
 ## Listed as open again
 

@@ -31,7 +31,7 @@ The round takes each node two reads every 0.4 s. A `publish` that is refused tak
 
 **Test.** `tests/faults/test_late_claims.py`. Four of its tests failed without the rules for a write that nobody calls off.
 
-**Checks replaced.** `test_a_take_over_that_gives_up_as_a_member_leaves_takes_nothing`, as [the list of changes](../test-changes.md#a-name-that-is-given-back) says.
+**Checks replaced.** `test_a_take_over_that_gives_up_as_a_member_leaves_takes_nothing`, as [the list of changes](../runs/test-changes.md#a-name-that-is-given-back) says.
 
 **Attacked.** A tester reran the first case, which passes, and both tests, which fail on the code before the fix. In 153 connects, one at a time, whose swaps were held up or unanswered, 106 swaps were let through later, and the holder could always publish and be reached. But two take-overs that overlap and are both called off leave the name with a worker that has gone, and its holder untold, which is bug 550. The changed test is as strict, by reading. The mends for it are above, and came after this attack.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** An asyncio `dumps` was cancelled after its ticket had been made, while both keepers of its value were paused and expelled. They came back with the ticket, whose bytes nobody had. No process had died.
 
-**Found by.** A developer, who looked for the cause of [a ticket that was left over](../suspicions.md) in a run of random faults.
+**Found by.** A developer, who looked for the cause of [a ticket that was left over](../runs/suspicions.md) in a run of random faults.
 
 **Cause.** A worker withdraws such a ticket with a cancel for which nobody waits, and forgot it at any answer. A cancel fails at once with `Unavailable`, having done nothing, if one of the ticket's groups is down.
 The tickets that a process ends for an earlier worker of its own ([bug 96](096-node-dies-in-ticket-call.md)) were forgotten in the same way.

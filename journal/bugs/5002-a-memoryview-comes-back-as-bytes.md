@@ -6,7 +6,7 @@
 
 **Cause.** `pack` cast every view to bytes. Inside an object pickle refused it, and cloudpickle then made bytes of it.
 
-**Fix.** A view that is not a row of bytes is stored as NumPy's array of it, or refused if NumPy can't read its format. See [buffers](../lazy-objects.md#buffers).
+**Fix.** A view that is not a row of bytes is stored as NumPy's array of it, or refused if NumPy can't read its format. See [buffers](../decisions/lazy-objects.md#buffers).
 A `PickleBuffer` that is put alone is treated alike. Inside an object it is pickle's own mark for raw bytes, and stays so.
 
 **Test.** `test_any_other_buffer_keeps_its_format_and_shape` in `tests/api/test_values.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Only new puts went round a laden host. Nothing moved a backup that was there already.
 
-**Fix.** A laden host [moves backups](../overdrafts-and-moves.md) to emptier ones.
+**Fix.** A laden host [moves backups](../decisions/overdrafts-and-moves.md) to emptier ones.
 
 **Test.** `test_added_hosts_take_the_backups_that_fill_an_idle_one` in `tests/operations/test_moving_backups.py`.

@@ -4,6 +4,6 @@
 
 **Cause.** A put's deadline allowed for its own worker's unsaved bytes, at 5 MiB/s. Other workers' bytes, and any slower link, were left out. Fetches and long messages had formulas of the same kind.
 
-**Fixed.** No rate is assumed. [A call gives up only when nothing ahead of it has moved](../one-machine-for-a-call.md). All 32 are saved, in 66 s.
+**Fixed.** No rate is assumed. [A call gives up only when nothing ahead of it has moved](../decisions/one-machine-for-a-call.md). All 32 are saved, in 66 s.
 
 **Tests.** `test_ranks_that_put_at_once_are_all_saved` and the next, in `tests/faults/test_busy_links.py`, and `no_put_fails_while_its_bytes_move`, in `testing/sim/tests/busy_links.rs`.

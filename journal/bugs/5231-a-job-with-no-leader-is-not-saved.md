@@ -6,6 +6,6 @@
 
 **Cause.** A save needs the log, and no recovery is safe without that host.
 
-**Fix.** The launcher [salvages the names](../jobs-that-are-only-salvaged.md) first, through any host that answers, and then goes on trying.
+**Fix.** The launcher [salvages the names](../decisions/jobs-that-are-only-salvaged.md) first, through any host that answers, and then goes on trying.
 
 **Test.** `tests/faults/test_salvaged_jobs.py`.

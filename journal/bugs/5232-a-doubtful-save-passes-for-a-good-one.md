@@ -7,6 +7,6 @@
 **Cause.** The names in doubt were held to be no worse than the previous save, since both are earlier states of one log. But the previous save is where a program chose to end, and the other is wherever the survivors had got to.
 A program that publishes `ocean` and then `ice` could get them from two steps. That mixing was reasoned, and not staged.
 
-**Fix.** It is [salvaged](../jobs-that-are-only-salvaged.md), and the next job is refused until somebody has chosen.
+**Fix.** It is [salvaged](../decisions/jobs-that-are-only-salvaged.md), and the next job is refused until somebody has chosen.
 
 **Test.** `tests/faults/test_salvaged_jobs.py`.

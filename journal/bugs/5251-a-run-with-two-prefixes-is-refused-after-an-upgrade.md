@@ -1,6 +1,6 @@
 # 5251: a run with two prefixes is refused after an upgrade
 
-**Found by** a model that tried to break the rule for [saves in doubt](../saves-in-doubt.md).
+**Found by** a model that tried to break the rule for [saves in doubt](../decisions/saves-in-doubt.md).
 
 **How it showed.** A job saved `ocean/` and then `air/`, as the guide allows. The next job loaded both, went on to other names, and saved under `--checkpoint`, which keeps the saves that it loaded.
 If the last release had written that directory, the new one refused to start a third job. With no upgrade, the same refusal met an archive that an ancestor had loaded.

@@ -1,6 +1,6 @@
 # 5252: a salvage hides a doubt
 
-**Found by** a model that tried to break [salvage](../salvage.md), by reading it.
+**Found by** a model that tried to break [salvage](../decisions/salvage.md), by reading it.
 
 **How it showed.** After a forced recovery, `lookup` and `save` fail until the operator accepts that changes may be lost. A salvage on a member wrote those names and exited with 0.
 If the hosts that were left out had come back frozen, they answered, so it did not even list them as silent, though they may have had later names.

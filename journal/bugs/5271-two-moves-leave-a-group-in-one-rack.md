@@ -1,6 +1,6 @@
 # Bug 5271: two moves leave a group in one rack
 
-**Found by** reading [the moves](../overdrafts-and-moves.md), in [their check](../checking-overdrafts-and-moves.md).
+**Found by** reading [the moves](../decisions/overdrafts-and-moves.md), in [their check](../runs/checking-overdrafts-and-moves.md).
 
 **How it shows.** Two keepers of a group are full, and each offers its place to a host of the same rack. Either move alone would leave two racks. Both are made, and the group is in one until it is repaired again.
 

@@ -1,6 +1,6 @@
 # Bug 5272: the nodes of one machine each count all its free memory
 
-**Found by** reading [the overdraft](../overdrafts-and-moves.md), which listed it as a cost. It was not reproduced, since that needs a real limit on memory.
+**Found by** reading [the overdraft](../decisions/overdrafts-and-moves.md), which listed it as a cost. It was not reproduced, since that needs a real limit on memory.
 
 **How it would show.** A `LocalCluster` with `memory=` runs in a container that has little more. One node dies, and all the others overdraw at once. Room takes no memory until it is written,
 so each still sees all that was free. Together they can pass the limit, and the kernel kills a process. Default memory is safe, since each store has a ceiling.

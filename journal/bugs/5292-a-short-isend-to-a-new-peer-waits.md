@@ -6,6 +6,6 @@
 
 **Cause.** Open MPI connects two ranks when one first sends, and connecting moves only while the sender is in MPI. The earlier tests had two ranks, which `connect` had already joined. So no limit on a ticket's length could end these waits.
 
-**How it ended.** Fixed by [the thread that keeps an `isend` moving](../moving-isends.md). Below `MPI_THREAD_MULTIPLE` it remains, as part of bug 4081.
+**How it ended.** Fixed by [the thread that keeps an `isend` moving](../decisions/moving-isends.md). Below `MPI_THREAD_MULTIPLE` it remains, as part of bug 4081.
 
 **Test.** `test_and_if_it_is_the_first_message_between_two_ranks`, in `tests/integrations/test_isend_before_a_plan.py`.

@@ -23,4 +23,4 @@ That fix stays, since what it mended could happen with far fewer values. Untried
 **Attacked again.** A tester reran the three forms of the first script, which pass, and saw both tests fail without the fix. Rings, a scatter and three hosts that all send to all ended with the right bytes, the ring and the three also with a host paused. Two loads beside kills, expulsions and drains lost none of 2,309 messages.
 But four or five nearly full hosts that all send to all still wait for ever (bug 840). And what is set aside does not count against later fetches, so a node that owed one small value to a paused peer reached 4.5 times `--memory`, where it had been 2.6 (bug 841).
 
-**Gone.** [Carried bytes now live in the handle](../carried-in-the-handle.md). The case passes, in `tests/faults/test_full_hosts.py`.
+**Gone.** [Carried bytes now live in the handle](../decisions/carried-in-the-handle.md). The case passes, in `tests/faults/test_full_hosts.py`.

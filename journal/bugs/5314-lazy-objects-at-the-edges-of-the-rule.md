@@ -1,6 +1,6 @@
 # 5314: lazy objects at the edges of the rule
 
-**Found by** a model that pickled about 220 real objects before and after [the rule on lazy objects](../lazy-objects.md).
+**Found by** a model that pickled about 220 real objects before and after [the rule on lazy objects](../decisions/lazy-objects.md).
 
 | object | what happened | now |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # 5331: a deputy is drained or stopped with the last copy of a dead host's mail
 
-**Found by** a model that [tried to break](../safe-mail-checked.md) the rule for [safe mail](../safe-mail.md).
+**Found by** a model that [tried to break](../runs/safe-mail-checked.md) the rule for [safe mail](../decisions/safe-mail.md).
 
 **How it showed.** A worker sent 100 messages to a paused host and closed, and its host was killed. In the 30 s before the expulsion the deputy was drained, or sent SIGTERM. Both reported success at once, and 4 and 87 of the messages arrived.
 

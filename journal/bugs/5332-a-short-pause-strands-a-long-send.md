@@ -1,6 +1,6 @@
 # 5332: a short pause strands a long send in a put that has no room
 
-**Found by** a model that [tried to break](../safe-mail-checked.md) the rule for [safe mail](../safe-mail.md).
+**Found by** a model that [tried to break](../runs/safe-mail-checked.md) the rule for [safe mail](../decisions/safe-mail.md).
 
 **How it showed.** A worker on a full host sent 1 MB to a host that was paused for 2 s. The release delivered it in 2 s. Now `send` still waited after 17 s, though the receiver was long back.
 

@@ -1,6 +1,6 @@
 # 5333: a forked child ends before its mail is safe
 
-**Found by** a model that [tried to break](../safe-mail-checked.md) the rule for [safe mail](../safe-mail.md).
+**Found by** a model that [tried to break](../runs/safe-mail-checked.md) the rule for [safe mail](../decisions/safe-mail.md).
 
 **How it showed.** A `multiprocessing.Process` sent 100 messages to a paused host and returned. Its host died just after `join`, and none arrived, though a normal exit is promised to wait.
 

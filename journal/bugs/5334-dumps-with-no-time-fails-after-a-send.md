@@ -1,6 +1,6 @@
 # 5334: `dumps` with no time fails after a send
 
-**Found by** a model that [tried to break](../safe-mail-checked.md) the rule for [safe mail](../safe-mail.md).
+**Found by** a model that [tried to break](../runs/safe-mail-checked.md) the rule for [safe mail](../decisions/safe-mail.md).
 
 **How it showed.** In a healthy cluster, `dumps(1, timeout=0)` just after a send raised `Timeout` 20 times of 20. On the release it never did.
 

@@ -11,6 +11,6 @@ The node does not try such a call again, as it does one that was refused at once
 
 **Cost.** Such a call raises `NotSaved` at once, even if another host is about to join.
 
-**Test.** `a_host_whose_backup_dies_while_it_waits_makes_no_open_ticket`, in `crates/protocol/tests/traps/down.rs`, fails without the fix. Two oracles [allow the new refusal](../test-changes.md).
+**Test.** `a_host_whose_backup_dies_while_it_waits_makes_no_open_ticket`, in `crates/protocol/tests/traps/down.rs`, fails without the fix. Two oracles [allow the new refusal](../runs/test-changes.md).
 
 **Attacked.** A tester reran the first script, with two hosts and with a drained third. Both times the waiting `dumps` was refused. The change was otherwise only read.

@@ -17,4 +17,4 @@ A pull that is under way still starts over. The copy is served again if it becom
 **Attacked.** A tester reran the case, which passes, and saw both tests fail without the fix. In eleven variants, with the owner killed, restarted or paused, and the newcomer pressed for room, drained or expelled, no other host ever got a value that had been called lost, and nothing was left. Its own worker could read it in all but two, in which the spare was evicted or its host expelled.
 But if the damage has not been found yet, a newcomer still discards the last good bytes when it had once spilled them, or has no room to keep them (bug 842).
 
-The oracle is nearly as strict. It judges the withholding as it did the discard, and a keeper that fails to withhold is caught on both of the seeds named. But `check_is_kept` and `check_mended` use `Cluster::has`, and so still count a withheld copy as present, contrary to journal/test-changes.md. With that tightened, 1,000 seeds pass. They withhold only six times and serve again once, so a node that never serves again passes them too.
+The oracle is nearly as strict. It judges the withholding as it did the discard, and a keeper that fails to withhold is caught on both of the seeds named. But `check_is_kept` and `check_mended` use `Cluster::has`, and so still count a withheld copy as present, contrary to journal/runs/test-changes.md. With that tightened, 1,000 seeds pass. They withhold only six times and serve again once, so a node that never serves again passes them too.

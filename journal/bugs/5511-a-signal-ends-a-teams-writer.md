@@ -2,7 +2,7 @@
 
 **How it showed.** Ranks wrote steps and stopped their own calls with alarms, and rank 0 had a NumPy array among its other values. 14 times in a few minutes of that, the writer ended on every rank with `Refused: Alarm`. A handler's exception should only interrupt the call.
 
-**Found by.** [A tester of the team's writer](../checking-teams-and-steps.md).
+**Found by.** [A tester of the team's writer](../runs/checking-teams-and-steps.md).
 
 **Cause.** `write` is the first collective call whose native part runs Python code, to pickle those values. Any `Exception` from that part was taken for a wrong argument.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Rank 0's values had a handle of another worker in its process, whose node was paused. `write` raised `Timeout`, and its repeat ended the writer.
 
-**Found by.** [A tester of the team's writer](../checking-teams-and-steps.md).
+**Found by.** [A tester of the team's writer](../runs/checking-teams-and-steps.md).
 
 **Cause.** The timeout was stored as the call's arguments, so the repeat could not be compared with them.
 

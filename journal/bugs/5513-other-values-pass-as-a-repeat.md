@@ -2,7 +2,7 @@
 
 **How it showed.** A rank 0 with no tile, and no `step=`, went on to its next day after a `Timeout` instead of repeating the call. That was accepted, so its day would have been stored beside the other ranks' tiles of the day before.
 
-**Found by.** [A tester of the team's writer](../checking-teams-and-steps.md).
+**Found by.** [A tester of the team's writer](../runs/checking-teams-and-steps.md).
 
 **Cause.** A repeat was compared by its layout, its step and its tiles' bytes, but not by rank 0's other values.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** An offset was a tuple with an integer that changes in place and is hashed by its identity, as a PyTorch tensor of one element is. Each later step had its tile where the first had, with no error. An integer with no hash raised `TypeError`.
 
-**Found by.** [A tester of the team's writer](../checking-teams-and-steps.md).
+**Found by.** [A tester of the team's writer](../runs/checking-teams-and-steps.md).
 
 **Cause.** A tile's checked place is cached, and the tuple was the key.
 

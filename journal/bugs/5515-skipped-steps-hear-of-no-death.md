@@ -2,7 +2,7 @@
 
 **How it showed.** With `resume=True`, a rank was killed while the others repeated steps that the stream had had. They raised only at their first new step, and not within three calls, so they could have computed for hours in vain.
 
-**Found by.** [A tester of the team's writer](../checking-teams-and-steps.md).
+**Found by.** [A tester of the team's writer](../runs/checking-teams-and-steps.md).
 
 **Cause.** A skipped `write` did not read the news from rank 0.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Two appends timed out with "The append goes on" as a majority of voters died. After the recovery a `flush` returned, and neither item was ever in the stream.
 
-**Found by.** [The check of streams](../checking-streams.md), in the record of a run with four forced recoveries.
+**Found by.** [The check of streams](../runs/checking-streams.md), in the record of a run with four forced recoveries.
 
 **Cause.** An append whose caller had gone was thrown away at its first failure, which the writer's next call raised once. That failure was `Unavailable` or `NotSaved`, after which a program repeats its `flush`. With threads, it could go to another thread altogether.
 

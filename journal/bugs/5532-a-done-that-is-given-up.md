@@ -2,7 +2,7 @@
 
 **How it showed.** A `done(state=...)` timed out or was cancelled, and the program read on. If the table had taken it, `reader.state` was still the one before, and the next `done` was accepted. So a count built on `reader.state` lost an item in silence. If the state had a handle and the item was dropped, the request was abandoned instead. The item then stayed lent, its reader could read no more, and the cursor's other readers waited for good.
 
-**Found by.** [The check of streams](../checking-streams.md), by reading the code, and then with a paused leader.
+**Found by.** [The check of streams](../runs/checking-streams.md), by reading the code, and then with a paused leader.
 
 **Cause.** Only the `Item` knew of its request, and only a repeat of `done` heard the answer.
 

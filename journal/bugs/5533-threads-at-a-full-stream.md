@@ -2,7 +2,7 @@
 
 **How it showed.** Three threads appended to a full stream with a timeout. One was told that nothing was added, and two that their appends went on. A program that trusts the promise about a `Timeout` for room, and repeats, adds them twice, and the writer's line has no bound.
 
-**Found by.** [The check of streams](../checking-streams.md), with no fault at all.
+**Found by.** [The check of streams](../runs/checking-streams.md), with no fault at all.
 
 **Cause.** Any wait for the writer's turn counted as a wait for the cluster. And whichever thread had the turn worked on the others' appends, so they could not be taken back.
 

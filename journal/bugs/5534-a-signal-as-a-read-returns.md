@@ -2,7 +2,7 @@
 
 **How it showed.** Of 220 reads that an alarm interrupted, two kept their loans. The program had no `Item` to end them with, so each later read was `Refused`, and the stream filled.
 
-**Found by.** [The check of streams](../checking-streams.md), with alarms at random moments.
+**Found by.** [The check of streams](../runs/checking-streams.md), with alarms at random moments.
 
 **Cause.** The loan counted as seen when the native call returned. Some Python code ran after that, in which a handler could raise.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** It kept its hosts for five minutes, and then said that its names' latest changes might be missing, which was not the cause.
 
-**Found by.** [The check of streams](../checking-streams.md), from its author's notes.
+**Found by.** [The check of streams](../runs/checking-streams.md), from its author's notes.
 
 **Cause.** The launcher could not tell a salvage that lacked only streams from one that a silent host might yet complete.
 

@@ -3,7 +3,7 @@
 **How it showed.** A view was written, and the first read that showed it was slow. Meanwhile the registry was emptied, and `moorings restore` succeeded. The node then took the view from the late answer, and stalled. Only a second restore ended that.
 `test_a_lost_take_over_takes_no_old_worker_for_its_successor` failed on it in 15 runs of 30, on four busy cores.
 
-**Found by.** A tester of the changes to tests. That test's workload had been changed so that it passed ([test-changes.md](../test-changes.md)).
+**Found by.** A tester of the changes to tests. That test's workload had been changed so that it passed ([test-changes.md](../runs/test-changes.md)).
 
 **Cause.** A member told the restore what it had seen, and then saw more, by a request that had begun before the loss. The late answer to a renewal of its lease could do the same.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** While a worker waited in a put, another thread gave it a nice value of 15, and later `SCHED_BATCH`. Each time it had its former setting again once the put returned. Only a privileged worker can lower its nice value, so any other would have kept short turns for good.
 
-**Found by.** [A tester of pushes and short turns](../checking-pushes-and-learned-backups.md).
+**Found by.** [A tester of pushes and short turns](../runs/checking-pushes-and-learned-backups.md).
 
 **Cause.** The call that sets the length of a thread's turns also sets its policy and nice value. `Haste` wrote back all that it had read when the put began.
 

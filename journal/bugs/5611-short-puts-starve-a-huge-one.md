@@ -1,6 +1,6 @@
 # Bug 5611: short puts starve a huge one
 
-**Found by** a model that [checked the rules for full stores](../checking-full-stores.md). It was never released.
+**Found by** a model that [checked the rules for full stores](../runs/checking-full-stores.md). It was never released.
 
 **How it showed.** A store of 2 GiB was full. A producer put 1 MiB at a time as fast as it was let, and a consumer freed 20 MiB a second. A put of 127 MiB got its room in 6.5 s, and one of 129 MiB raised `StoreFull` after 20 s.
 

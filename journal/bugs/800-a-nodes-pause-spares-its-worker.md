@@ -3,7 +3,7 @@
 **How it showed.** With `--expel-after 6`, a worker was paused for 7 s, and its node for 3 s of those. Its handle still worked, and gave the right bytes. It breaks promise P59.
 As bug 700, a worker survived 40 s with the default settings, its node being stopped for 15 s, and its watcher was never told.
 
-**Found by.** A developer who tried one of [the suspicions](../suspicions.md). A tester of the core found it too, as bug 700.
+**Found by.** A developer who tried one of [the suspicions](../runs/suspicions.md). A tester of the core found it too, as bug 700.
 
 **Cause.** A node did not count the time for which it was stopped itself, so that a job which is suspended with its nodes loses nothing. The worker was expelled once its node had run for 30 s of its silence.
 

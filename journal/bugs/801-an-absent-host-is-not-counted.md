@@ -2,7 +2,7 @@
 
 **How it showed.** One host of three was expelled. The other two were cut apart, the second took over a name from a worker on the first, and the registry lost that. The old worker then published.
 
-**Found by.** A developer who tried one of [the suspicions](../suspicions.md).
+**Found by.** A developer who tried one of [the suspicions](../runs/suspicions.md).
 
 **Cause.** A cluster of two needs no quorum for a take-over ([bug 140](140-names-on-an-old-registry.md)), and only the members were counted.
 

@@ -10,4 +10,4 @@
 
 **Test.** `test_five_hosts_each_send_such_a_message_to_all`, in `tests/api/test_waiting_for_room.py`, is expected to fail.
 
-**Gone.** [Carried bytes now live in the handle](../carried-in-the-handle.md). The case passes, in `tests/faults/test_full_hosts.py`.
+**Gone.** [Carried bytes now live in the handle](../decisions/carried-in-the-handle.md). The case passes, in `tests/faults/test_full_hosts.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** NumPy calls `bool` on the handle, which answers for its value only if that is an array of no dimensions.
 
-**Tried, and undone.** `bool` answered for any array of one element, and for a NumPy scalar, which was marked in its handle. That mended these cases. But a tester found that a program's own `if handle:` or `if message.body:` then silently took the other branch for `put(x.sum())` with a sum of zero. That is a wrong answer too, and likelier than this one. The fix had also changed [a test that was not wrong](../test-changes.md#an-array-of-one-element-that-had-to-be-true).
+**Tried, and undone.** `bool` answered for any array of one element, and for a NumPy scalar, which was marked in its handle. That mended these cases. But a tester found that a program's own `if handle:` or `if message.body:` then silently took the other branch for `put(x.sum())` with a sum of zero. That is a wrong answer too, and likelier than this one. The fix had also changed [a test that was not wrong](../runs/test-changes.md#an-array-of-one-element-that-had-to-be-true).
 
 A second attempt had `bool` and `str` go by the value only while the running instruction assigns to an item or a slice. That mended `flags[i] = handle`, and caused [bug 1530](1530-a-filter-throws-handles-away.md), which is worse. It was undone too.
 
@@ -21,7 +21,7 @@ NumPy makes the same call of the handle as `if handle:` or `print(handle)` does,
 
 **The second attempt, attacked.** A tester saw the new tests fail without the fix, and pass in three runs with it. In 1,596 assignments, of 38 values to seven kinds of array in six ways, a handle never stored another element than its value did, where neither raised. But the fix caused bug 1530: a list runs an iterator in that same instruction, so `handles[:] = filter(None, handles)` silently drops each handle whose value is false, and raises for one to an array.
 
-**Since.** [Handles and elements](../handles-and-elements.md) says what became of this, and of its tests.
+**Since.** [Handles and elements](../decisions/handles-and-elements.md) says what became of this, and of its tests.
 
 ## Listed as open again
 

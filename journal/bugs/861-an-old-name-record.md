@@ -20,6 +20,6 @@ Untried: the record could carry a number that orders the claims of its name.
 **Test.** In `tests/faults/test_late_claims.py`, `test_a_holder_that_publishes_keeps_its_name_through_a_take_over_that_was_given_up` and two cases of `test_an_earlier_holders_record_that_is_put_back_costs_no_name` fail without the fix. The third is expected to fail.
 `test_a_holder_whose_publish_a_reader_fences_off_is_told` covers the reader.
 
-**Checks replaced.** One, as [the list of changes](../test-changes.md#a-holder-that-is-refused) says.
+**Checks replaced.** One, as [the list of changes](../runs/test-changes.md#a-holder-that-is-refused) says.
 
 **Attacked.** A tester reran the first case, and it held; three new test cases fail with the fix taken out, and the reader's passes either way. With nobody reading, a take-over that timed out cost a busy holder its name 3 times of 64, where it was 68 of 76. But beside a busy reader, as in the first count, it still does so 119 times of 137 (bug 921). The replaced test demanded a loss that no promise asks for, and the new one makes all its demands with a shorter limit; in the old one's case, if the rival's node stays without the registry, the `publish` waited 30 s and was then refused, the holder was told, and no other worker was held up.

@@ -26,7 +26,7 @@ A member's answer has one more field, in wire version 32. While it is being cons
 `a_namesake_leaves_a_host_that_has_lacked_the_registry_until_it_was_expelled`, `so_does_one_that_was_already_waiting` and `a_silent_absent_keeper_is_replaced_from_another_machine` fail without the second.
 `a_namesake_leaves_a_lone_member_that_lacks_the_registry` is expected to fail.
 
-**Checks replaced.** One, as [the list of changes](../test-changes.md#a-namesake-of-an-expelled-host-bug-864) says. Its old scene, in which the expelled host keeps nothing, now has a different demand: that nothing is lost.
+**Checks replaced.** One, as [the list of changes](../runs/test-changes.md#a-namesake-of-an-expelled-host-bug-864) says. Its old scene, in which the expelled host keeps nothing, now has a different demand: that nothing is lost.
 The old demand, that the namesake leaves that host alone, is still not met there.
 
 **Attacked.** After the first part, a tester reran the first case, and it held; the new test fails with the fix taken out. Two members that lacked the registry for up to 25 s were left alone in six more runs: with namesakes that started early or late, witnesses that were paused or restarted in turn, and a member that was itself paused for 1 or 2 s. True replacements of two dead hosts joined in 3.2 s, also with a witness paused.

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_worker_that_is_killed_while_its_node_is_away_leaves_nothing` in `tests/integrations/test_dask.py` is expected to fail.
 
-**Since.** [The Dask adapter's last rules](../dask-stops-growing.md) says what became of this, and of its tests.
+**Since.** [The Dask adapter's last rules](../decisions/dask-stops-growing.md) says what became of this, and of its tests.

@@ -46,4 +46,4 @@ A host that is paused, or too busy to answer a survey in 1 s, counts as slow unt
 
 **Attacked again.** A tester of the third fix found bugs 1610 and 1611, and the part that caused them was undone; their scripts then passed twice each. A tester of what stays paused three of six hosts, and then killed or paused the backup and expelled it. In nine runs a ticket call returned in 0.1 s, and none of the values was lost, though in six the owner was killed 5 s later. Drains, full hosts, racks and cuts long enough for an expulsion were not tried on what stays.
 
-**Looked at again.** [Nine bugs that seemed beyond a fix](../what-stays-unfixed.md) has one more attempt, and why it stands.
+**Looked at again.** [Nine bugs that seemed beyond a fix](../runs/what-stays-unfixed.md) has one more attempt, and why it stands.

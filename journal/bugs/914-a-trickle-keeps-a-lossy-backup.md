@@ -8,7 +8,7 @@
 
 **Fix.** The 30 s count from the first stalled repair until the backup has everything (`keeper/mod.rs`). That alone did not mend the case.
 
-So a follower now tells its owner when a repair *crawls*: in 0.5 s its pull has neither ended nor had 4 MiB more. It says so again after 2 s, 4 s and so on. The owner holds a [trial](../slow-hosts.md) of it against another host.
+So a follower now tells its owner when a repair *crawls*: in 0.5 s its pull has neither ended nor had 4 MiB more. It says so again after 2 s, 4 s and so on. The owner holds a [trial](../decisions/slow-hosts.md) of it against another host.
 If it loses, the old rules do the rest: a slow newcomer gives way, and so does a slow backup that lacks values, to one that has everything. Time alone dismisses nobody. A repair that flows has no trial,
 and one that crawls because of its source, or on links that are all slow, acquits the follower.
 
@@ -23,7 +23,7 @@ The case is now repaired in 3 s, and all 180 values are read. So it is with 2% t
 A sound backup that still lacks values 30 s after a repair stalled may be replaced, which copies its group once more.
 
 **Test.** `test_a_repair_leaves_a_host_that_loses_large_packets_within_10_s`, in `tests/faults/test_shut_off_hosts.py`, fails without the fix. So do `a_backup_that_gets_a_value_only_now_and_then_is_replaced`, `a_newcomer_whose_pulls_only_trickle_is_replaced`
-([changed](../test-changes.md#a-lossy-host-in-the-protocols-tests-bugs-747-and-914)) and `a_long_repair_ends_though_each_newcomer_seems_slow_while_it_fills`, in `crates/protocol/tests/unreadable.rs`, and `it_makes_way_though_it_alone_is_in_another_rack`, in `keeper/repair.rs`.
+([changed](../runs/test-changes.md#a-lossy-host-in-the-protocols-tests-bugs-747-and-914)) and `a_long_repair_ends_though_each_newcomer_seems_slow_while_it_fills`, in `crates/protocol/tests/unreadable.rs`, and `it_makes_way_though_it_alone_is_in_another_rack`, in `keeper/repair.rs`.
 
 **Attacked.** A tester only read the first fix and its test, and found no way for it to drop a copy: it changes only when a replacement begins. The case that showed the bug was not rerun, since its page says that it still fails.
 

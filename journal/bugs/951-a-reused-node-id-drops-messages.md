@@ -16,7 +16,7 @@
 
 **Test.** `test_a_node_that_joins_after_lost_views_loses_no_message` and all three cases of `test_a_new_node_loses_no_message_though_no_host_was_left_out`, in `tests/test_repeated_restores.py`, fail without the fix.
 
-**Checks replaced.** Two, as [the list of changes](../test-changes.md#restores-after-lost-joins-bugs-980-and-951) says.
+**Checks replaced.** Two, as [the list of changes](../runs/test-changes.md#restores-after-lost-joins-bugs-980-and-951) says.
 
 **Attacked.** After the first rule, a tester reran the case once, and all 20 messages came in order. The new test was only read.
 

@@ -16,6 +16,6 @@ Hosts that have built on an older view are still named by their old ids alone. T
 
 **Test.** `test_nor_does_one_that_leaves_another_host_out` and both cases of `test_nor_is_a_newcomer_given_up_that_has_only_been_in_touch`, in `tests/test_repeated_restores.py`, fail without the fix.
 
-**Checks replaced.** Twelve tests now name their dead newcomers, as [the list of changes](../test-changes.md#restores-after-lost-joins-bugs-980-and-951) says.
+**Checks replaced.** Twelve tests now name their dead newcomers, as [the list of changes](../runs/test-changes.md#restores-after-lost-joins-bugs-980-and-951) says.
 
 **Attacked.** A tester reran the first case, which passes, and saw the three new cases fail on the old code. With five dead newcomers and a dead member, adding what each refusal asked for ended the stall at the third command; it could be run again, and a later restore needed no names. But over a rival view every id that the rival knows counts as named, so a paused newcomer with such an id still loses its checkpoint (bug 1280, 2 of 2 runs, as on the old code).

@@ -149,29 +149,29 @@ def add_options(add: Callable[..., object]) -> None:
     add("--registry", type=refuse_registry, default=hidden, help=hidden)
     add("--copies", type=int, metavar="N", help="how many hosts keep each value (default: 2)")
     # Off: a put is quicker (1 GB in 248 ms, not about 635), but dies with its host. For one host,
-    # or values that can be made again. See journal/warm-memory.md.
+    # or values that can be made again. See journal/decisions/warm-memory.md.
     add("--no-backups", action="store_const", dest="copies", const=1, help="the same as --copies 1")
     # Off: a first exchange of 1 GB is quicker (822 ms, not 1,033, in one run), but the memory never
-    # goes back. For large values that come seldom. See journal/warm-memory.md.
+    # goes back. For large values that come seldom. See journal/decisions/warm-memory.md.
     add("--reserve", metavar="SIZE", help="how much of its memory each node keeps ready for good")
     # Off: three times the memory could stay alive, but it needs a local disk, and is slower. For
-    # data that can outgrow the memory. See journal/spilling.md.
+    # data that can outgrow the memory. See journal/decisions/spilling.md.
     add("--spill-directory", metavar="DIR", help="on a local disk, for what memory can't hold")
     # Off: arrays become secret, but an exchange takes 1.10 to 1.41 times as long. For a network on
-    # which others can listen. See journal/tls.md.
+    # which others can listen. See journal/decisions/tls.md.
     add("--encrypt-values", action="store_true", help="encrypt arrays too, as all else is")
     # Off: an aimed exchange of 4 KB takes 0.20 ms and not 0.81, but each node takes two cores for
-    # good. For hosts with cores to spare. See journal/polling.md.
+    # good. For hosts with cores to spare. See journal/decisions/polling.md.
     add("--poll", action="store_true", help="nodes and waiting workers spin, on spare cores")
     add("--expel-after", metavar="SECONDS", help="how long a worker or a node may be silent")
     add("--carry-limit", metavar="SIZE", help="the largest value that travels with its handle")
     # Off: lost tickets end by themselves (nothing to measure), but so do late ones. For when you
-    # know how long a ticket can wait. See journal/a-load-is-a-check.md.
+    # know how long a ticket can wait. See journal/decisions/a-load-is-a-check.md.
     add("--ticket-ttl", metavar="SECONDS", help="the default deadline of tickets and pickles")
     # Off: the cluster can be watched (a gain that was not measured), but it opens a port, and a
     # refresh holds a node with 100,000 values for 18 to 33 ms. For when someone is looking. See
-    # journal/watching.md.
+    # journal/decisions/watching.md.
     add("--http", nargs="?", const=True, metavar="HOST:PORT", help="serve a page and /metrics")
     # Off: the logs outlast the cluster (nothing to measure), which otherwise leaves nothing behind.
-    # For tracing a fault. See journal/local-cluster.md.
+    # For tracing a fault. See journal/decisions/local-cluster.md.
     add("--log-directory", metavar="DIR", help="keep the nodes' logs here")

@@ -109,7 +109,8 @@ def main():
     add("--records", type=Path, help="where to keep the records and nodes' logs")
     add("--at-once", type=int, default=3, help="runs side by side: 4 cores each")
     # Gains a verdict without a new run; the time saved was not measured. Off, since it needs an
-    # earlier record. Turn it on after a change to the judge. See journal/audit-second-round.md.
+    # earlier record. Turn it on after a change to the judge.
+    # See journal/runs/audit-second-round.md.
     add("--judge", action="store_true", help="only judge one run's --records")
     add("--inside", help=argparse.SUPPRESS)
     add = parser.add_argument_group("the pass `full`, which needs 32 cores in all").add_argument

@@ -1,4 +1,4 @@
-"""Checks a record against each promise. journal/audit-second-round.md lists them by these names."""
+"""Checks a record against each promise, by the names of journal/runs/audit-second-round.md."""
 
 import collections
 from bisect import bisect

@@ -1,6 +1,6 @@
 """Lost hosts and restarted workers, with the real limits of 30 s and 15 s.
 
-Written from the documents and the public interface alone. See journal/audit.md.
+Written from the documents and the public interface alone. See journal/runs/audit.md.
 """
 
 import concurrent.futures

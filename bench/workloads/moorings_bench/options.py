@@ -58,13 +58,14 @@ def _parser() -> argparse.ArgumentParser:
     )
     # Gains one transfer in place of two: 1 MB between machines took 20.6 ms, not 38.0, in one run.
     # Off, since the default times a program that does not know its consumer. Turn it on to time one
-    # that does. See journal/aimed-puts.md.
+    # that does. See journal/decisions/aimed-puts.md.
     add("--aimed", action="store_true", help="each timed exchange's put names its consumers")
     # Gains one transfer, and the wait for each put. Off, since the plain figure comes first. Turn
-    # it on to time a program that sends futures. See journal/burst.md.
+    # it on to time a program that sends futures. See journal/decisions/burst.md.
     add("--fused", action="store_true", help="burst: send each put's future, and do not wait")
     # Gains workers fast enough to load the nodes: `relay` reached 2.66 million handoffs a second.
-    # Off, since users write Python. Turn it on to find the nodes' limit. See journal/baseline.md.
+    # Off, since users write Python. Turn it on to find the nodes' limit.
+    # See journal/runs/baseline.md.
     add("--native", action="store_true", help="Rust workers instead of Python")
     add("--seed", type=int, default=secrets.randbits(32), help="default: a new one for each run")
 

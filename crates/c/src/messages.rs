@@ -56,7 +56,8 @@ pub struct moorings_terms {
     /// Names or ids. The handles stay alive until each of these has loaded them or is gone.
     pub to: *const *const c_char,
     pub to_count: usize,
-    // Off for the reasons at `Terms` in crates/client/src/ticket.rs, from journal/dask.md.
+    // Off for the reasons at `Terms` in crates/client/src/ticket.rs, from
+    // journal/decisions/dask.md.
     /// The ticket lasts through any number of loads, until it is cancelled or its maker is gone.
     pub reusable: bool,
     /// Seconds until the ticket lapses, if above 0.

@@ -122,7 +122,7 @@ enum Command {
         without: Vec<String>,
         // Gains a recovery when nothing can prove a death; there is nothing to measure. Off, since
         // nodes that still run would go on as a second cluster. Use it for machines that were
-        // destroyed or rebooted. See journal/freezing.md.
+        // destroyed or rebooted. See journal/decisions/freezing.md.
         /// Take your word that those have ended. If they still run, they are a second cluster until
         /// they hear of this one, and then freeze.
         #[arg(long)]

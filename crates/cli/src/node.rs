@@ -86,7 +86,7 @@ pub struct Options {
     // Gains pages that are ready: a new cluster's first exchange of 1 GB took 822 ms with it and
     // 1,033 without, in one run each. Off, since that memory never goes back to the host, and freed
     // pages stay warm for 9 s anyway. Turn it on where the node has the memory to itself, and large
-    // values come further apart than that. See journal/warm-memory.md.
+    // values come further apart than that. See journal/decisions/warm-memory.md.
     /// Keep this much of that room ready from the start, and never give it back. Large values are
     /// then as quick after a long rest as back to back.
     #[arg(long, value_name = "SIZE", value_parser = store_size)]
@@ -94,7 +94,7 @@ pub struct Options {
     // Gains room: three times the memory stayed alive with no error, at 300 MB/s in values of up to
     // 16 MB. While memory suffices, no cost showed. Off, since only the operator knows of a local
     // disk to use, and a node that spills is slower: at 463 MB/s it did not keep up. Turn it on if
-    // live data can outgrow --memory. See journal/spilling.md.
+    // live data can outgrow --memory. See journal/decisions/spilling.md.
     /// When that room is full, move copies that no program is using to this directory, which
     /// should be on a local disk. Nothing stays there once the node has ended.
     #[arg(long, value_name = "DIR", value_parser = path())]
@@ -116,7 +116,7 @@ pub struct Options {
     // Gains secrecy for the elements of arrays. Off, since an exchange of 1 MB to 2 GB took 1.10 to
     // 1.41 times as long, and the rule for a default was under a tenth more. Full load was not
     // measured. Turn it on if someone who must not read the arrays can listen on the network. See
-    // journal/tls.md.
+    // journal/decisions/tls.md.
     /// Encrypt the elements of arrays between hosts too, as all else is. Without this they can be
     /// read on the way, but not altered. The same on every host.
     #[arg(long)]
@@ -124,7 +124,7 @@ pub struct Options {
     // Gains the time that threads take to wake: an aimed exchange of 4 KB took 0.20 ms and not
     // 0.81, and one of 1 MB 0.94 and not 1.72. At 16 MB it gains little. Off, since the cores belong
     // to the simulation, and spinners that share one slow each other. Turn it on if each host has
-    // two cores to spare, and one for each worker. See journal/polling.md.
+    // two cores to spare, and one for each worker. See journal/decisions/polling.md.
     /// Spin instead of sleeping, in this node and in its waiting workers. That takes one core for
     /// good, and one for each worker during the first second of a wait.
     #[arg(long)]
@@ -137,7 +137,7 @@ pub struct Options {
     carry_limit: ByteSize,
     // Gains an end for tickets whose bytes were lost; there is nothing to measure. Off, since lost
     // bytes look like bytes in flight, so it also ends a ticket that is merely late. Turn it on when
-    // you know how long a ticket can wait. See journal/a-load-is-a-check.md.
+    // you know how long a ticket can wait. See journal/decisions/a-load-is-a-check.md.
     /// The deadline of a ticket or a pickled handle that is made on this host with no ttl of its
     /// own. Reusable tickets get none.
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
@@ -150,7 +150,8 @@ pub struct Options {
     copies: u8,
     // Gains the backup's memory and the wait for it: 1 GB put and read on one host took 248 ms,
     // against about 635. Off, since a value is then lost with its one host. Turn it on for a
-    // cluster of one host, or for values that can be made again. See journal/warm-memory.md.
+    // cluster of one host, or for values that can be made again. See
+    // journal/decisions/warm-memory.md.
     /// The same as --copies 1.
     #[arg(long, conflicts_with = "copies")]
     no_backups: bool,
@@ -163,25 +164,25 @@ pub struct Options {
     rack: Option<String>,
     // Gains a view of the cluster from a browser or Prometheus, which was not measured. Off, since
     // it opens a port, and each refresh holds the loop of a node with 100,000 values for 18 to 33
-    // ms. Turn it on when someone is watching. See journal/watching.md.
+    // ms. Turn it on when someone is watching. See journal/decisions/watching.md.
     /// Serve a read-only page, and /metrics. A port alone means loopback. Elsewhere, a visitor
     /// needs the token in the URL that the node prints.
     #[arg(long, value_name = "HOST:PORT", num_args = 0..=1, default_missing_value = "7480")]
     http: Option<String>,
     // Gains a node that ends with its launcher; there is nothing to measure. Off, since a service's
     // input is closed from the start, and it would stop at once. Turn it on in a launcher that
-    // holds a pipe to the node. See journal/local-cluster.md.
+    // holds a pipe to the node. See journal/decisions/local-cluster.md.
     /// Stop when standard input closes, so that a launcher that is killed leaves nothing behind.
     #[arg(long)]
     exit_with_stdin: bool,
     // Gains a launcher a time limit on the join alone, since a repair can take long. Off, since a script
     // would take the first line for the ready line. Turn it on in a launcher that reads both. See
-    // journal/rolling-restarts.md.
+    // journal/decisions/rolling-restarts.md.
     /// Also print a line on joining, before the ready line, which waits for repairs.
     #[arg(long)]
     print_joined: bool,
     // Gains proof that a check can fail; there is nothing to measure. Off, since it breaks a safety
-    // rule. Turn it on only to test a check. See journal/checking.md.
+    // rule. Turn it on only to test a check. See journal/decisions/checking.md.
     /// Leave out one rule, to show that the checks notice.
     #[cfg(debug_assertions)]
     #[arg(long, value_parser = |name: &str| serde_json::from_value::<moorings_protocol::Flaw>(name.into()))]

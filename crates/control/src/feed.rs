@@ -22,7 +22,8 @@ use crate::{
 
 const BATCH_EVERY: Duration = Duration::from_millis(20);
 /// More followers than this are fed in a *round*, a few at a time. Else a call that waits for one entry would wait
-/// for all to be sent the last, and a busy log would take the feeder's whole time. See journal/overload.md.
+/// for all to be sent the last, and a busy log would take the feeder's whole time. See
+/// journal/decisions/overload.md.
 const FED_AT_ONCE: usize = 64;
 const FED_IN_A_SLICE: usize = 2;
 /// A round takes this long for each follower, up to a limit that leaves beats well within a second of each other.

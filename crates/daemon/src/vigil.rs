@@ -1,7 +1,8 @@
 //! When the loop stays awake for a transfer that it has begun.
 //!
 //! A loop that has slept takes several times as long over its next turn, and a put of a megabyte waits for five
-//! of those. Staying awake is worth that only on a core that nobody wants. See journal/cold-hops.md.
+//! of those. Staying awake is worth that only on a core that nobody wants. See
+//! journal/decisions/cold-hops.md.
 //!
 //! Invariant: it lasts only while at least half of the cores that this node may use would be idle even if
 //! every running thread of the machine were on them.

@@ -19,7 +19,8 @@ pub struct Settings {
     pub store_bytes: u64,
     /// The driver spills no value of up to this size.
     pub small_bytes: u64,
-    // Off by default: `encrypt_values` in crates/cli/src/node.rs says why, from journal/tls.md.
+    // Off by default: `encrypt_values` in crates/cli/src/node.rs says why, from
+    // journal/decisions/tls.md.
     /// Whether arrays are encrypted between hosts, as all else is. The whole cluster must agree on it.
     pub encrypts_values: bool,
     /// The time limit of an open or addressed ticket that is made on this host with none.
@@ -42,7 +43,8 @@ pub struct Settings {
     pub mesh_limit: usize,
     /// How long a put waits on a backup that makes no progress before it tries another too.
     pub hedge_after: Duration,
-    // Off by default: `flaw` in crates/cli/src/node.rs says why, from journal/checking.md.
+    // Off by default: `flaw` in crates/cli/src/node.rs says why, from
+    // journal/decisions/checking.md.
     /// Does not exist in a release build.
     #[cfg(debug_assertions)]
     pub flaw: Option<Flaw>,

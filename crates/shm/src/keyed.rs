@@ -2,7 +2,7 @@
 //!
 //! Taking and giving up a protection key is one instruction. `mprotect` does the same job on any machine,
 //! but it goes through every page, breaks up huge ones, interrupts the process's other threads, and makes
-//! those that copy queue for one lock. See journal/page-tables.md.
+//! those that copy queue for one lock. See journal/decisions/page-tables.md.
 
 use std::{
     os::fd::BorrowedFd,

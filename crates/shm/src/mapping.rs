@@ -37,7 +37,7 @@ const MADV_COLLAPSE: libc::c_int = 25;
 /// Where memory is fragmented the kernel looks for a huge page by moving other programs' pages, often in
 /// vain. So once it has taken too much CPU beyond these for each, small pages do for a thousand times as long.
 /// One that it makes may take long: memory that a virtual machine has yet to get from its host costs about
-/// 8 ms for this much, in pages of either size. See journal/full-stores.md.
+/// 8 ms for this much, in pages of either size. See journal/decisions/full-stores.md.
 const WORTH_OF_A_HUGE_PAGE: Duration = Duration::from_millis(40);
 const WORTH_OF_A_TRY: Duration = Duration::from_millis(1);
 const MOST_EXCESS: Duration = Duration::from_millis(100);

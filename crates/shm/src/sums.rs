@@ -1,5 +1,5 @@
 //! The sums of a value's pieces. Whoever has just written a piece sums it while it is in the cache, and
-//! the sum then goes wherever the piece does. See journal/one-sum.md.
+//! the sum then goes wherever the piece does. See journal/decisions/one-sum.md.
 
 use std::{
     ops::{Range, RangeInclusive},

@@ -1,7 +1,7 @@
 //! Reading every copy again and again, so that a bad one is found while another host still has a good one.
 //!
 //! Invariant: an error or a hang condemns no copy here. It only makes it one that [has failed](Spilled::has_failed),
-//! until it has been read whole. See journal/scrubbing.md.
+//! until it has been read whole. See journal/decisions/scrubbing.md.
 
 use std::{
     collections::VecDeque,

@@ -25,7 +25,8 @@ const FEWEST_SLOW_PEERS: usize = 8;
 /// For all of a congested node's searches together.
 const BETWEEN_PROBES: Duration = Duration::from_millis(250);
 /// Beyond a mesh, a shortage of processors soon lets no handshake succeed. So there, probes that find no new path
-/// share a budget. It has this many, and gains one in each such time. See journal/many-hosts.md.
+/// share a budget. It has this many, and gains one in each such time. See
+/// journal/decisions/many-hosts.md.
 const VAIN_PROBES: u32 = 8;
 const BETWEEN_VAIN_PROBES: Duration = Duration::from_secs(2);
 

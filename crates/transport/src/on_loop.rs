@@ -1,7 +1,8 @@
 //! Short transfers that run on the node's own loop, which decides them and awaits their end.
 //!
 //! Another thread would have to be woken to begin each, and would have to wake the loop to end it. They
-//! are the same tasks as on any thread, but wait for their sockets here. See journal/fewer-hops.md.
+//! are the same tasks as on any thread, but wait for their sockets here. See
+//! journal/decisions/fewer-hops.md.
 //!
 //! Invariant: nothing here blocks, and a run moves no more than [`SLICE_BYTES`] and a piece for each task.
 

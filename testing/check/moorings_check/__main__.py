@@ -60,7 +60,7 @@ def parser() -> argparse.ArgumentParser:
     add("--heirlooms", type=int, default=0, help="tickets and names to last the run, a worker (0)")
     # Gains a check of full hosts; how much more it finds was not measured. Off, since it changes
     # the load that a seed stands for. Turn it on, like --aimed, --published and --broadcasts, after
-    # a change to what it exercises. See journal/aimed-puts.md.
+    # a change to what it exercises. See journal/decisions/aimed-puts.md.
     add("--fill", action="store_true", help="leave one host after another with no room for 3 s")
     binary = argparse.ArgumentParser(add_help=False)
     binary.add_argument("--binary", default=machine.moorings_command(), help="the moorings command")
@@ -91,13 +91,13 @@ def parser() -> argparse.ArgumentParser:
     add("--record", type=path_argument, help="a new folder to keep the record and the logs in")
     add("--voters", type=int, help="how many hosts vote, with no arbiter (one arbiter votes)")
     # Gains the times of elections and expulsions. Off, since it adds 20 entries a second to the log
-    # for each host. Turn it on after a change to the log. See journal/checking-the-log.md.
+    # for each host. Turn it on after a change to the log. See journal/runs/checking-the-log.md.
     add("--probes", action="store_true", help="time calls about names, and expulsions")
     # Gains the disk's faults: one run met 2,915 refused writes and 204 damaged copies. Off, since
-    # it needs a disk. Turn it on after a change to spilling. See journal/spilling.md.
+    # it needs a disk. Turn it on after a change to spilling. See journal/decisions/spilling.md.
     add("--spill-directory", type=path_argument, help="for the nodes; the disk's faults need it")
     # Gains proof that the check can fail; there is nothing to measure. Off, since it breaks a
-    # safety rule. Turn it on only to test the check. See journal/checking.md.
+    # safety rule. Turn it on only to test the check. See journal/decisions/checking.md.
     add("--flaw", help="a deliberate fault for a debug build of the node, to test the check")
     add = command(load_one_host, load, binary, one)
     add("--seed", type=int, default=0, help="the same on every machine (0)")

@@ -1,4 +1,5 @@
-//! The model checks. `journal/model-checking.md` has their state counts, and what they leave out.
+//! The model checks. `journal/decisions/model-checking.md` has their state counts, and what they
+//! leave out.
 //!
 //! Each has small bounds, which always run, and large ones, which run on 16 cores or more. The
 //! largest run only when asked for: `cargo test -p moorings-model -- --ignored`.

@@ -1,4 +1,4 @@
-//! Whether a voter that is stopping would take the log with it. See journal/stopping.md.
+//! Whether a voter that is stopping would take the log with it. See journal/decisions/stopping.md.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,5 @@
-//! The members that had joined last when a process at this address was a voter. See journal/freezing.md.
+//! The members that had joined last when a process at this address was a voter. See
+//! journal/decisions/freezing.md.
 //!
 //! The file only ever makes a recovery wait for one more node, so no old state comes back from it.
 

@@ -1,4 +1,5 @@
-//! The small files that a node leaves for the next process at its address. See journal/notes-for-a-successor.md.
+//! The small files that a node leaves for the next process at its address. See
+//! journal/decisions/notes-for-a-successor.md.
 //!
 //! Each is beside the socket before the node acts on it. A reboot may empty that folder, so a copy
 //! follows to the state directory. That may be a shared disk which hangs, so no vote waits for it.

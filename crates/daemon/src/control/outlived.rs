@@ -1,4 +1,5 @@
-//! The generations that processes at this address have left voters behind in. See journal/later-generations.md.
+//! The generations that processes at this address have left voters behind in. See
+//! journal/decisions/later-generations.md.
 
 use super::notes::Note;
 

@@ -1,7 +1,8 @@
 //! Budgets for the dials that will probably not help: of peers that the log has stopped hearing, and of busy ones.
 //!
 //! At each link's own pace, the loss of a rack would cost the square of the cluster's size in dials, and the
-//! handshakes of an overloaded cluster would keep it so. See journal/many-hosts.md and journal/overload.md.
+//! handshakes of an overloaded cluster would keep it so. See journal/decisions/many-hosts.md and
+//! journal/decisions/overload.md.
 
 use std::time::Duration;
 

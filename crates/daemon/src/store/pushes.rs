@@ -1,7 +1,7 @@
 //! Which values' bytes leave with their first message, so that the receiver need not ask for them.
 //!
 //! It goes by the line of code that made the put, since one program both hands out what is only passed on
-//! and what is read at once. See journal/fewer-hops.md.
+//! and what is read at once. See journal/decisions/fewer-hops.md.
 //!
 //! Invariant: a line's values are pushed at most [`PUSHES_PER_FETCH`] times for each that its first receiver's
 //! host has fetched. So a program that only passes handles around moves no bytes.

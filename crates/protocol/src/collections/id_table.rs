@@ -1,7 +1,8 @@
 //! What a node keeps for each peer, and looks up for every message.
 //!
 //! It is laid out as an [`IdMap`](super::id_map::IdMap) is, and not shared. A look-up reads only the
-//! keys, which stay in the cache, where a tree's nodes don't. See journal/small-savings.md.
+//! keys, which stay in the cache, where a tree's nodes don't. See
+//! journal/decisions/small-savings.md.
 
 use std::ops::Index;
 

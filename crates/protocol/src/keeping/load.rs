@@ -1,7 +1,8 @@
 //! Telling owners how much of this host's room is taken, so that backups are placed by room.
 //!
 //! With an even load, one part in `copies` of a store is for its own workers. The rest is for backups, and a host that has filled either is
-//! [`Load::Laden`]. That refuses nothing: owners prefer other hosts, and it [moves](super::moves) backups to them. See journal/placing-by-room.md.
+//! [`Load::Laden`]. That refuses nothing: owners prefer other hosts, and it [moves](super::moves)
+//! backups to them. See journal/decisions/placing-by-room.md.
 //!
 //! Invariant: whoever was told of a load is told when it changes.
 

@@ -1,7 +1,8 @@
 //! Moving copies off a host that is laden, full or overdrawn, one group at a time.
 //!
 //! Such a host asks a few others how full they are, and [offers](super::offers) a group to the emptiest, which
-//! asks the group's owner to put it in the giver's place. See journal/overdrafts-and-moves.md.
+//! asks the group's owner to put it in the giver's place. See
+//! journal/decisions/overdrafts-and-moves.md.
 //!
 //! Invariants:
 //!

@@ -1,7 +1,7 @@
 //! A group that is short of copies, and fits nowhere, may take its newcomer's store beyond the capacity.
 //!
 //! The owner allows that once the other hosts have had no room, and then tries them all again. How far
-//! a store may go is for `admission` to say. See journal/overdrafts-and-moves.md.
+//! a store may go is for `admission` to say. See journal/decisions/overdrafts-and-moves.md.
 //!
 //! Invariant: a drain or a move overdraws nobody, since its group has all its copies.
 

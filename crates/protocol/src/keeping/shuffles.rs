@@ -1,7 +1,8 @@
 //! Moving groups at random, for a repair that has no room though every host has made way and tried to overdraw.
 //!
 //! Such a repair may need a host to become fuller first, which no other [move](super::moves) allows. Its owner asks the hosts
-//! for their room, has one of them move one group to wherever that fits, and asks again. Nobody plans. See journal/shuffles.md.
+//! for their room, has one of them move one group to wherever that fits, and asks again. Nobody
+//! plans. See journal/decisions/shuffles.md.
 //!
 //! Invariants:
 //!

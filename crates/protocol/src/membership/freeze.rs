@@ -1,5 +1,5 @@
 //! What a host does with its copies after a verdict that turned out to be false: it was declared dead, or a
-//! recovery went on without entries that it had applied. See journal/freezing.md.
+//! recovery went on without entries that it had applied. See journal/decisions/freezing.md.
 //!
 //! The cluster has gone on as if those copies did not exist, so they can never count again. But they may be the
 //! last, and then the host is *frozen*: it stays outside with its store, for an operator to salvage.

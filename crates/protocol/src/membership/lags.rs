@@ -1,4 +1,5 @@
-//! Tells overload from silence, beyond a mesh, by how long the peers that do answer take. See journal/overload.md.
+//! Tells overload from silence, beyond a mesh, by how long the peers that do answer take. See
+//! journal/decisions/overload.md.
 //!
 //! Invariant: a cut that heals gives no slack, since it makes only one answer of each peer late. So a repair is
 //! put off only while most peers are late again and again.

@@ -2,7 +2,7 @@
 //!
 //! In a mesh it tries them all. Beyond one, a try of a *stranger*, with which the node has no business, takes a
 //! handshake. Overload makes every member a suspect, so that would go from all to all, and keep the overload up.
-//! See journal/overload.md.
+//! See journal/decisions/overload.md.
 //!
 //! Invariant: however many suspects there are, a node turns to only a few strangers in each second.
 

@@ -2,7 +2,7 @@
 //!
 //! A few reporters each report to every other. Among many that would go from all to all, so each sends only the
 //! reports that have something in them. Once those are acknowledged it says so to the *gatherer*, which tells
-//! every reporter when all have. See journal/many-hosts.md.
+//! every reporter when all have. See journal/decisions/many-hosts.md.
 //!
 //! Invariant: when an owner hears that, it has applied all that the direct reports would have brought it.
 

@@ -8,7 +8,7 @@
 //! - A node that is stopping is nobody's heir. So of two that stop together, at most one counts on the other.
 //! - Nor does it confirm an inventory as a newcomer, so it takes the place of no keeper that it does not know of.
 //!
-//! See journal/stopping.md.
+//! See journal/decisions/stopping.md.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

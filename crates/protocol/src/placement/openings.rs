@@ -11,7 +11,7 @@
 //! - A host that has heard of one keeps that, with its copies, through any expulsion, and asks for the record
 //!   until a view has it. A group is recorded once at most.
 //!
-//! See journal/opening-groups.md.
+//! See journal/decisions/opening-groups.md.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -1,5 +1,5 @@
 //! A group's owner is lost, and the next is cut off from one host that is no keeper of it. These are
-//! the races of seeds 201 and 202 in `journal/audit.md`.
+//! the races of seeds 201 and 202 in `journal/runs/audit.md`.
 
 use super::*;
 

@@ -51,7 +51,8 @@ fn a_deep_nest_comes_back_though_its_levels_had_the_same_owner() {
     }
 }
 
-/// The race of seed 206 in `journal/audit.md`, with each other host as the one more that is lost.
+/// The race of seed 206 in `journal/runs/audit.md`, with each other host as the one more that is
+/// lost.
 #[test]
 fn the_innermost_value_outlasts_its_backup_returning_before_its_containers() {
     for (outer_backup, also_lost) in [(2, 3), (2, 4), (2, 5), (3, 3), (3, 4), (3, 5)] {

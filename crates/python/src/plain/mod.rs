@@ -3,7 +3,8 @@
 //! instances of classes that leave their pickling to Python, such as dataclasses and named tuples.
 //!
 //! What arrives is what pickle would give. Anything else is left to pickle. So is anything but a tuple or a list
-//! that is reached twice, and so has an identity to keep. See `journal/python-classes.md`.
+//! that is reached twice, and so has an identity to keep. See
+//! `journal/decisions/python-classes.md`.
 
 mod decode;
 mod encode;

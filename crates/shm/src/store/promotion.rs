@@ -2,7 +2,8 @@
 //!
 //! A store that grows in a burst takes small pages, since huge ones are made one at a time and nobody
 //! can wait for that. Every later value in them then costs its writer and its reader far more to map.
-//! So a stretch that is used again is made huge while it next lies free. See journal/room-ahead.md.
+//! So a stretch that is used again is made huge while it next lies free. See
+//! journal/decisions/room-ahead.md.
 
 use std::{collections::BTreeSet, ops::Range};
 

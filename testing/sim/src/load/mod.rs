@@ -50,8 +50,8 @@ pub struct Load {
     pub early_flushes_per_s: u32,
     // These three gain figures for crashes, faults and rival designs; what they add to a run's time
     // was not measured. They are off, since the default measures the healthy load alone. Turn one
-    // on to repeat its figures, which are in journal/listing-or-weights.md and
-    // journal/simulation.md.
+    // on to repeat its figures, which are in journal/decisions/listing-or-weights.md and
+    // journal/decisions/simulation.md.
     /// What to kill a twentieth of, after measuring.
     #[arg(long)]
     pub crash: Option<Crash>,

@@ -47,13 +47,14 @@ pub struct Options {
     #[arg(long, default_value_t = Self::default().actions)]
     pub actions: u32,
     // Each switch from here to `slow` gains faults that plain seeds seldom or never draw. With
-    // `losses`, 613 of 3,000 seeds failed before a fix (journal/losing-both-keepers.md); what the
-    // others gain was not measured in that way. They are off so that older seeds draw what they
-    // did, and since some exclude each other. Turn one on after a change to the rules that it
-    // strikes. See journal/simulation.md, and also journal/aimed-puts.md for `aimed` and `tight`,
-    // journal/admission.md for `crowded`,
-    // journal/unreadable-copies.md for `damage`, journal/bugs/003-step-from-a-later-view.md for
-    // `laggards`, and journal/bugs/403-a-slow-keeper-as-its-own-newcomer.md for `slow`.
+    // `losses`, 613 of 3,000 seeds failed before a fix (journal/superseded/losing-both-keepers.md);
+    // what the others gain was not measured in that way. They are off so that older seeds draw what
+    // they did, and since some exclude each other. Turn one on after a change to the rules that it
+    // strikes. See journal/decisions/simulation.md, and also journal/decisions/aimed-puts.md for
+    // `aimed` and `tight`, journal/decisions/admission.md for `crowded`,
+    // journal/decisions/unreadable-copies.md for `damage`,
+    // journal/bugs/003-step-from-a-later-view.md for `laggards`, and
+    // journal/bugs/403-a-slow-keeper-as-its-own-newcomer.md for `slow`.
     /// Add faults that strike just after the view changes, while nodes are still recovering.
     #[arg(long)]
     pub ambush: bool,
@@ -76,7 +77,7 @@ pub struct Options {
     #[arg(long, conflicts_with_all = ["steady", "tight", "damage", "slow"])]
     pub crowded: bool,
     // Gains puts that wait and give up, and a judge of that. Off, since older seeds would run differently.
-    // Turn it on after a change to a call's waits. See journal/one-machine-for-a-call.md.
+    // Turn it on after a change to a call's waits. See journal/decisions/one-machine-for-a-call.md.
     /// Make puts as a daemon does too, so that they take room, and give up by themselves.
     #[arg(long, requires = "crowded")]
     pub calls: bool,
@@ -102,33 +103,35 @@ pub struct Options {
     #[arg(long, conflicts_with_all = ["steady", "tight"])]
     pub slow: bool,
     // Gains faults between the slices of a pass. Off, since older seeds would run differently. Turn it
-    // on after a change to such a pass. See journal/many-values.md.
+    // on after a change to such a pass. See journal/decisions/many-values.md.
     /// Take inventories, batches and passes over tables a few values at a time.
     #[arg(long)]
     pub slices: bool,
     // Gains the rules of large clusters among a few hosts; there is nothing to measure. Off, so that older
-    // seeds replay as they did. Turn it on after a change to barriers. See journal/many-hosts.md.
+    // seeds replay as they did. Turn it on after a change to barriers. See
+    // journal/decisions/many-hosts.md.
     /// A mesh has at most one to four hosts, so barriers are gathered, and some clusters cross that limit.
     #[arg(long)]
     pub gathered: bool,
     // Gains faults at each step of a fused put. Off, since older seeds would run differently. Turn it
-    // on after a change to puts or mail. See journal/fused.md.
+    // on after a change to puts or mail. See journal/decisions/fused.md.
     /// Send half of the puts before they have ended.
     #[arg(long, conflicts_with = "steady")]
     pub fused: bool,
     // Gains the deaths that deputies are for, which plain seeds draw once in a thousand. Off, since it
-    // takes the place of other faults. Turn it on after a change to mail. See journal/safe-mail.md.
+    // takes the place of other faults. Turn it on after a change to mail. See
+    // journal/decisions/safe-mail.md.
     /// Have hosts die while their mail waits for a silent receiver or a put, with few other faults.
     #[arg(long, conflicts_with_all = ["steady", "plots", "losses"])]
     pub mail: bool,
     // Gains an exact replay of those seeds; there is nothing to measure. Off, since it checks less.
-    // Turn it on only for them. See journal/test-changes.md.
+    // Turn it on only for them. See journal/runs/test-changes.md.
     /// End without loading open tickets first, as trials did when the older failed seeds were found.
     #[arg(long)]
     pub plain_ending: bool,
     // The two flaws gain proof that the oracle can fail, and `trace` a record to read; there is
     // nothing to measure. They are off, since a flaw breaks a rule and a trace is long. Turn them
-    // on to test the oracle, or to follow one seed. See journal/simulation.md.
+    // on to test the oracle, or to follow one seed. See journal/decisions/simulation.md.
     /// Has no effect in a release build.
     #[arg(skip)]
     pub flaw: Option<Flaw>,

@@ -1,7 +1,8 @@
 //! Letting short values pass a huge one that has filled the store, or waits for its room.
 //!
 //! A reader's copy of 2 GB may take a store far beyond its capacity for as long as it is moved and read. Every
-//! short exchange of that host would wait as long, for a thousandth of that room. See journal/full-stores.md.
+//! short exchange of that host would wait as long, for a thousandth of that room. See
+//! journal/decisions/full-stores.md.
 //!
 //! Invariant: since the store last had room for a short value to be kept, at most an eighth of the huge
 //! value and a sixteenth of the capacity has passed. So a full store still refuses, and a huge put waits little longer.

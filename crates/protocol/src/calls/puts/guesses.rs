@@ -8,7 +8,7 @@
 //! - Beyond its ordinary backups, a node guesses at no more than [`MOST_NEIGHBOURS`] hosts.
 //! - A guess leaves a host with no more of this node's bytes than its part of a quarter of that store.
 //!
-//! See journal/learned-backups.md.
+//! See journal/decisions/learned-backups.md.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -1,0 +1,47 @@
+---
+topic: The client's rules
+summary: "A cancel in place of spending and reopening, and a default deadline."
+---
+
+# A load is a check, and then a cancel
+
+**The problem.** The node spent a ticket before the program had its object, since only the node could. An interrupted or killed loader then had to give it back. That took two rounds to spend
+and a third to reopen, entries that were spent but kept, a table of unsettled loads, and notes in shared memory for a worker that died with its ring full. The notes could overflow (bug 1105).
+
+**The choice.** The node only lists the loader and checks the values, as for a reusable ticket. The worker decodes, waits for room in its ring, writes an ordinary cancel, and returns.
+An addressee cancels its share. A load that does not return has done nothing, so there is nothing to take back.
+
+| µs, in three pairs of runs at a load average of 70 on 32 cores | before | after |
+| --- | --- | --- |
+| `worker.loads` of an open ticket, on another host | 364, 131, 171 | 69, 75, 64 |
+| `pickle.loads` of a handle | 512, 185, 253 | 96, 96, 86 |
+
+A load also no longer waits for a silent backup. In return, `moorings ls` can show a ticket for a moment after its load. The promise checker allows 5 s, or longer if a fault could hold the cancel up.
+Its first allowance covered any fault on any host, and one of its own tests showed that this excused a ticket that came back 45 s later.
+
+## What the plain rule missed
+
+- **A cancel that finds its group down** failed at once and did nothing. If both keepers left between the check and the cancel, and the loader then exited, the ticket stayed for good.
+  A separate call for loads would have been a second path to check. So every cancel of an open ticket now stays with the node until the group returns, though it reports `Unavailable`.
+- **A cancel longer than the ring,** of over 1,024 handles, can't be written at once. It waits to be next in line, and the load then waits up to a second for it to pass through.
+  If the node is stopped for that second and the process is killed too, the ticket stays.
+- **An event loop can't wait** for room once the object is decoded, since no Python runs on a call's stack. So that rare wait is a second call. Its traceback at first kept the object's handles alive.
+
+## Lost tickets
+
+Bytes that are lost look like bytes on their way ([bug 96](../bugs/096-node-dies-in-ticket-call.md), [bug 97](../bugs/097-failed-pickle-leaks.md)), so no rule can end just those. They are a limit, and not fixed.
+`--ticket-ttl` gives open and addressed tickets a default deadline. It is off, since it also ends a ticket that is merely late, such as a task in a long queue. Reusable tickets end with their makers, and get none.
+
+## The checks
+
+In the model the cancel is a step that the worker owes, so the search tries everything between the check and the cancel, the worker's exit included. The oracles became stricter: a load that is under way
+no longer excuses a missing entry. One planted flaw, `NoEpoch`, was no longer caught within its bounds, since it had needed the second round. A check that also makes the ticket catches it in 2,580 states.
+
+19,000 fresh seeds passed, in nine mixes of options. The new schedules made two of the simulator's fixed seeds fail, over damaged copies and not tickets. Both looked like a check that was known to be too strict, but one was
+[a promotion that could still have been taken back](../runs/suspicions.md#in-seed-100842-a-newcomer-whose-copy-has-just-gone-bad-replaces-a-good-keeper).
+
+## A stand-in that outlived its cluster
+
+A test that counts workers failed once, with one too many, and passed 120 times alone. I first suspected that a killed worker had gone unnoticed, but its values had been freed.
+A stand-in that is let go of keeps trying to spend its ticket. If its cluster had ended and the process joined another, it started a pools' worker there, which stayed.
+Plain pickles now give stand-ins too, which made that likelier. None is started in another cluster.

@@ -1,51 +1,0 @@
-# Opening a group without the log
-
-## The problem
-
-With no leader, a put whose host's three backups were all dead raised `NotSaved`: [bug 1900](bugs/1900-puts-with-no-leader.md). A fourth backup needed a fourth group, and a group needed a view.
-
-We first took this and the [views of an all-to-all](cheap-views.md) for one fault. They are two. This put needs a group and can't get one. Those got groups that they did not need.
-
-## Options
-
-Only the last was built.
-
-| how | against |
-| --- | --- |
-| More groups from the start, as reserves | Only moves the limit. Twelve each would make the view, and the repairs of each failure, four times as large. |
-| A group for every pair, implied by its id | A group's id has 24 bits, and three copies need triples. Each death would make a thousand groups real among 512 hosts, nearly all empty. |
-| A stand-in copy on any host, within the old group | The old backup may be alive and take over, and it lacks the value. So keepers would no longer be in sync, and every rule of recovery rests on that. |
-| Ids that the view gives to an owner, whose keepers only the keepers know | A holder could fetch only from the owner. If that died, nobody could ever call the group lost. |
-| **The owner opens it, word of it goes ahead of each handle, and anyone has it recorded** | Chosen. It costs nothing until it is used, and works for any number of dead hosts and of copies. |
-
-[The protocol](../docs/internals/protocol.md#without-the-log) has the rules. A node adds such a group to its own copy of the view, so no other part has a second form for it.
-
-With a leader a put still asks the log, since a group that the view has from the start has none of the limits below.
-
-## Why it is safe
-
-The view does two things for a group. It makes all agree on the keepers, and it orders changes to them. An unrecorded group has one author and no changes, so it needs neither.
-
-- **Saved.** Each put and ticket waits for every keeper of the opening. Each keeps the opening in its store. So all are in sync at any later time, and the record is true however late it is, and whoever sends it.
-- **Not freed early.** Only the opener frees. Whoever gets a handle has been told who that is, so the six rules hold as they are. If the opener is expelled the group has no owner, like one that is down.
-  The record then gives it one, which is a barrier, and every holder lists itself afresh.
-- **Not brought back.** The view remembers which ids it has recorded, so late word of a retired group does nothing.
-- **No id twice.** The ids come with the join, and a recovery that may have lost joins skips 65,536 of them.
-
-A datagram between workers could overtake the word, so a node that knows of an unrecorded group sends none.
-
-## Checks
-
-The model starts from a group that has just been opened, and tries every order of a put, a handoff, a fetch, a load, an expulsion, a return and the record: 470,000 states, and 2,000 walks with more faults.
-It catches `NoWordOfOpening` and `ForgetOpenings`. The simulator needed no new fault: about one seed in three opens such a group, mostly on a side that is cut off from the log.
-
-Neither found a fault in the rules. The simulator found the first limit below, which we had not foreseen in that form: two hosts that an operator had expelled opened a group before they heard so.
-
-Our own first test with real nodes failed ten times in ten. It killed four of seven hosts, and then waited for a repair, which by design does not happen while most hosts are silent.
-
-## Limits
-
-- While no member has heard of a group, a load of a ticket that names it [waits](reading-groups-and-sums.md) and then raises `Unavailable`, and `moorings cancel` misses it. If all who had heard are dead, that is for good, where a recorded group would give `ValueLost`.
-- The view forgets whether a host died or was only expelled. So a record names it as absent, which is the safe guess, and a repair then replaces it.
-- A membership has 32 ids, and the first 129,000 joins get some.
-- No group is repaired without a leader, as before.

@@ -1,60 +1,0 @@
-# Overdrafts and moves
-
-A group is repaired whole, onto one host. When no host had room for it, [a planner](making-way.md) moved other groups out of the way.
-That is bin packing. It was extended once, for [bug 3881](bugs/3881-groups-do-not-change-places.md), and [bug 3981](bugs/3981-longer-rearrangements.md) needed the next extension.
-Meanwhile nothing moved a backup for any other reason, so other hosts' copies could keep a host's own workers out ([3664](bugs/3664-quick-puts-still-fill-one-backup.md), [5101](bugs/5101-backups-keep-a-hosts-own-workers-out.md)).
-
-## The rules
-
-**A group that is short of copies, and fits nowhere, may take its newcomer beyond `--memory`.** That number is a budget, and fetches go beyond it already.
-The store may go a quarter beyond, or by that group if it is larger. It takes only memory that the host, its cgroups and its job have free, and leaves a sixteenth of what it could have for fetches.
-
-**A host that is laden, overdrawn or has a put waiting moves one group at a time to the emptiest host,** if that stays less full than the giver was.
-Each move lowers the fuller of two stores, so moves end.
-
-## What the simulator says
-
-`testing/sim/tests/layouts` fills four to seven stores of 24 to 40 MiB with values of 3 to 22 MiB, through real puts that take room, and then kills a host.
-An exact packer says whether the groups could fit on the rest with a tenth to spare. Of 1,000 seeds, about 820 could. These were still short of a copy 20 s later:
-
-| | `--memory` given, in a roomy job | default memory | no memory beyond the store |
-| --- | --- | --- | --- |
-| the planner | 5 | 5 | 5 |
-| the overdraft alone | 0 | 0 | 114 |
-| and moves that only even stores out | 0 of 251 | 0 of 251 | 54 of 251 |
-| and a stuck repair counts as kept, for one turn | 0 | 0 | 70 |
-| and it keeps that turn while groups leave (chosen) | 0 | 0 | 17 |
-
-The planner never overdraws, so it was run once. In four of its seeds groups were still moving 90 s after the death.
-With the chosen rules and default memory, 4,121 of 5,000 seeds had an arrangement. All became whole, and in all 5,000 the moves stopped.
-
-**So a job that has no memory at all beyond its stores is worse off than with the planner:** 2% of such layouts against 0.6%. That is what is left of bug 3981, which [a later check](checking-overdrafts-and-moves.md) brought down to 1.2%.
-We took it, since such a job has no memory for a full host's fetches either, and everywhere else the loss is gone. The planner was removed by "Let a repair that fits nowhere overdraw its newcomer's store".
-
-## Choices
-
-| option | outcome |
-| --- | --- |
-| Overdraw at the first refusal. | Not built. It would stop one host's puts, and take a job's last memory, beside an empty host. |
-| **Overdraw once all the others, or four, have been full.** | Chosen. It costs half a second for each. Hosts are tried in the order of their room, so a fifth is unlikely to do better, and a thousand would take minutes. |
-| Overdraw by one value, as a host that spills does. | Not built. A group of two large values would get its first in and never its second. |
-| Drains may overdraw. | No. Their groups have all their copies, and the operator can add a host. A stop's last copies may, before any backup gives way to them. |
-| A giver asks every host how full it is. | Not built. A thousand laden hosts would send a million messages, and open as many links. It asks the same sixteen, and the four newest, and rests up to 30 s while that is of no use. |
-| The giver asks the owner for the move. | Not built. Every laden host would find one added host the emptiest, and overrun it. The taker asks, for one offer at a time. |
-| Even out all stores, always. | Not built. It would cost a healthy cluster copying and views, for nothing. A host that is not laden sends nothing, and looks at its groups twice a second. |
-
-## Wrong guesses
-
-- **That evening stores out helps a repair.** It harms one: 14% stayed short with no moves, and 21% with them. Even stores have no large gap anywhere.
-- **That a busy taker can drop offers.** Hosts review their room when a view comes, so their offers came in the same millisecond, and one host lost every time for over 5 s. Offers now wait for 1 s, and the fullest giver's is taken first.
-- **That full newcomers take equal turns.** Of two, one stays for 10 s and the other for half a second, for ever: by the time that the second refuses, the first is due again.
-- **That a moved copy's room is free at once.** If a worker there holds the value, the copy stays as a spare until the next eviction. The newcomer had given up by then, and the taker moved the group back.
-- **That any newcomer's bytes may count towards being overdrawn.** A group in one rack tries the full hosts of another once a minute, and each try set off one more move. Seed 4269 was the one in 5,000 that showed it.
-
-## What it costs
-
-- The messages `Overdraw` and `Offer` in place of `MakeWay`, and about as many lines as the planner had.
-- An overdrawn host takes no puts until groups have left it. If the whole cluster is full, that is until values are freed. Before, the puts went on and the group stayed short.
-- Nodes that are started by hand on one machine each see the same free memory, and may take it at once. Those of a `LocalCluster` [share it](bugs/5272-nodes-count-the-same-free-memory.md).
-- A job that no cgroup measures is taken to need a quarter of its memory for its programs.
-- `irreplaceable` still asks whether the copies fit within `--memory`, so it now warns of some losses that an overdraft would repair.

@@ -1,0 +1,75 @@
+<!-- `make journal` writes this page. -->
+
+# Runs and reviews
+
+## Knowing that it works
+
+- [A verdict on each promise](promise-verdicts.md). A verdict on each of the 100 promises.
+- [Attacking the threat model](security-review.md). Each claim, what was tried against it, and the four that did not hold.
+- [Bugs, and the runs that showed them](bugs.md). Each one, with the run that showed it.
+- [Changes to tests, checked by someone else](test-changes.md). Whether each is as strict as before.
+- [Checking the overdrafts and the moves](checking-overdrafts-and-moves.md). Four bugs, and the judge of room.
+- [Earlier figures](earlier-figures.md). Release 0.2.0, and the builds between it and those series.
+- [Figures with direct messages](figures-with-direct-messages.md). Every run of four series, in which the p99 at full load gained nothing.
+- [Garbage at a real node's doors](garbage.md). Attacking real nodes while honest workers carry on.
+- [Nine seeds that failed, and three joins that go unread](unread-joins.md). One id for two nodes, and three joins that the simulator's judge misread.
+- [Separate machines](separate-machines.md). The load and the faults across a real network.
+- [Suspicions](suspicions.md). What became of each.
+- [Tests that fail now and then](rare-failures.md). Running the suite on too few cores, and the bugs that it showed.
+- [The audit](audit.md). Every promise, what checks it, what that found, a trial as a new user, and what is still unchecked.
+- [The baseline](baseline.md). The figures of the first build that worked.
+- [The first round's figures](first-round-figures.md). Every series up to 84e6679.
+- [The harsher mix, with in-sync keepers](harsher-mix.md). Finding its plan again, and its runs with in-sync keepers.
+- [The numbered bugs](bug-list.md). A page for each that reviews of the code have found, and what the fixes cost.
+- [The promises, after pushes and learned backups](promises-after-pushes.md). Ten runs under faults, with steady consumers and streams, and no breach.
+- [The promises, after safe mail and moving backups](promises-after-safe-mail.md). Six runs under faults with no breach, what they left out, and a verdict on the judge of random histories of saves.
+- [The scripts of the first 111 bugs, run again](first-scripts.md). The scripts of the first 111 bugs, run again.
+- [The second audit](audit-second-round.md). The promises, judged again from outside after recovery was rewritten.
+- [The second round's earlier figures](second-round-figures.md). The series before the release's own.
+- [The tests that changed with detours, slow hosts, spilling and published names](test-changes-sick-hosts.md). The same, with what was repaired and what was left.
+- [The tests that changed with the in-sync rules, and whether each is as strict](test-changes-recovery.md). A second reader's verdicts, and what was restored.
+- [What Moorings promises](promise-list.md). Every promise, with its last verdict under faults.
+- [What the fixes after cf8c3f30 cost, and what testing them found](what-the-fixes-cost.md). The full load before and after, and where fixes caused bugs.
+- [What the manual admits](admitted-limits.md). Which of its limits are bugs.
+
+## Languages and tools
+
+- [A second reading of global arrays, saves and other libraries' arrays](reading-arrays-and-saves.md). Their promises under kills and pauses, and seven faults.
+- [Checking the rule for teams](checking-teams.md). What was tried, and a verdict on each changed test.
+- [Checking the rules on values](checking-the-rules-on-values.md). What a second model broke, and what held.
+- [Nine bugs that seemed beyond a fix](what-stays-unfixed.md). Each attempt to break their arguments.
+- [Trying saves in doubt and salvage](trying-saves-and-salvage.md). What held, what could not be narrowed, and a verdict on each changed test.
+
+## Streams and teams
+
+- [Checking a team's writer, plans of blocks and joins](checking-teams-and-steps.md). What an outsider broke in the writer.
+- [Checking pushes, transfers on the loop and learned backups](checking-pushes-and-learned-backups.md). Slow links, full and expelled receivers, and two bugs in short turns.
+- [Checking streams](checking-streams.md). A recorder of writers, readers and plots under faults, and five bugs outside the table.
+
+## The client's rules
+
+- [Reading the client](reading-the-client.md). Four faults that a second reading found, and what held.
+
+## The exchange, and scale
+
+- [A reading of the changes for bursts and for overload](reading-bursts-and-overload.md). A late expulsion, and two weak tests.
+- [A second reading of direct delivery](reading-direct-delivery.md). Four faults that a second reading found, one of them a leak.
+- [A second reading of unrecorded groups, keyed sums, the shelf and protection keys](reading-groups-and-sums.md). A second reading of those, and three faults with one cause.
+- [Checking full stores](checking-full-stores.md). A huge put that short ones starved, and a verdict on each changed fault test.
+- [Checking the waits of calls, and shuffles](checking-calls.md). A second reader's trials of deadlines by progress and of shuffles, and why two tight seeds were slow.
+- [Hundreds of machines](hundreds-of-machines.md). 256 lose a rack, 10,240 workers lose a host, and the judge misread their clocks.
+- [Safe mail, checked by an outsider](safe-mail-checked.md). Four bugs, what held, what `dumps` and `publish` now cost, and a verdict on each changed test.
+- [Where the time goes](where-the-time-goes.md). Each phase of an exchange beside its limit, on sixty machines and on one, and why the last are last.
+
+## The protocol
+
+- [What a failed host costs](repair-figures.md). Ticket calls and second deaths, before and after repairs began early.
+
+## The replicated log
+
+- [A second reading of the ready line, bundles, stripes and fused sends](reading-the-redesigns.md). Verdicts on the changed fault tests, and one fault in fused sends.
+- [Checking the log under load](checking-the-log.md). What the checker lacked, and the times of elections. Earlier checks were of the registry.
+- [Reading the log for faults](reading-the-log.md). Eight faults in starting and stopping, and what held.
+- [Recovery and freezing, checked by someone else](freezing-checked.md). Three bugs, and a verdict on each changed test and judge.
+- [The checks of every promise before the log](earlier-promise-checks.md). The checks of the promises under the registry.
+- [The tests that changed with the log and the client's rules](test-changes-for-the-log.md). A verdict on each fault test and judge that the two redesigns changed.

@@ -1,103 +1,0 @@
-# Safe mail: one rule in place of two deputies
-
-**The problem.** [Deputies](deputies.md) were added in two rounds of patches, and an unflushed message was still lost in four ways: bugs [3895](bugs/3895-a-message-that-has-not-left-its-host.md), [4062](bugs/4062-repairs-evict-a-deputys-body.md), [4111](bugs/4111-more-than-a-deputy-takes.md) and [4112](bugs/4112-a-message-behind-a-waiting-put.md).
-They also took a bystander's room ([3953](bugs/3953-a-forwarded-body-takes-a-bystanders-room.md)), and any silent neighbour delayed `PeerGone` ([3991](bugs/3991-a-silent-deputy-delays-peer-gone.md)).
-The six have one cause. The sender never knew whether a second host had its mail, so it could not wait when none did.
-
-**The rule.** Each link knows how much of its mail is safe. Senders wait only for what is not. [The protocol](../docs/internals/protocol.md#deputies) has the details.
-
-## Long bodies
-
-| option | verdict |
-| --- | --- |
-| The deputy keeps an evictable copy. | As it was. Repairs evict it (4062). |
-| The deputy holds its copy. | Tried before. It kept out puts and repairs (4151, 4152). |
-| Every long body is an ordinary put. | Not built. It fails on a drained host, with too few hosts, and between full ones, and unread bodies fill their sender's store. The first seven tests of `test_long_messages.py` are those scenes. They passed before this change, and pass now. |
-| `send` returns at once, and the node puts a body that is late. | Not built. For a full receiver that is 3953 and 4152 again under another name, and nothing bounds the time that a large body is unsafe. |
-| The body goes ahead, and `send` returns once the receiver's host has it. It is put only if that host is silent. | Chosen. |
-
-Since the message is sent last, a send that raises has still sent nothing. No parcel ever waits for a body, so the handoffs of bodies, their weight on links and a stop's watch on their bytes all went.
-The receiver's side needed no new table: the body is *expected*, as an aimed put is, and only may not be evicted.
-
-**What it costs.** A long send no longer overlaps with the next. Three runs of each in turn, between two nodes on four cores of a very busy machine, in µs a message:
-
-| | a stream of 40 kB | a stream of 1 MiB |
-| --- | --- | --- |
-| before | 358, 504, 357 | 2,304, 2,719, 2,751 |
-| after | 585, 914, 685 | 1,599, 2,707, 1,447 |
-
-So one thread's stream of bodies just over the limit is about half as fast, and for large ones the noise hides any cost. The time from a single `send` to its `recv` varied too much to compare.
-The source of the crates grew by about 190 lines. Bodies and futures lost their queues, but the choice of a deputy, its naming and the waits are new.
-
-**What it breaks.** A program that sent a long message to a host with no room, and made that room later from the same thread, now waits 45 s and gets `StoreFull`. A host refuses a body only when it is already a quarter beyond its size, so that is rare.
-But the tests of bug 530 swap small values between two such hosts, and each frees its room only after its own send. So the 2 MiB that a full store lends to outgoing bodies are now lent to incoming ones too.
-One loan serves both ways. On a host that is beyond its limit, unread bodies can therefore keep its own long sends waiting. Two loans would have needed a second count in the store.
-
-With `--copies 1` a put has no second host, so a long send waits for a silent receiver. A deputy used to take that body.
-
-## Who the deputy is
-
-| option | verdict |
-| --- | --- |
-| Both ends work it out from the ids. | As it was. It can be silent or full, and the receiver must ask it at every expulsion (3991). |
-| The sender chooses, and names it in the table. | The first design. A sender that dies just after its deposit has not named it. And the name must outlast the sender's membership, since a paused receiver skips views, so somebody else has to remove it. |
-| The sender chooses, and the deputy names itself, in its own record in the view. | Chosen. It does so whether or not the sender lives. The name goes when the deputy has nothing, or with the deputy, so nothing can be left behind. |
-
-The old page feared that one pause would bring an entry from every sender. The leader gathers members' changes into one view for each rest, which is 100 ms among 60 hosts, so it brings a few views.
-
-A deputy that has let go of everything asks to be unnamed, and new mail can come while that is on its way. The view would still show the old name, and then lose it. So each naming has a serial, which the receipt gives.
-
-**A full deputy.** To go on at a second deputy from where the first stopped would use all the room that there is, but the receiver would have to merge forwards that come in any order.
-To give each next deputy as much as it takes would fill every host with copies of one prefix. So each deposit says how large the whole is, and is taken or refused whole. One pair's mail must fit on one deputy.
-
-## When a peer is silent
-
-A doubt takes 1 to 1.5 s, and misses a peer that acknowledges but is behind in the log. So the link asks for an answer at once when its mail is 750 ms old, and calls the peer silent 500 ms later.
-A long body, a deposit and a `publish` ask at the start, so they go round a paused host in about half a second. Healthy mail is acknowledged within the window, and adds no frame.
-
-A slow link that still moves gets no deputy. Deposits would double the traffic of a host whose own link is the slow one. Its senders wait once their mail is 2 s old.
-
-**A wrong guess.** The allowance for a silent peer's backlog was first renewed whenever the peer counted as silent. One that is working through 32 MiB is slow to reach the question behind them, so the allowance ratcheted up, and the backlog grew to 69 MB. `a_flood_does_not_keep_the_backlog_of_a_peer_that_has_returned` caught it.
-
-A flood reaches 4 MiB long before its mail is 750 ms old, and its sender then stood still for 1.25 s. So a link that fills up also asks at once.
-
-**With no third host,** as in a cluster of two, senders to a silent host now wait at 4 MiB, and not at 132. That bounds what a death can take. The age does not count there, since waiting would make nothing safe.
-
-## Futures
-
-The message leaves with its pledge, and the put's outcome follows as one more piece of mail, which deputies keep like the rest. The queue moved from the sender's node to the receiver's, where it replaced the queue for bodies.
-`Owes` went, because a sender's going now comes behind all its messages.
-
-The audit found what this did to teams. A rank whose host died with its part unsaved used to be silent, and now sent a void handle, so the others raised `Refused` and not `PeerGone`. A team now takes such a handle for its rank's going.
-
-## The judge
-
-`oracle/messages.rs` demands a message once its node has called it safe, or 3 s after it was sent if its host could reach a third. It excuses only the failure of a host that was given the message.
-On the old code it failed 4 of 4,000 ordinary seeds: two long bodies, one short message and one future. About 140 more ended early on a fault of the judge's own, since mended.
-So ordinary seeds seldom draw the scene, and `--mail` plays it again and again. With that option it catches three flaws: a deputy that is silent, a receiver that does not wait for its deputy, and lost messages behind a put.
-
-The simulator has no names, so it checks the wait that `publish` makes, and real processes check that `publish` makes it. Its stores have no limit for deposits: `hosts/deputies.rs` has the refusals.
-
-## At full load
-
-The fear was that waiting senders would stall every worker. These are single runs of `moorings bench counts --duration 15 --fault-at 3` on 32 cores, with pauses of 10 s. The figure is the worst wait of an exchange among the other hosts.
-
-| struck | paused, ms | killed, ms |
-| --- | --- | --- |
-| one host of 60 | 442 | 200 |
-| six, in one rack | 1,255 and 330 | 163 |
-| six, with no racks | 10,824 and 10,132 | 32,638 |
-
-The last row looked like that fear come true, and is not. Six hosts of no common rack have both copies of some values. Each worker of this load is one thread, and one that fetches such a value waits for its keepers, with its exchanges behind it.
-With the six in one rack every value has a copy elsewhere, the same mail waits for them, and the long waits are gone. `--fault-hosts` now puts them in one.
-
-The run of 1,255 ms misses the bound of 1 s. Its machine was slow before the fault too, with a p99 of 184 ms, and waited 52 s for its host's processors. Its worst waits came 1.5 to 3 s after the pause, when repairs and deposits both begin. We did not trace which of the two it was.
-
-On 88f1d938, after the checks of the new rules, six paused in one rack gave 834, 175 and 257 ms, and six killed 180. One paused gave 152, and one killed 129. No change had been aimed at this, so the worse run above can come again.
-
-## What is left
-
-- The instant of bug 3895, which [the reference](../docs/reference/api.md#when-a-message-is-safe) states.
-- Bug 3991, for a deputy that has mail of that sender's host for that receiver's.
-- A deputy that is lost after its sender, and before it has forwarded, takes the mail with it. That is two hosts, as for a value.
-- `PeerGone` for a sender whose deputy was named only after its expulsion comes at once, and the forwards are dropped. That mail had never been called safe.

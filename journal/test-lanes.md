@@ -1,71 +1,0 @@
-# `make test` in lanes
-
-**The problem.** `.ci/run` took 37 to 40 minutes on 32 cores, and 18 GB of disk. One run had failed on a full disk, and one on a stray pass of an expected failure, each far into it.
-No test was to be dropped or eased. [The earlier schedule](test-schedule.md) had been made for a third as much testing.
-
-Nothing recorded how long a stage took, and we had only three cores to measure on. So all the figures for 32 cores below are estimates.
-
-## Where the time went
-
-| part | measured on three cores | what that suggests for the whole |
-| --- | --- | --- |
-| Python tests marked `slow` | Every tenth: 70 tests, 1,263 s, of which 261 s were CPU | 12,000 s, at about a sixth of a core |
-| the other Python tests | Every twelfth: 225 tests, 625 s, of which 264 s were CPU | 7,000 s, at about half a core |
-| Rust tests | 213 s in turn, with two files of a minute each. About 1,000 s of CPU to build. | |
-| simulator | 191 s for the seeds, and 185 s for the other files, one after another | 3,700 s of CPU for the seeds, which grow with the cores |
-| model checks | 165 million states took 3,250 s of CPU and 8 GB, side by side. We stopped it before the last walks. | They had taken 434 s on 32 cores, which is 13,900 s of cores. |
-
-The two samples of Python tests ran at once, eight tests on three cores, with other work at low priority. That is like 85 on 32 cores, and all passed.
-So the largest stage used a fifth of the machine, and 24 processes would need 13 minutes for it.
-
-The largest search has 33 million states, so its four threads may end the first stage. One search of the model gains little from more threads, since each thread has its own memory of what a node does with an input. A search of 167,552 states took 1.4 s on one thread and 0.77 s on three.
-
-## What changed
-
-| change | gain by itself |
-| --- | --- |
-| The slow Python tests run 32 at a time, beside 20 others. | About 5 minutes. |
-| The Rust tests run in the second of those lanes, ten at a time. | About 2 minutes. |
-| The model's searches run side by side, on at most four threads each, and not one at a time on all. | Perhaps 4 minutes. |
-| The release build, the tests' build, Clippy, the model and the tools all begin at once. Clippy and the model have target folders of their own, since Cargo locks a folder for a whole build. | A few minutes of a fresh clone. |
-| The simulator's seeds run beside its other files and the wheel. | Up to 2 minutes. |
-| `.ci/run` turns off incremental compilation. | It had been 3.4 of 4.8 GB in one tree's debug folder, which had no debugging information. |
-| The C library is installed once for a run of pytest, and not by each process. | Over 40 MB for each. |
-
-That should come to about 23 minutes: 4.5 for the builds, 8 for the tests with time limits, 6.5 for the heavy ones and 4 for the rest.
-
-The disk is checked before anything is built. The expected failures run as soon as the builds are done, and no step begins after one of them has passed.
-For that, the simulator and the wheel go last. They still fill each other's idle cores, as the model checks fill those of the builds.
-
-## What we did not do
-
-| option | why not |
-| --- | --- |
-| One run of pytest with 52 processes. | Neighbouring tests are alike, so at times all 52 would be busy ones. Two lanes bound each kind. |
-| Shuffle the tests, to mix the two kinds. | It bounds them only on average, and changes which tests share a process. |
-| The longest tests first, from recorded times. | The record would go stale. The longest in our sample took 146 s, so that is the most that it could gain. |
-| The model checks or the heavy tests beside those with time limits. | The checker's runs [have failed beside other load](rare-failures.md#the-checker-beside-other-load). |
-| cargo-nextest. | Users may lack it, and the Rust tests no longer take time of their own. |
-| Remove each test's folder when it passes. | The next test of that name would get the same path, and some state goes by paths. The samples left only 165 MB. |
-| Write the runner in Bash. | We began so. A script's background jobs ignore SIGINT, and the tests of Ctrl-C would have inherited that. |
-
-**A wrong guess.** We suspected that compiling Python's modules in every process was costly, where writing bytecode is turned off. It is 0.04 s for each.
-
-**The risk.** Twice as many clusters now start and stop at once. A test that is marked `slow` but keeps cores busy takes more than its share: one in our sample used 78 s of CPU.
-
-## The first whole run
-
-It took 28.6 minutes from a fresh clone, and 11.3 GB: 7.6 in `target`, 2.7 in `.tools` and 1.0 in `.venv`. Others were still using the machine in its first four minutes.
-
-| stage | estimate, minutes | taken | what ended it |
-| --- | --- | --- | --- |
-| builds and model checks | 4.5 | 7.3 | the model |
-| tests with time limits | 8 | 8.6 | the second lane, by three minutes |
-| heavy tests | 6.5 | 7.1 | |
-| wheel and simulator | 4 | 5.4 | the wheel, whose build has long stretches on one core |
-
-No test with a time limit failed. The first and the last stage each left cores idle while they waited for one long job, so they are now one stage, and the wheel is built in it.
-That puts off a stray pass by about a minute. The lanes of the second stage were left as they are: to even them would gain a minute, and would run more tests at once.
-
-The second run, on a quiet machine and from a fresh clone, took 24.3 minutes and the same disk: 7.7 for the first stage, 8.7 for the second and 7.8 for the last. The expected failures had ended after 9 minutes.
-Its one failure was a test that still used an argument's old name. The model checks still end the first stage, and two tests of `moorings check` that run in turn take 200 s of the last.

@@ -35,7 +35,7 @@ from pathlib import Path
 
 import numpy as np
 
-from moorings._node_command import executable
+from moorings._launch._node_command import executable
 from moorings_bench.burst import SILENT_S
 from moorings_bench.floor import dial, read_exactly
 from moorings_bench.team import Team

@@ -10,14 +10,17 @@
 A value is freed once every worker has let go of it, and no sooner.
 """
 
-from . import _queues  # noqa: F401  A finalizer may drop a handle, and can import nothing.
+# Stored pickles name the private modules that lie beside this file, so those never move.
+
+from ._collectives._plans import BlockPlan, Plan
+from ._collectives._steps import TeamWriter, Tile
+from ._collectives._teams import Team
+from ._core import _hooks  # noqa: F401  The extension needs them before any call.
+from ._core._streams import Item, Reader, Writer
 from ._global_array import GlobalArray
 from ._native import VERSION as __version__
 from ._native import Handle, Message
-from ._plans import BlockPlan, Plan
-from ._steps import TeamWriter, Tile
-from ._streams import Item, Reader, Writer
-from ._teams import Team
+from ._pools import _queues  # noqa: F401  A finalizer may drop a handle, and can import nothing.
 from ._worker import Draft, Worker, WorkerInfo, connect, current_worker
 from .errors import (
     BadHandle,
@@ -40,13 +43,13 @@ from .errors import (
 # A job starts a thousand processes that import this package, so it loads only what each needs.
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from ._cluster import LocalCluster
-    from ._local_node import LocalNode
+    from ._launch._cluster import LocalCluster
+    from ._launch._local_node import LocalNode
 else:
 
     def __getattr__(name):
         if name in ("LocalCluster", "LocalNode"):
-            from . import _cluster
+            from ._launch import _cluster
 
             return getattr(_cluster, name)
         if name == "aio":

@@ -12,7 +12,7 @@ import dask.array
 import numpy
 from dask.task_spec import Task
 
-from . import _xarray_errors
+from ._compat import _xarray_errors
 from ._global_array import GlobalArray, assemble
 
 # Those in this process. While there are none, no scheduler need look for them in its tasks.

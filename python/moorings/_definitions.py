@@ -30,7 +30,9 @@ from cloudpickle.cloudpickle import (
     _make_skeleton_enum,
 )
 
-from . import _lazy, _notebook, _pickling, _signals
+from . import _pickling
+from ._compat import _lazy
+from ._core import _notebook, _signals
 from ._namesakes import (
     CACHED,
     MAIN,

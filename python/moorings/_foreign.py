@@ -14,7 +14,7 @@ from array import ArrayType
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from . import _signals
+from ._core import _signals
 from ._native import Buffer, Piece, retype_dlpack
 from .errors import Refused
 

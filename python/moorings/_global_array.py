@@ -7,8 +7,9 @@ import operator
 import sys
 from typing import TYPE_CHECKING, Any, NoReturn, Self
 
-from . import _elements, _foreign, _native, _parts, _slabs, _values
-from ._fill_values import element as element
+from . import _foreign, _native
+from ._core import _elements, _parts, _slabs, _values
+from ._core._fill_values import element as element
 from ._worker import _real
 from .errors import Refused
 

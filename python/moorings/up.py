@@ -9,10 +9,10 @@ import sys
 import warnings
 
 from . import Error, LocalCluster
-from ._cluster import announcing_deaths
-from ._local_node import NOT_HANDED_OVER
-from ._node_command import add_options
-from ._stderr import write_line
+from ._launch._cluster import announcing_deaths
+from ._launch._local_node import NOT_HANDED_OVER
+from ._launch._node_command import add_options
+from ._launch._stderr import write_line
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -13,7 +13,8 @@ import xarray
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
-from . import Handle, Refused, Worker, _comparisons, _xarray_errors
+from . import Handle, Refused, Worker
+from ._compat import _comparisons, _xarray_errors
 
 __all__ = ["store"]
 

@@ -18,7 +18,8 @@ import numpy as np
 import pytest
 
 import moorings
-from moorings import _classes, _pickling
+from moorings import _pickling
+from moorings._core import _classes
 from support import await_empty
 
 calls = []  # Of the classes' own code, which must run exactly as often as under pickle.

@@ -10,7 +10,7 @@ from support.toolchain import PROGRAMS
 @pytest.mark.parametrize(
     "module, call",
     [
-        ("moorings._values", "handle.fetch()"),
+        ("moorings._core._values", "handle.fetch()"),
         ("moorings._fused", "worker.send(worker.id, len)"),
         ("moorings._pickling", "worker.dumps(len)"),
     ],

@@ -23,7 +23,7 @@ sys.settrace(collect)
 import moorings
 for path in sorted(pathlib.Path(moorings.__file__).parent.glob("_[a-z]*.py")):
     importlib.import_module(f"moorings.{path.stem}")
-assert "moorings._classes" in traced
+assert "moorings._core._classes" in traced
 """
 
 

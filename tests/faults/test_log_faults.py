@@ -8,7 +8,7 @@ import time
 import pytest
 
 import moorings
-from moorings._cluster import status_of
+from moorings._launch._cluster import status_of
 from support import MB, SETTLE_SECONDS, arbiter, await_empty, await_stats, eventually, noise, takes
 from support.faults import EXPELLED_BY_SECONDS, Saved, Traffic, keepers, leader, paused
 from support.open_bugs import begin

@@ -9,7 +9,7 @@ import warnings
 
 import pytest
 
-from moorings._cluster import status_of
+from moorings._launch._cluster import status_of
 from support import MOORINGS, command, eventually, takes
 from support.faults import Estate
 

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import moorings
-from moorings._cluster import ARBITER_HOST
+from moorings._launch._cluster import ARBITER_HOST
 from support import MOORINGS, WrongAnswer, command, demand, eventually
 from support.faults import paused
 from support.network import Hosts, isolated, shell

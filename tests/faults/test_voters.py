@@ -6,7 +6,7 @@ import signal
 import pytest
 
 import moorings
-from moorings._cluster import status_of
+from moorings._launch._cluster import status_of
 from support import MB, await_stats, command, eventually, is_gone, takes
 from support.faults import Saved, Traffic, leader, paused
 

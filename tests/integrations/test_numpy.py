@@ -331,7 +331,7 @@ def test_masking_land_by_comparing_a_handle_is_refused(a):
 
 def with_its_stand_ins(worker, value):
     """A handle, and what pools and Dask give in its place during a fault."""
-    from moorings._pools import UnloadedHandle, UnsentHandle
+    from moorings._pools._unloaded import UnloadedHandle, UnsentHandle
     from moorings.dask._pickles import LateHandle
 
     handle, fault = worker.put(value), moorings.Unavailable("away")

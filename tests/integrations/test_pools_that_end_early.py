@@ -11,7 +11,7 @@ from concurrent.futures.process import BrokenProcessPool
 import pytest
 
 import moorings
-from moorings import _unread
+from moorings._pools import _unread
 from support import SETTLE_SECONDS, WrongAnswer, await_empty, eventually
 from support.open_bugs import demand_empty, run_apart
 

@@ -5,7 +5,7 @@ import signal
 import time
 
 import moorings
-from moorings import _cluster, _local_node
+from moorings._launch import _cluster, _local_node
 from support import demand, eventually
 
 

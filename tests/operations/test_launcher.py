@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 import moorings
-from moorings._cluster import await_acquainted
+from moorings._launch._cluster import await_acquainted
 from support import FOUND, MB, MOORINGS, arbiter_of, command, eventually, is_gone, script
 
 

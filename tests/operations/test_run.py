@@ -16,8 +16,8 @@ import psutil
 import pytest
 
 import moorings
-from moorings._cluster import known_to
-from moorings._node_command import announce_death
+from moorings._launch._cluster import known_to
+from moorings._launch._node_command import announce_death
 from moorings.run.supervisor import ANSWER_SECONDS, REFUSED_SECONDS
 from support import MB, MOORINGS, arbiter_of, eventually, is_gone, leave_out
 from support.faults import Saved, paused

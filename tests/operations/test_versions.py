@@ -7,7 +7,7 @@ import sys
 import pytest
 
 import moorings
-from moorings import _cluster, _local_node
+from moorings._launch import _cluster, _local_node
 from support import MOORINGS
 
 OTHER_VERSION = 127

@@ -27,7 +27,7 @@ class Alarm(Exception):
 def interrupt_a_call(_, frame):
     """Anywhere else, only the program could know whether its call had returned."""
     modules = {it.f_globals["__name__"] for it, _ in traceback.walk_stack(frame)}
-    if modules & {"moorings._teams", "moorings._plans"}:
+    if modules & {"moorings._collectives._teams", "moorings._collectives._plans"}:
         raise Alarm
 
 

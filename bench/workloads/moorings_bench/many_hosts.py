@@ -6,6 +6,7 @@ import os
 import random
 import signal
 import statistics
+import sys
 import time
 from argparse import Namespace
 from collections.abc import Callable, Iterator
@@ -14,10 +15,12 @@ from pathlib import Path
 
 import moorings
 from moorings import LocalNode
-from moorings import _cluster as internals  # Whole, since older builds lack its `status_of`.
 
 from .crew import Crew
 from .team import Failed
+
+# Older builds, which this also drives, have that module in another place.
+internals = sys.modules[moorings.LocalCluster.__module__]
 
 PAUSE_S = 5.0
 NAMES_ON_A_HOST = 20

@@ -16,18 +16,19 @@ use crate::{
     forks::{Found, intern},
     hand_over::with_own_in_task,
     handle::Handle,
+    hooks::hooks,
     steps::StepValues,
     worker::Worker,
 };
 
 pub fn module(py: Python<'_>) -> PyResult<&Bound<'_, PyModule>> {
     static MODULE: Found<PyModule> = Found::new();
-    MODULE.by(py, || py.import("moorings._global_array"))
+    MODULE.by(py, || py.import(&hooks().global_array))
 }
 
 pub fn is_global(object: &Bound<PyAny>) -> PyResult<bool> {
     static CLASS: Found<PyAny> = Found::new();
-    Ok(object.get_type().is(CLASS.import(object.py(), "moorings._global_array", "GlobalArray")?))
+    Ok(object.get_type().is(CLASS.import(object.py(), &hooks().global_array, "GlobalArray")?))
 }
 
 /// Where the tiles of a global array lie.

@@ -1,4 +1,4 @@
-//! What `moorings._classes` has found out about the classes in messages.
+//! What `moorings._core._classes` has found out about the classes in messages.
 //!
 //! A program may change or replace a class at any time, and pickle would notice. So whatever is
 //! remembered here is checked before each use, and found out again if it no longer holds.
@@ -19,10 +19,9 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::{
     forks::{Found, intern},
+    hooks::hooks,
     lock,
 };
-
-const HELPERS: &str = "moorings._classes";
 
 /// A class, and where pickle looks for it.
 pub struct Name {
@@ -58,7 +57,7 @@ impl Name {
     }
 }
 
-/// The fields are explained in `moorings._classes.Plan`.
+/// The fields are explained in `moorings._core._classes.Plan`.
 pub struct Plan {
     pub name: Name,
     pub pickled_name: PyBackedBytes,
@@ -141,7 +140,7 @@ pub struct Sendable {
 
 impl Sendable {
     fn new(instance: &Bound<PyAny>) -> PyResult<Self> {
-        let (class, helpers) = (instance.get_type(), instance.py().import(HELPERS)?);
+        let (class, helpers) = (instance.get_type(), instance.py().import(&hooks().classes)?);
         let form = if has_reducer(&class)? {
             Form::Pickled
         } else if let Some(dtype) = helpers.call_method1("scalar_code", (instance,))?.extract()? {
@@ -174,7 +173,7 @@ fn has_reducer(class: &Bound<PyType>) -> PyResult<bool> {
 /// Whether an instance with these attributes has its own say in how it is pickled.
 pub fn has_hooks(attributes: &Bound<PyDict>) -> PyResult<bool> {
     static HOOKS: Found<PyTuple> = Found::new();
-    let mut hooks = HOOKS.import(attributes.py(), HELPERS, "HOOKS")?.iter();
+    let mut hooks = HOOKS.import(attributes.py(), &hooks().classes, "HOOKS")?.iter();
     hooks.try_fold(false, |found, hook| Ok(found || attributes.contains(hook)?))
 }
 
@@ -208,8 +207,7 @@ pub fn named(py: Python, pickled_name: &[u8]) -> PyResult<Arc<Name>> {
     match NAMES.get(pickled_name) {
         Some(name) if name.still_finds_class(py)? => Ok(name),
         _ => {
-            let name =
-                py.import("moorings._pickling")?.call_method1("load_name", (pickled_name,))?;
+            let name = py.import(&hooks().pickling)?.call_method1("load_name", (pickled_name,))?;
             Ok(NAMES.insert(pickled_name.into(), name.extract()?))
         }
     }
@@ -220,7 +218,7 @@ pub fn scalar<'py>(py: Python<'py>, dtype: &[u8], bytes: &[u8]) -> PyResult<Boun
     let maker = match MAKERS.get(dtype) {
         Some(maker) => maker,
         None => {
-            let maker = py.import(HELPERS)?.call_method1("scalar_maker", (dtype,))?;
+            let maker = py.import(&hooks().classes)?.call_method1("scalar_maker", (dtype,))?;
             MAKERS.insert(dtype.into(), maker.extract()?)
         }
     };

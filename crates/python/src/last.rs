@@ -1,7 +1,7 @@
 //! A worker's calls as subscripts, such as `Last.RECV[worker, sender, tag, timeout]`.
 //!
 //! Python runs signals' handlers as a native call returns, and one that raises throws the result away.
-//! It runs none after a subscript. `moorings._mail` makes the methods that programs use out of these.
+//! It runs none after a subscript. `moorings._core._mail` makes the methods that programs use out of these.
 
 use pyo3::{prelude::*, types::PyTuple};
 

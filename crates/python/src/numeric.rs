@@ -2,7 +2,7 @@
 //!
 //! A rank has usually just woken, so each line that the interpreter runs misses the cache.
 //!
-//! Invariant: it gives what `moorings._values` would, or nothing.
+//! Invariant: it gives what `moorings._core._values` would, or nothing.
 
 use std::sync::OnceLock;
 

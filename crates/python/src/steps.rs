@@ -1,4 +1,4 @@
-//! A team's writer, and the body of one of its steps, for `moorings/_steps.py`.
+//! A team's writer, and the body of one of its steps, for `moorings/_collectives/_steps.py`.
 
 use std::{
     collections::BTreeMap,
@@ -21,6 +21,7 @@ use crate::{
     forks::Found,
     hand_over::with_own_in_task,
     handle::Handle,
+    hooks::hooks,
     streams::{How, run},
     teams::{Request, collective},
 };
@@ -161,5 +162,5 @@ pub fn step_body(py: Python, item: &Item, contents: Arc<Contents>) -> PyResult<P
     let mut inner = values.handles(py, &Vec::from_iter(rank_values..contents.handle_count()))?;
     let plain = (!plain.is_empty()).then(|| body::decode(py, plain, &mut inner)).transpose()?;
     let given = (PyBytes::new(py, layout), values, plain.map(|it| it.object));
-    Ok(BODY.import(py, "moorings._steps", "body")?.call1(given)?.unbind())
+    Ok(BODY.import(py, &hooks().steps, "body")?.call1(given)?.unbind())
 }

@@ -1,4 +1,4 @@
-//! Writers, readers and items of streams, for `moorings/_streams.py`.
+//! Writers, readers and items of streams, for `moorings/_core/_streams.py`.
 //!
 //! Each call that can wait takes `is_async`, and then gives a [`Call`] in place of its result.
 

@@ -16,6 +16,7 @@ use crate::{
     call::Call,
     errors::{Refused, blocking, duration, is_interruption, raise},
     handle::Handle,
+    hooks::hooks,
     steps::TeamWriter,
     worker::Worker,
 };
@@ -69,7 +70,7 @@ fn cause_of(py: Python, error: &PyErr) -> client::Error {
 /// Pickling runs Python code, in which a signal's handler may raise anything.
 fn is_from_a_handler(py: Python, error: &PyErr) -> PyResult<bool> {
     let error = error.clone_ref(py).into_value(py);
-    py.import("moorings._signals")?.call_method1("is_from_a_handler", (error,))?.extract()
+    py.import(&hooks().signals)?.call_method1("is_from_a_handler", (error,))?.extract()
 }
 
 /// `given`, `finish`, `timeout` and `is_async`.

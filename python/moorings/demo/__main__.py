@@ -10,7 +10,7 @@ import numpy as np
 
 import moorings
 
-from .._node_command import path_argument
+from .._launch._node_command import path_argument
 from . import model, picture, strip
 
 HOSTS = 3

@@ -9,9 +9,9 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple, NoReturn
 
 from .. import Error, LocalCluster
-from .._cluster import announcing_deaths
-from .._local_node import KeptArbiter
-from .._node_command import add_options, own_release
+from .._launch._cluster import announcing_deaths
+from .._launch._local_node import KeptArbiter
+from .._launch._node_command import add_options, own_release
 from . import checkpoints, launchers
 from .channel import say
 from .job import Job

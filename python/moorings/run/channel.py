@@ -8,8 +8,8 @@ import threading
 import time
 from typing import Any
 
+from .._launch._stderr import write_line
 from .._native import Tls
-from .._stderr import write_line
 from ..errors import Refused
 
 SIOCGIFADDR = 0x8915

@@ -15,8 +15,8 @@ from pathlib import Path
 from typing import Literal
 
 from .. import _native
-from .._local_node import KeptArbiter
-from .._node_command import announce_death, in_background, own_release
+from .._launch._local_node import KeptArbiter
+from .._launch._node_command import announce_death, in_background, own_release
 from ..errors import Error, NotSaved, Refused
 from .channel import say
 from .signals import pause

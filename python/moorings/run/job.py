@@ -25,15 +25,15 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, Self
 
-from .._local_node import WATCH_SECONDS, KeptArbiter, Supervisor, found_on_arbiter
-from .._native import path_as_typed
-from .._node_command import (
+from .._launch._local_node import WATCH_SECONDS, KeptArbiter, Supervisor, found_on_arbiter
+from .._launch._node_command import (
     START_SECONDS,
     flags,
     in_background,
     keep_announcing_death,
     make_log_directory,
 )
+from .._native import path_as_typed
 from ..errors import Refused, Unavailable
 from .channel import LEAVE, PING, PROVE, STOP, STOP_SECONDS, SUSPEND, Channel, address_of, say
 from .checkpoints import Saver, saver_here

@@ -10,7 +10,7 @@ import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
-from .._node_command import START_SECONDS
+from .._launch._node_command import START_SECONDS
 from . import launchers
 from .channel import STOP_SECONDS, say
 from .checkpoints import WARNED

@@ -21,7 +21,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import IO, Any, NoReturn
 
-from .._node_command import executable, in_background, make_log_directory
+from .._launch._node_command import executable, in_background, make_log_directory
 from ..errors import Error, Refused
 from .channel import LEAVE, PING, PROVE, STOP, SUSPEND, Channel, address_of, say
 from .checkpoints import note_warning, own_release, run_native

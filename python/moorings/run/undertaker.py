@@ -16,7 +16,7 @@ import sys
 import time
 from pathlib import Path
 
-from .._node_command import in_background
+from .._launch._node_command import in_background
 from .channel import STOP, STOP_SECONDS, Channel
 
 

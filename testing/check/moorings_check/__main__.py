@@ -13,7 +13,7 @@ import tempfile
 import tomllib
 from pathlib import Path
 
-from moorings._node_command import path_argument
+from moorings._launch._node_command import path_argument
 
 from . import loss, machine, plan, proxy
 from .cluster import FEW_HOSTS, MOST_HOSTS, Cluster

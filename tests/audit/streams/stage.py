@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 import moorings
-from moorings._cluster import status_of
+from moorings._launch._cluster import status_of
 from support import command, eventually
 from support.faults import leader, paused
 from support.network import cut_off, heal

@@ -1,0 +1,1 @@
+"""Teams and their collective calls: plans, global arrays and the writer of steps."""

@@ -1,0 +1,1 @@
+"""Starting nodes on this machine, and leaving nothing behind."""

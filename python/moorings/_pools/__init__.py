@@ -1,0 +1,1 @@
+"""Handles in the queues, pools and executors of the standard library, whose insides it knows."""

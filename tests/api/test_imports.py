@@ -21,8 +21,9 @@ def collect(frame, event, _):
 traced = set()
 sys.settrace(collect)
 import moorings
-for path in sorted(pathlib.Path(moorings.__file__).parent.glob("_[a-z]*.py")):
-    importlib.import_module(f"moorings.{path.stem}")
+package = pathlib.Path(moorings.__file__).parent
+for path in sorted([*package.glob("_[a-z]*.py"), *package.glob("_[a-z]*/_[a-z]*.py")]):
+    importlib.import_module(".".join(path.relative_to(package.parent).with_suffix("").parts))
 assert "moorings._core._classes" in traced
 """
 

@@ -1,11 +1,12 @@
 """A load for which no host has room."""
 
 import contextlib
+import itertools
 
 import pytest
 
 import moorings
-from support import MB, WrongAnswer
+from support import MB, WrongAnswer, eventually
 from support.open_bugs import must_not_raise
 
 pytestmark = pytest.mark.slow
@@ -20,8 +21,13 @@ def test_a_load_waits_for_room_once_and_not_on_each_host(start, connect, tmp_pat
     first, held = workers[0], []
     first.publish("state", first.put(bytes(4 * MB)))
     first.save(tmp_path / "saves")
-    for worker in workers * 5:
+    turns = itertools.cycle(workers)
+
+    def is_full():
         with contextlib.suppress(moorings.StoreFull, moorings.Timeout):
-            held.append(worker.put(bytes(4 * MB), timeout=0.3))
+            held.append(next(turns).put(bytes(MB), timeout=2))
+        return len(held) == 57  # With their backups, these leave 6 MiB in all. The load needs 8.
+
+    eventually(is_full, 60)
     with must_not_raise(moorings.Timeout), pytest.raises(moorings.StoreFull):
         first.load(tmp_path / "saves", timeout=SOON_ENOUGH)

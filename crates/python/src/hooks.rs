@@ -7,8 +7,6 @@ use std::sync::OnceLock;
 use pyo3::prelude::*;
 
 /// `moorings._core._hooks` says what each is for.
-#[derive(FromPyObject)]
-#[pyo3(from_item_all)]
 pub struct Hooks {
     pub classes: String,
     pub elements: String,
@@ -26,8 +24,23 @@ pub struct Hooks {
 static HOOKS: OnceLock<Hooks> = OnceLock::new();
 
 #[pyfunction]
-pub fn register_hooks(hooks: Hooks) {
+pub fn register_hooks(modules: &Bound<PyAny>) -> PyResult<()> {
+    let name = |role| modules.get_item(role)?.extract::<String>();
+    let hooks = Hooks {
+        classes: name("classes")?,
+        elements: name("elements")?,
+        fused: name("fused")?,
+        global_array: name("global_array")?,
+        pickling: name("pickling")?,
+        queues: name("queues")?,
+        signals: name("signals")?,
+        steps: name("steps")?,
+        unloaded: name("unloaded")?,
+        values: name("values")?,
+        worker: name("worker")?,
+    };
     HOOKS.get_or_init(|| hooks);
+    Ok(())
 }
 
 pub fn hooks() -> &'static Hooks {

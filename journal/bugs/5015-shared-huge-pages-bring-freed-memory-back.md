@@ -7,8 +7,8 @@ With `never`, which is the usual setting, the memory went.
 
 **Cause.** The node punches holes for what is freed, and `khugepaged` fills them in to make a huge page around each value that stays. That breaks Promise 5.
 
-**Not fixed.** `MADV_NOHUGEPAGE` on the store's mappings would keep `khugepaged` away. But we tried it on a shared file, and `MADV_COLLAPSE` then fails with `EINVAL`. That is how a store gets its own huge pages, and small ones [cost several times as much](../decisions/full-stores.md#cold-memory).
+**Fix.** On a host with that setting, or `within_size` or `force`, every shared mapping has `MADV_NOHUGEPAGE`. `MADV_COLLAPSE` then fails with `EINVAL`, and that is how a store gets its own huge pages. So the advice is lifted from those 2 MiB for the length of that call.
 
-Two designs are left, and each needs a guest kernel to check it. Every mapping could opt out, and huge pages be made through a short-lived one that does not. Or the mappings could opt out only on a host with that setting, and be slower there.
+To opt out on every host would need no look at the setting. But newer kernels then map even a huge page that exists as small ones, and the usual setting needs no help.
 
-**Test.** There is none, since the scene changes the kernel's settings. So it is among [the limits](../../docs/reference/limits.md#the-hosts-memory), and not the known issues, each of which has a test.
+**Tests.** The bug's scene passes in Debian's 6.1 kernel under QEMU. Before, a store with 3 MiB in use took 150 MiB there. CI can't change the setting, so `test_no_mapping_of_a_store_lets_the_kernel_fill_its_holes` in `tests/operations/test_kernels_and_networks.py` shows it to the processes, and checks their mappings' flags.

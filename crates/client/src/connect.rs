@@ -1,7 +1,8 @@
-//! The one exchange that happens on the node's socket.
+//! The exchanges that happen on the node's socket.
 
 use std::{
     env, io,
+    ops::Range,
     os::fd::OwnedFd,
     path::{Path, PathBuf},
     sync::Arc,
@@ -9,7 +10,7 @@ use std::{
 };
 
 use moorings_ipc::{Hello, Operation, Purpose, VERSION, Welcome, default_socket, frame};
-use moorings_shm::{Connection, socket};
+use moorings_shm::{Connection, Pager, awake_time, socket};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -22,6 +23,9 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// How long past its timeout a take-over that has been sent is awaited.
 const TAKE_OVER_GRACE: Duration = Duration::from_secs(2);
+
+const PAGED_AT_ONCE: u64 = 8 << 20;
+const PAGER_WAIT: Duration = Duration::from_secs(1);
 
 /// `$MOORINGS_NODE`. `moorings run` also gives it the names that srun and Open MPI always pass on.
 pub fn address_in_environment() -> Option<PathBuf> {
@@ -91,6 +95,24 @@ pub fn greet<T: DeserializeOwned>(
     let (hello, mut descriptors) = (Hello { version: VERSION, purpose }, Vec::new());
     let answer = exchange(&connection, address, &hello, &mut descriptors, wait)?;
     Ok(Greeted { connection, answer, descriptors })
+}
+
+/// See [`Welcome::pager`]. If the node does not answer, the worker brings the pages in itself.
+pub(crate) fn pager(address: PathBuf, store: u64) -> Pager {
+    let ask = move |bytes| {
+        let (connection, mut framed) = (Connection::open(&address)?, Vec::new());
+        let purpose = Purpose::BringIn { store, bytes };
+        frame::encode(&Hello { version: VERSION, purpose }, &mut framed);
+        socket::send(&*connection, &framed, &[])?;
+        // It is in the middle of a write, so no other task may run. A signal ends a wait early.
+        let deadline = awake_time() + PAGER_WAIT;
+        while !connection.wait(RETRY_INTERVAL) && awake_time() < deadline {}
+        connection.is_readable().then_some(()).ok_or(io::Error::from(io::ErrorKind::TimedOut))
+    };
+    Box::new(move |bytes: Range<u64>| {
+        let mut starts = bytes.clone().step_by(PAGED_AT_ONCE as usize);
+        _ = starts.try_for_each(|start| ask(start..bytes.end.min(start + PAGED_AT_ONCE)));
+    })
 }
 
 /// Sends one frame, and reads its answer.

@@ -59,7 +59,8 @@ impl Worker {
         let descriptors = descriptors.try_into().map_err(|_| {
             refused("could not receive the node's shared memory; raise the limit on open files")
         })?;
-        let session = Session::open(answer, connection, descriptors).map_err(|error| {
+        let pager = answer.pager.map(|store| connect::pager(absolute.clone(), store));
+        let session = Session::open(answer, connection, descriptors, pager).map_err(|error| {
             refused(format!("could not attach to the node ({error}); check `ulimit -a`"))
         })?;
         let id = session.qualify(session.welcome.worker);

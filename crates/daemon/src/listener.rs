@@ -32,6 +32,7 @@ use crate::{
     control::Log,
     failures::{not_a_member, refused},
     inbox::{Inbox, Input},
+    store::memory,
     workers::{
         Newcomer, mailbox_body_bytes,
         names::{Claim, LOG_WAIT},
@@ -59,6 +60,7 @@ struct Porter {
     carry_limit: u64,
     mailbox_bytes: u64,
     polls: bool,
+    store: Option<Store>,
     /// The arena and the doorbell, which every worker gets after its own. An arbiter has none.
     descriptors: Vec<OwnedFd>,
 }
@@ -89,6 +91,7 @@ impl Listener {
             settings: config.settings.clone(),
             carry_limit: config.carry_limit,
             polls: config.polls,
+            store: for_workers.map(|(store, _)| store.clone()),
             mailbox_bytes: mailbox_body_bytes(config.memory_bytes),
             descriptors: descriptors.collect::<io::Result<_>>()?,
         });
@@ -197,6 +200,13 @@ impl Porter {
                 refused("this is an arbiter, which has no workers; connect to a node"),
             ),
             Purpose::Salvage => salvage::serve(stream, &self.inbox, &self.log, &self.transport),
+            Purpose::BringIn { store, bytes } => {
+                self.store
+                    .iter()
+                    .filter(|it| it.id() == store)
+                    .for_each(|it| it.bring_in(bytes.clone()));
+                Ok(())
+            }
             Purpose::AwaitLeader => stream.write_all(&framed(&self.await_leader())),
             Purpose::Work { name, replace } => match self.admit(&stream, name, replace) {
                 Ok((attached, claim)) => self.welcome(&stream, attached, claim),
@@ -261,8 +271,19 @@ impl Porter {
         let Newcomer { cluster, worker, marks, descriptors } = newcomer;
         let heartbeat = LONGEST_HEARTBEAT.min(self.settings.heartbeat());
         let Self { carry_limit, mailbox_bytes, polls, .. } = *self;
-        let welcome =
-            Welcome { cluster, worker, claim, carry_limit, mailbox_bytes, heartbeat, marks, polls };
+        let is_apart = memory::is_limited_apart(socket::peer(stream)?.pid);
+        let pager = self.store.as_ref().filter(|_| is_apart).map(Store::id);
+        let welcome = Welcome {
+            cluster,
+            worker,
+            claim,
+            carry_limit,
+            mailbox_bytes,
+            heartbeat,
+            marks,
+            polls,
+            pager,
+        };
         let descriptors: Vec<_> =
             descriptors.iter().chain(&self.descriptors).map(AsFd::as_fd).collect();
         socket::send(stream, &framed(&Ok::<_, Failure>(welcome)), &descriptors).map(drop)

@@ -72,6 +72,8 @@ pub enum Purpose {
     Operate(Operation),
     /// Read what is left of the cluster, as [`salvage`] says.
     Salvage,
+    /// Bring in the pages of these bytes, if this is the store of [`Welcome::pager`]. The socket then closes.
+    BringIn { store: u64, bytes: Range<u64> },
 }
 
 /// What an operator, or `stats`, can ask of the cluster. Ids are given as the user wrote them.
@@ -147,6 +149,9 @@ pub struct Welcome {
     pub marks: Range<u64>,
     /// The node spins instead of sleeping, and so should the worker.
     pub polls: bool,
+    /// The id of the store, if the worker has a limit on memory that its node is not under. It then leaves
+    /// cold pages to [`Purpose::BringIn`].
+    pub pager: Option<u64>,
 }
 
 /// A stretch of the arena that stays as it is until the worker unpins it or its process ends.

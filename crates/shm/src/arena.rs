@@ -98,7 +98,11 @@ pub struct Arena {
     keyed: Option<Keyed>,
     /// Without one, `file` is the node's own opening, whose lock then outlives the node.
     lock: Option<Arc<ArenaLock>>,
+    pager: Option<Pager>,
 }
+
+/// Has another process bring in the pages of these bytes, if it can.
+pub type Pager = Box<dyn Fn(Range<u64>) + Send + Sync>;
 
 impl Arena {
     /// If the node is dead by the time that this is dropped, that frees all that no other process keeps.
@@ -119,7 +123,13 @@ impl Arena {
         mapping.leave_out_of_core_dumps();
         let keyed_len = (len / PARTS_FOR_ONE_KEYED).next_multiple_of(page_bytes());
         let keyed = Keyed::new(file.fd()?, keyed_len);
-        Ok(Self { file, mapping, keyed, lock })
+        Ok(Self { file, mapping, keyed, lock, pager: None })
+    }
+
+    /// Linux charges a page to whoever first touches it, for as long as the page lasts. So a writer that
+    /// must not pay for values which others hold calls this before it touches cold ones.
+    pub fn with_pager(self, pager: Option<Pager>) -> Self {
+        Self { pager, ..self }
     }
 
     /// If the node is dead, frees all that neither these stretches nor another process's cover.
@@ -330,6 +340,11 @@ impl<'a> Piece<'a> {
     fn with_room(self, len: usize, write: impl FnOnce(&mut [u8])) -> io::Result<()> {
         let (arena, offset) = (self.arena, self.offset as usize);
         assert!(len <= self.len, "{len} bytes don't fit in {}", self.len);
+        if let Some(pager) = &arena.pager
+            && !arena.mapping.is_warm(offset..offset + len)
+        {
+            pager(self.offset..self.offset + len as u64);
+        }
         let write_through = |mapping: &Mapping, start| {
             mapping.populate(start..start + len)?;
             // SAFETY: this is the start of the piece, which nothing else can reach.

@@ -33,7 +33,7 @@ mod uncached;
 
 use std::{fs, io, os::unix::fs::MetadataExt, time::Duration};
 
-pub use arena::{Arena, Piece, Readable, Window, Writable, page_bytes};
+pub use arena::{Arena, Pager, Piece, Readable, Window, Writable, page_bytes};
 pub use awake::{READ_AWAKE_TIME_EVERY, awake_time};
 pub use connection::Connection;
 pub use descriptors::clear_of_streams;

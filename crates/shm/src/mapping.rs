@@ -12,7 +12,7 @@ use std::{
     ptr,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU8, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -31,6 +31,9 @@ pub(crate) const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE)
 /// nothing to map or to give back.
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 
+/// A stretch is taken for warm if pages this far apart are.
+const SAMPLED_EVERY_BYTES: usize = 512 << 10;
+
 /// Linux 6.1 and later. Unlike other advice, it works where shared huge pages are off by default.
 const MADV_COLLAPSE: libc::c_int = 25;
 
@@ -42,6 +45,19 @@ const WORTH_OF_A_HUGE_PAGE: Duration = Duration::from_millis(40);
 const WORTH_OF_A_TRY: Duration = Duration::from_millis(1);
 const MOST_EXCESS: Duration = Duration::from_millis(100);
 const PAUSE_PER_TIME_TAKEN: u32 = 1000;
+
+/// Elsewhere a mapping that refused them would also map the store's own huge pages as small ones.
+fn are_shared_huge_pages_unasked() -> bool {
+    // No lock, which a fork could leave taken. Zero means that it has not been read.
+    static ANSWER: AtomicU8 = AtomicU8::new(0);
+    if ANSWER.load(Relaxed) == 0 {
+        let setting = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/shmem_enabled");
+        let is_on =
+            |it: String| ["[always]", "[within_size]", "[force]"].iter().any(|on| it.contains(on));
+        ANSWER.store(1 + u8::from(setting.is_ok_and(is_on)), Relaxed);
+    }
+    ANSWER.load(Relaxed) == 2
+}
 
 pub(crate) struct Mapping {
     start: *mut c_void,
@@ -69,12 +85,25 @@ impl Mapping {
                 _ = mm::munlock(place.start, len);
                 mm::mprotect(place.start, len, MprotectFlags::from_bits_retain(prot.bits()))?;
             }
+            place.allow_huge_pages(0..len, false);
             return Ok(place);
         }
         // SAFETY: the kernel picks an unused address, so no existing memory is affected.
         let start =
             unsafe { mm::mmap(ptr::null_mut(), len, prot, MapFlags::SHARED, file, offset) }?;
-        Ok(Self { start, len })
+        let mapping = Self { start, len };
+        mapping.allow_huge_pages(0..len, false);
+        Ok(mapping)
+    }
+
+    /// A kernel that makes shared huge pages unasked would give a whole one to each small value, and fill in
+    /// the holes around it again. There a mapping allows them only where one is being made.
+    fn allow_huge_pages(&self, bytes: Range<usize>, are_allowed: bool) {
+        if are_shared_huge_pages_unasked() {
+            let advice = if are_allowed { Advice::LinuxHugepage } else { Advice::LinuxNoHugepage };
+            // SAFETY: the range is ours, and this advice changes no contents.
+            _ = unsafe { mm::madvise(self.start.byte_add(bytes.start), bytes.len(), advice) };
+        }
     }
 
     /// Memory of this process's own, at addresses that suit a file's bytes from `offset`.
@@ -177,6 +206,12 @@ impl Mapping {
         }
     }
 
+    /// Whether the file has pages all over these bytes, by a sample.
+    pub fn is_warm(&self, bytes: Range<usize>) -> bool {
+        let last = bytes.clone().next_back();
+        bytes.step_by(SAMPLED_EVERY_BYTES).chain(last).all(|at| self.is_resident(at))
+    }
+
     /// Whether the file has the page with this byte, mapped or not.
     pub fn is_resident(&self, offset: usize) -> bool {
         let offset = offset - offset % rustix::param::page_size();
@@ -193,9 +228,11 @@ impl Mapping {
         // The kernel will only collapse a stretch that has a page already.
         let _ = self.bring_in(address..address + 1);
         let before = cpu_time();
+        self.allow_huge_pages(offset..offset + HUGE_PAGE_BYTES, true);
         // SAFETY: the range is ours, and this advice changes no contents.
         let outcome =
             unsafe { libc::madvise(self.start.with_addr(address), HUGE_PAGE_BYTES, MADV_COLLAPSE) };
+        self.allow_huge_pages(offset..offset + HUGE_PAGE_BYTES, false);
         (cpu_time() - before, outcome == 0)
     }
 

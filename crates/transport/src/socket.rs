@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use nix::sys::socket::{
     setsockopt,
     sockopt::{IpBindAddressNoPort, Ipv4RecvErr, Ipv6RecvErr, TcpMaxSeg},
@@ -22,6 +23,9 @@ use crate::{Shared, lock};
 
 /// A connection on which nothing moves for this long is given up, and with it any blob it holds.
 pub const STALL_LIMIT: Duration = Duration::from_secs(5);
+
+/// Of one of a name's addresses over the next. Eight of them fit in the shortest limit on a dial.
+const HEAD_START: Duration = Duration::from_millis(100);
 
 /// With its headers, this is within the least MTU that IPv6 allows.
 const NARROW_SEGMENT_BYTES: u32 = 1200;
@@ -96,39 +100,63 @@ pub async fn connect_to_any(shared: &Shared, remotes: Vec<SocketAddr>) -> io::Re
     connect_with(shared, remotes, None).await
 }
 
+/// Any of them may drop packets, so each is tried alone only for its [`HEAD_START`].
 async fn connect_with(
     shared: &Shared,
     remotes: Vec<SocketAddr>,
     segment_bytes: Option<u32>,
 ) -> io::Result<TcpStream> {
-    let (local, mut outcome) = (shared.local_addr, Err(io::ErrorKind::AddrNotAvailable.into()));
-    let mut rejection = None;
-    for remote in remotes {
-        let socket = open(remote)?;
-        segment_bytes.map_or(Ok(()), |bytes| setsockopt(&socket, TcpMaxSeg, &bytes))?;
-        if !local.ip().is_unspecified() && local.is_ipv4() == remote.is_ipv4() {
-            // Otherwise each connection takes a port that no other destination may share.
-            let _ = setsockopt(&socket, IpBindAddressNoPort, &true);
-            socket.bind(SocketAddr::new(local.ip(), 0))?;
-        }
-        let same = socket.as_fd().try_clone_to_owned()?;
-        let keep_icmp_errors = |is_on| match remote {
-            SocketAddr::V4(_) => setsockopt(&same, Ipv4RecvErr, &is_on),
-            SocketAddr::V6(_) => setsockopt(&same, Ipv6RecvErr, &is_on),
+    let (mut untried, mut tries) = (remotes.into_iter(), FuturesUnordered::new());
+    let mut failure = io::Error::from(io::ErrorKind::AddrNotAvailable);
+    loop {
+        tries.extend(untried.next().map(|it| connect_to(shared.local_addr, it, segment_bytes)));
+        let outcome = match untried.len() {
+            0 => Ok(tries.next().await),
+            _ => tokio::time::timeout(HEAD_START, tries.next()).await,
         };
-        keep_icmp_errors(true)?;
-        match socket.connect(remote).await {
-            // Left on, the option would let a passing error end the connection.
-            Ok(stream) => return Ok(keep_icmp_errors(false).map(|()| stream)?),
-            Err(error) => outcome = Err(error),
-        }
-        // The kernel reports a firewall's "port unreachable" as a refusal too.
-        if rustix::net::recv(&same, &mut [0], RecvFlags::ERRQUEUE | RecvFlags::DONTWAIT).is_ok() {
-            let message = format!("a firewall or a router has rejected the way to {remote}");
-            rejection = Some(io::Error::new(io::ErrorKind::HostUnreachable, message));
+        match outcome {
+            Ok(Some(Ok(stream))) => return Ok(stream),
+            // A rejection says more than a later refusal: the node may be behind it.
+            Ok(Some(Err(error))) if !is_rejection(&failure) => failure = error,
+            Ok(None) => return Err(failure),
+            Ok(Some(Err(_))) | Err(_) => {}
         }
     }
-    rejection.map_or(outcome, Err)
+}
+
+fn is_rejection(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::HostUnreachable
+}
+
+async fn connect_to(
+    local: SocketAddr,
+    remote: SocketAddr,
+    segment_bytes: Option<u32>,
+) -> io::Result<TcpStream> {
+    let socket = open(remote)?;
+    segment_bytes.map_or(Ok(()), |bytes| setsockopt(&socket, TcpMaxSeg, &bytes))?;
+    if !local.ip().is_unspecified() && local.is_ipv4() == remote.is_ipv4() {
+        // Otherwise each connection takes a port that no other destination may share.
+        let _ = setsockopt(&socket, IpBindAddressNoPort, &true);
+        socket.bind(SocketAddr::new(local.ip(), 0))?;
+    }
+    let same = socket.as_fd().try_clone_to_owned()?;
+    let keep_icmp_errors = |is_on| match remote {
+        SocketAddr::V4(_) => setsockopt(&same, Ipv4RecvErr, &is_on),
+        SocketAddr::V6(_) => setsockopt(&same, Ipv6RecvErr, &is_on),
+    };
+    keep_icmp_errors(true)?;
+    let error = match socket.connect(remote).await {
+        // Left on, the option would let a passing error end the connection.
+        Ok(stream) => return Ok(keep_icmp_errors(false).map(|()| stream)?),
+        Err(error) => error,
+    };
+    // The kernel reports a firewall's "port unreachable" as a refusal too.
+    if rustix::net::recv(&same, &mut [0], RecvFlags::ERRQUEUE | RecvFlags::DONTWAIT).is_ok() {
+        let message = format!("a firewall or a router has rejected the way to {remote}");
+        return Err(io::Error::new(io::ErrorKind::HostUnreachable, message));
+    }
+    Err(error)
 }
 
 pub async fn within<T>(

@@ -109,10 +109,11 @@ impl Session {
         welcome: Welcome,
         connection: Arc<Connection>,
         [session, marks, arena, bell_event, bell_state]: [OwnedFd; 5],
+        pager: Option<moorings_shm::Pager>,
     ) -> io::Result<Arc<Self>> {
         let bell = Bellpull::open([bell_event, bell_state])?;
         let ends = WorkerSession::open(session.as_fd(), bell)?;
-        let arena = Arena::open(arena)?;
+        let arena = Arena::open(arena)?.with_pager(pager);
         let session = fork::watched(|| {
             let mark = Mark::first(marks, welcome.marks.clone())?;
             Ok(Self {

@@ -76,18 +76,8 @@ impl Limits {
         let domain_bytes = bytes_of_allowed_domains(root).unwrap_or(u64::MAX);
         let is_strict = number(&root.join("proc/sys/vm/overcommit_memory")) == Some(2);
         let commit_bytes = bytes("CommitLimit:").filter(|_| is_strict);
-        let membership = read(&root.join("proc/self/cgroup"));
-        let mut groups = Vec::new();
-        for version in &VERSIONS {
-            let marker = format!(":{}:/", version.controller);
-            let own = membership.lines().find_map(|line| Some(line.split_once(&marker)?.1));
-            for level in Path::new(own.unwrap_or("")).ancestors() {
-                let folder = root.join("sys/fs/cgroup").join(version.controller).join(level);
-                let limit = version.limits.iter().filter_map(|name| number(&folder.join(name)));
-                let limit = limit.min().filter(|limit| *limit < host_bytes);
-                groups.extend(limit.map(|limit| Group { folder, version, limit }));
-            }
-        }
+        let mut groups = groups_of(root, "self");
+        groups.retain(|group| group.limit < host_bytes);
         Self { meminfo, host_bytes, domain_bytes, commit_bytes, groups }
     }
 
@@ -140,6 +130,35 @@ impl Group {
         let cached = self.version.caches.iter().filter_map(|name| field(&statistics, name)).sum();
         number(&self.folder.join(self.version.usage)).unwrap_or(0).saturating_sub(cached)
     }
+}
+
+/// Those with a limit that a process is in, at any depth.
+fn groups_of(root: &Path, process: &str) -> Vec<Group> {
+    let membership = read(&root.join(format!("proc/{process}/cgroup")));
+    let mut groups = Vec::new();
+    for version in &VERSIONS {
+        let marker = format!(":{}:/", version.controller);
+        let own = membership.lines().find_map(|line| Some(line.split_once(&marker)?.1));
+        for level in Path::new(own.unwrap_or("")).ancestors() {
+            let folder = root.join("sys/fs/cgroup").join(version.controller).join(level);
+            let limit = version.limits.iter().filter_map(|name| number(&folder.join(name)));
+            groups.extend(limit.min().map(|limit| Group { folder, version, limit }));
+        }
+    }
+    groups
+}
+
+/// Whether that process may be under a limit that this one is not. So may any in another container.
+pub fn is_limited_apart(pid: u32) -> bool {
+    is_limited_apart_under(Path::new("/"), pid)
+}
+
+fn is_limited_apart_under(root: &Path, pid: u32) -> bool {
+    let (own, theirs) = (Limits::under(root), groups_of(root, &pid.to_string()));
+    let is_shared = |group: &Group| own.groups.iter().any(|it| it.folder == group.folder);
+    pid == 0
+        || read(&root.join(format!("proc/{pid}/cgroup"))).contains(":/..")
+        || theirs.iter().any(|group| group.limit < own.host_bytes && !is_shared(group))
 }
 
 /// `None` if the process may use every domain, or the kernel knows of none.
@@ -241,6 +260,20 @@ mod tests {
         for (allowed, gib) in [("0-4", 40), ("1", 8), ("0,2-3", 24)] {
             machine.write("proc/self/status", format!("Mems_allowed_list:\t{allowed}"));
             assert_eq!(default_gib(), gib);
+        }
+    }
+
+    #[test]
+    fn a_worker_is_apart_if_it_has_a_limit_of_its_own_or_its_group_is_out_of_sight() {
+        let machine = Machine::of_100_gib("0::/job/node");
+        machine.write("sys/fs/cgroup/job/memory.max", 8 * GIB);
+        machine.write("sys/fs/cgroup/job/free/memory.max", "max");
+        machine.write("sys/fs/cgroup/job/step/memory.max", 8 * GIB);
+        for (group, is_apart) in
+            [("job/node", false), ("job/free", false), ("job/step/task", true), ("../pod", true)]
+        {
+            machine.write("proc/7/cgroup", format!("0::/{group}"));
+            assert_eq!(is_limited_apart_under(machine.0.path(), 7), is_apart, "{group}");
         }
     }
 

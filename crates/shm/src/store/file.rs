@@ -24,9 +24,6 @@ use crate::{
 const SHARES_OF_A_CORE: u32 = 100;
 const LONGEST_SAVING: Duration = Duration::from_secs(60);
 
-/// A stretch is taken for warm if pages this far apart are.
-const SAMPLED_EVERY_BYTES: usize = 512 << 10;
-
 /// For bringing in the reserve.
 const MOST_THREADS: usize = 8;
 
@@ -89,6 +86,10 @@ impl MappedFile {
         self.fd.as_fd()
     }
 
+    pub fn len(&self) -> u64 {
+        self.mapping.len() as u64
+    }
+
     pub fn pointer(&self, offset: u64, len: u64) -> *mut [u8] {
         let (offset, len) = (offset as usize, len as usize);
         assert!(offset <= self.mapping.len() && len <= self.mapping.len() - offset);
@@ -147,8 +148,7 @@ impl MappedFile {
     pub fn prefault(&self, range: Range<u64>) {
         let (start, end) = (range.start as usize, range.end as usize);
         // Warm pages are mapped here already, and only walking them costs as much as their checksum.
-        let mut samples = (start..end).step_by(SAMPLED_EVERY_BYTES).chain([end - 1]);
-        if !samples.all(|at| self.mapping.is_resident(at)) {
+        if !self.mapping.is_warm(start..end) {
             let _ = self.mapping.populate(start..end);
         }
     }

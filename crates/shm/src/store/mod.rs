@@ -172,6 +172,19 @@ impl Store {
         status.st_blocks as u64 * 512
     }
 
+    /// Differs from that of every other store on this host.
+    pub fn id(&self) -> u64 {
+        rustix::fs::fstat(self.as_fd()).expect("the store's file is open").st_ino
+    }
+
+    /// For a worker that is about to write there: see [`Arena::with_pager`](crate::Arena::with_pager).
+    pub fn bring_in(&self, bytes: Range<u64>) {
+        let file = &self.shared().file;
+        if !bytes.is_empty() && bytes.end <= file.len() {
+            file.prefault(bytes);
+        }
+    }
+
     pub fn budget(&self) -> Budget {
         self.shared().lock().space_map.budget()
     }

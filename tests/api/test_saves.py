@@ -313,8 +313,8 @@ DAMAGE = {
     "a linked folder": (lambda _, long, short: link_out(long.parent), "not a plain file"),
     "a path outside": (lambda save, *_: lead_out(save), "outside the save"),
     "a newer format": (
-        lambda save, *_: replace(save / "manifest.json", b'"version": 3', b'"version": 4'),
-        "version 4 of the format, which is newer",
+        lambda save, *_: replace(save / "manifest.json", b'"version": 4', b'"version": 5'),
+        "version 5 of the format, which is newer",
     ),
 }
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import pickle
-import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,7 +10,7 @@ import pytest
 
 import moorings
 from moorings import PeerGone, Refused, Timeout
-from support import await_empty, await_stats, command, eventually, noise
+from support import await_empty, await_stats, eventually, noise
 
 LONG = 60
 
@@ -246,45 +245,6 @@ def test_calls_of_the_wrong_kind_and_bad_arguments_are_refused(a):
         with pytest.raises(Refused, match="unpublished"):
             call()
     assert a.published() == ["object"]
-
-
-def test_no_save_load_or_salvage_passes_over_a_stream(cluster, a, tmp_path):
-    a.publish("kept", 1)
-    a.publish("s", 2)
-    a.save(tmp_path / "before")
-    a.unpublish("s")
-    with a.writer("s", cursors=["x"]) as out:
-        out.append("item")
-    with pytest.raises(Refused, match=r'nothing was saved, since "s" is a stream'):
-        a.save(tmp_path / "after")
-    assert a.save(tmp_path / "after", "kept") == ["kept"]
-    a.publish("kept", 3)
-    with pytest.raises(Refused, match="is a stream"):
-        a.load(tmp_path / "before")
-    assert a.lookup("kept") == 3
-    done = command("salvage", tmp_path / "salvaged", node=cluster.nodes[0], check=False)
-    assert done.returncode != 0
-    assert 'NOT salvaged: "s", since it is a stream' in done.stdout
-    assert drain(a.reader("s", cursor="x")) == ["item"]
-
-
-def test_a_job_that_leaves_a_stream_says_so_and_salvages_its_other_names(a, tmp_path):
-    job = "import moorings; w = moorings.connect(); w.publish('kept', 7); w.reader('s', cursor='x')"
-    folder = tmp_path / "saves"
-    done = command("run", "--checkpoint", folder, "--", sys.executable, "-c", job, check=False)
-    assert done.returncode == 125
-    assert 'NOT salvaged: "s"' in done.stderr
-    assert "the command left a stream" in done.stderr
-    (salvage,) = folder.glob("salvaged-*")
-    assert a.load(salvage) == ["kept"]
-    assert a.lookup("kept") == 7
-
-
-def test_a_job_that_leaves_nothing_but_a_stream_ends_without_waiting(tmp_path):
-    job = "import moorings; moorings.connect().reader('s', cursor='x')"
-    done = command("run", "--checkpoint", tmp_path, "--", sys.executable, "-c", job, check=False)
-    assert done.returncode == 125
-    assert "the command left a stream" in done.stderr
 
 
 def test_threads_that_time_out_at_a_full_stream_add_nothing(a):

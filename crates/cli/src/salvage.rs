@@ -19,8 +19,6 @@ use crate::{
 
 /// The exit code if all that could be found has been written, but something is missing.
 const INCOMPLETE: i32 = 3;
-/// In its place for `moorings run`, if only streams are missing. No later try would do better.
-const ALL_BUT_STREAMS: i32 = 4;
 
 #[derive(clap::Args)]
 pub struct Salvage {
@@ -45,9 +43,6 @@ impl Salvage {
         lines.extend(asking.join().ok().flatten().iter().flat_map(warnings));
         // It has been done, even if nobody reads this.
         _ = writeln!(io::stdout(), "{}", lines.join("\n"));
-        if self.as_checkpoint && (1..=salvaged.streams).contains(&salvaged.incomplete.len()) {
-            process::exit(ALL_BUT_STREAMS);
-        }
         ensure!(!self.as_checkpoint || salvaged.saved.is_some(), "this host could salvage nothing");
         if !salvaged.incomplete.is_empty() || salvaged.last_copies.is_some_and(|it| !it.is_salvaged)
         {
@@ -75,7 +70,7 @@ fn warnings(log: &Log) -> impl Iterator<Item = String> {
     log.in_doubt.then(|| in_doubt.into()).into_iter().chain(frozen)
 }
 
-fn report(Salvaged { saved, incomplete, last_copies, silent, .. }: &Salvaged) -> Vec<String> {
+fn report(Salvaged { saved, incomplete, last_copies, silent }: &Salvaged) -> Vec<String> {
     let mut lines = vec![match saved {
         Some(it) => format!("salvaged {} to {}", contents(it), it.path.display()),
         None if incomplete.is_empty() => "nothing is published, so no save was written".into(),

@@ -9,7 +9,11 @@ use std::{
 };
 
 use moorings_ipc::{Call, Outcome, PublishedCall, check_published_name};
-use moorings_types::{self as protocol, Ticket, TicketId, TicketKind};
+use moorings_types::{
+    self as protocol, Ticket, TicketId, TicketKind,
+    meaning::{Meaning, Part},
+    streams::Object,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -34,7 +38,7 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const FIRST_LOOK_BYTES: u64 = 4 << 10;
 
 /// A name's ticket and body.
-pub type Edition = (TicketId, protocol::Handle);
+type Edition = (TicketId, protocol::Handle);
 
 /// What starts a body. The rest of the [packed](crate::packing) handles follows, then the payload.
 #[derive(Serialize, Deserialize)]
@@ -52,36 +56,40 @@ pub(crate) fn start_of_body(packing: Packing) -> (Vec<u8>, Vec<protocol::Handle>
     (start, contents.handles)
 }
 
-/// An edition that can be read at leisure, since its body and all that it lists are held.
-pub struct HeldEdition {
-    body: Handle,
+/// An object that can be read at leisure, since its body and all that it lists are held.
+pub struct HeldObject {
+    worker: Worker,
+    /// Absent if the log has the bytes.
+    body: Option<Handle>,
     contents: Contents,
     /// As much of the body as it took to learn those.
     start: Vec<u8>,
     contents_len: usize,
 }
 
-impl HeldEdition {
+impl HeldObject {
     /// The body after its contents.
     pub fn fetch_rest(&self, wait: Wait) -> Result<Vec<u8>> {
-        if self.start.len() as u64 == self.body.nbytes() {
-            return Ok(self.start[self.contents_len..].to_vec());
-        }
-        Ok(self.body.fetch(wait)?.buffer[self.contents_len..].to_vec())
+        Ok(match &self.body {
+            Some(body) if (self.start.len() as u64) < body.nbytes() => {
+                body.fetch(wait)?.buffer[self.contents_len..].to_vec()
+            }
+            _ => self.start[self.contents_len..].to_vec(),
+        })
     }
 
     /// The payload and the handles.
     pub fn open(mut self, mut rest: Vec<u8>) -> Result<(Vec<u8>, Vec<Handle>)> {
         let held = std::mem::take(&mut self.contents.handles);
-        let (handles, payload) = unpack(self.body.worker(), &held, &rest, self.contents.layout)?;
+        let (handles, payload) = unpack(&self.worker, &held, &rest, self.contents.layout)?;
         rest.drain(..rest.len() - payload.len());
         Ok((rest, handles))
     }
 }
 
-impl Drop for HeldEdition {
+impl Drop for HeldObject {
     fn drop(&mut self) {
-        self.body.session().drop_all(&self.contents.handles);
+        self.worker.session().drop_all(&self.contents.handles);
     }
 }
 
@@ -132,20 +140,20 @@ impl Worker {
         self.put(Value { site, ..Value::new(&[start, payload]) }, wait)
     }
 
-    /// Publishes all of these names or none, each with its body and then all that it lists.
+    /// Publishes all of these or none. Each object comes with its body, and then all that it lists.
     pub fn publish_together(
         &self,
-        names: Vec<(String, Vec<protocol::Handle>)>,
+        parts: Vec<(String, Part, Vec<protocol::Handle>)>,
         by: Option<protocol::WorkerId>,
         wait: Wait,
     ) -> Result<()> {
         const WHAT: &str = "names to be published";
-        let count = names.len();
-        let start = |(name, handles)| {
-            let call = Call::Published(PublishedCall::OneOfSet { name, handles, count, by });
+        let count = parts.len();
+        let start = |(name, part, handles)| {
+            let call = Call::Published(PublishedCall::OneOfSet { name, part, handles, count, by });
             self.session().start(|| Ok(call))
         };
-        let mut calls = names.into_iter().map(start).collect::<Result<VecDeque<_>>>()?;
+        let mut calls = parts.into_iter().map(start).collect::<Result<VecDeque<_>>>()?;
         while !calls.is_empty() {
             // One that has failed holds up all the others.
             calls[0].is_answered_within(LOOK_AGAIN_AFTER, WHAT, wait)?;
@@ -155,17 +163,15 @@ impl Worker {
         Ok(())
     }
 
-    /// Those of the names that start with `prefix`, at one index of the log.
-    pub fn editions(
+    /// What the names that start with `prefix` mean, at one index of the log.
+    pub fn meanings(
         &self,
         prefix: &str,
         outrun_for: Duration,
-        refuses_streams: bool,
         wait: Wait,
-    ) -> Result<Vec<(String, Edition)>> {
-        let call = PublishedCall::Editions { prefix: prefix.into(), outrun_for, refuses_streams };
-        match self.ask(call, wait)? {
-            Outcome::Editions(editions) => Ok(editions),
+    ) -> Result<Vec<(String, Meaning)>> {
+        match self.ask(PublishedCall::Meanings { prefix: prefix.into(), outrun_for }, wait)? {
+            Outcome::Meanings(meanings) => Ok(meanings),
             _ => Err(nonsense("the node's list of names")),
         }
     }
@@ -279,35 +285,54 @@ impl Worker {
     ) -> Result<(Body, Vec<Handle>)> {
         let (_, body) = edition;
         self.admit(&[], wait)?;
-        self.hold(name, edition, &[body], wait)?;
+        self.hold(name, edition.0, &[body], wait)?;
         let buffer = Handle::adopt(self, body, &Label::default()).fetch(wait)?.buffer;
         let (Contents { handles: held, layout }, labels) =
             postcard::take_from_bytes(&buffer).map_err(|_| nonsense("a published object"))?;
-        self.hold(name, edition, &held, wait)?;
+        self.hold(name, edition.0, &held, wait)?;
         let (handles, payload) = unpack(self, &held, labels, layout)?;
         let start = buffer.len() - payload.len();
         Ok((Body::pinned(buffer, start), handles))
     }
 
-    pub fn hold_edition(&self, name: &str, edition: Edition, wait: Wait) -> Result<HeldEdition> {
+    /// One of those in the name's [`Meaning`].
+    pub fn hold_object(
+        &self,
+        name: &str,
+        (object, ticket): &(Object, Option<TicketId>),
+        wait: Wait,
+    ) -> Result<HeldObject> {
         self.admit(&[], wait)?;
-        self.hold(name, edition, &[edition.1], wait)?;
-        let (body, mut len) = (Handle::adopt(self, edition.1, &Label::default()), FIRST_LOOK_BYTES);
-        loop {
-            let start = if len < body.nbytes() {
-                body.fetch_range(0..len, wait)?.to_vec()
-            } else {
-                body.fetch(wait)?.buffer.to_vec()
-            };
-            match postcard::take_from_bytes::<Contents>(&start) {
-                Ok((contents, rest)) => {
-                    let contents_len = start.len() - rest.len();
-                    self.hold(name, edition, &contents.handles, wait)?;
-                    return Ok(HeldEdition { body, contents, start, contents_len });
-                }
-                Err(_) if len < body.nbytes() => len *= 4,
-                Err(_) => return Err(nonsense("a published object")),
+        let garbled = || nonsense("a published object");
+        let hold = |handles: &[protocol::Handle]| match ticket {
+            Some(ticket) => self.hold(name, *ticket, handles, wait),
+            None => handles.is_empty().then_some(()).ok_or_else(garbled),
+        };
+        let (body, mut start) = match object {
+            Object::Inline(bytes) => (None, bytes.to_vec()),
+            Object::Value(body) => {
+                hold(&[*body])?;
+                (Some(Handle::adopt(self, *body, &Label::default())), Vec::new())
             }
+        };
+        loop {
+            if let Ok((contents, rest)) = postcard::take_from_bytes::<Contents>(&start) {
+                let contents_len = start.len() - rest.len();
+                hold(&contents.handles)?;
+                return Ok(HeldObject {
+                    worker: self.clone(),
+                    body,
+                    contents,
+                    start,
+                    contents_len,
+                });
+            }
+            let read = start.len() as u64;
+            let body = body.as_ref().filter(|it| read < it.nbytes()).ok_or_else(garbled)?;
+            start = match FIRST_LOOK_BYTES.max(4 * read) {
+                len if len < body.nbytes() => body.fetch_range(0..len, wait)?.to_vec(),
+                _ => body.fetch(wait)?.buffer.to_vec(),
+            };
         }
     }
 
@@ -316,7 +341,7 @@ impl Worker {
     fn hold(
         &self,
         name: &str,
-        edition: Edition,
+        id: TicketId,
         handles: &[protocol::Handle],
         wait: Wait,
     ) -> Result<()> {
@@ -324,12 +349,12 @@ impl Worker {
         if handles.is_empty() {
             return Ok(());
         }
-        let ticket = Ticket { id: edition.0, kind: TicketKind::Reusable, handles: handles.into() };
+        let ticket = Ticket { id, kind: TicketKind::Reusable, handles: handles.into() };
         let load = self.session().start(|| Ok(Call::Load { ticket, required: 0 }))?;
         let mut load = load.or_undo(Undo::Drop(handles.into()));
         while !load.is_answered_within(LOOK_AGAIN_AFTER, WHAT, wait)? {
             match self.current_edition(name, Duration::ZERO, wait.for_at_most(LOOK_AGAIN_AFTER)) {
-                Ok(current) if current != Some(edition) => {
+                Ok(current) if current.is_none_or(|(current, _)| current != id) => {
                     return Err(Error::new(ErrorKind::HandleExpired, "it has been replaced"));
                 }
                 Err(error) if error.kind == ErrorKind::Interrupted => return Err(error),

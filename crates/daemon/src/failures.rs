@@ -151,6 +151,11 @@ pub fn not_changed(name: &str, failure: published::Failure) -> Failure {
             ));
         }
         published::Failure::IsStream => return is_stream(name),
+        published::Failure::IsObject => {
+            return refused(format!(
+                "{name:?} is a published object, and not a stream; unpublish it first"
+            ));
+        }
         published::Failure::InDoubt => return in_doubt(),
         published::Failure::NotSaved(reason) => return explain(reason, &Waiting::Peers(None)),
         published::Failure::Abandoned => "was left as it was",
@@ -167,13 +172,6 @@ pub fn is_stream(name: &str) -> Failure {
     refused(format!(
         "{name:?} is a stream, and not a published object; open a reader or a writer, unpublish it \
          first, or use another name"
-    ))
-}
-
-pub fn stream_in_save(name: &str) -> Failure {
-    refused(format!(
-        "nothing was saved, since {name:?} is a stream, and a save can't hold one; save a prefix \
-         that leaves it out, or unpublish it first"
     ))
 }
 

@@ -17,7 +17,7 @@ use std::{ops::Range, time::Duration};
 
 use moorings_types::{
     Body, CallId, ClusterId, GroupId, Handle, Handles, NodeId, Slab, Ticket, TicketId, Unsaved,
-    ValueId, WorkerId,
+    ValueId, WorkerId, meaning,
 };
 pub use paths::{default_socket, path_as_typed};
 use serde::{Deserialize, Serialize};
@@ -319,12 +319,17 @@ pub enum PublishedCall {
     Await { name: String },
     /// Gives `Names`.
     List { prefix: String },
-    /// Gives `Editions`, all from one index of the log. `outrun_for` is as in `LookUp`.
-    /// A save `refuses_streams`, since it would leave them out.
-    Editions { prefix: String, outrun_for: Duration, refuses_streams: bool },
+    /// Gives `Meanings`, all from one index of the log. `outrun_for` is as in `LookUp`.
+    Meanings { prefix: String, outrun_for: Duration },
     /// A publish, as by `Change` with every handle required. The worker makes `count` of these, and
     /// they take effect together or not at all. That is only while `by`, if given, has its name.
-    OneOfSet { name: String, handles: Vec<Handle>, count: usize, by: Option<WorkerId> },
+    OneOfSet {
+        name: String,
+        part: meaning::Part,
+        handles: Vec<Handle>,
+        count: usize,
+        by: Option<WorkerId>,
+    },
     /// Gives `Marks`: those of the table whose keys have one of these `starts`, after a read. The log
     /// is asked for the `raises`, which a later call will show.
     Marks { starts: Vec<String>, raises: Vec<(String, u64)> },
@@ -384,7 +389,7 @@ pub enum Outcome {
     Published(Option<(TicketId, Handle)>),
     Names(Vec<String>),
     Nodes(Vec<NodeId>),
-    Editions(Vec<(String, (TicketId, Handle))>),
+    Meanings(Vec<(String, meaning::Meaning)>),
     Marks(Vec<(String, u64)>),
     Stream(Box<moorings_types::streams::Reply>),
 }

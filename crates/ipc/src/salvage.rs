@@ -1,6 +1,6 @@
 //! What a salvage and its node say on the socket. Each request gets one `Result<_, Failure>`.
 
-use moorings_types::{ClusterId, Handle, ValueId};
+use moorings_types::{ClusterId, Handle, ValueId, meaning::Meaning};
 use serde::{Deserialize, Serialize};
 
 /// A multiple of the lengths that sources keep checksums for.
@@ -10,10 +10,8 @@ pub const MOST_READ_BYTES: u64 = 4 << 20;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Remains {
     pub cluster: ClusterId,
-    /// Each published name and its body, in order, by the furthest table of this node's history.
-    pub names: Vec<(String, Handle)>,
-    /// The names of that table's streams, which no save can hold.
-    pub streams: Vec<String>,
+    /// Each published name and what it means, in order, by the furthest table of this node's history.
+    pub names: Vec<(String, Meaning)>,
     pub frozen: Option<Frozen>,
 }
 
@@ -22,7 +20,7 @@ pub struct Remains {
 pub struct Frozen {
     pub last_copies: Vec<Handle>,
     /// The names that the cluster has changed or removed since, as this node last had them.
-    pub earlier_names: Vec<(String, Handle)>,
+    pub earlier_names: Vec<(String, Meaning)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -21,6 +21,7 @@ mod pulse;
 mod salvage;
 mod save;
 mod scribe;
+mod stream;
 
 use std::{
     hash::{BuildHasher, RandomState},

@@ -6,7 +6,7 @@ use moorings_client::{
     Handle, Result, Worker,
     layers::{refused, start_of_body},
 };
-use moorings_types::{self as protocol, WorkerId};
+use moorings_types::{self as protocol, WorkerId, meaning::Part};
 
 use super::{
     Saved, UNTIL_CLOSED,
@@ -42,9 +42,9 @@ pub(super) fn load(employer: &Worker, directory: &Path, readers: Readers) -> Res
         return Err(doubt::refusal(directory, &doubts, &selection));
     }
     let parts = &selection.parts;
-    if parts.iter().flat_map(|(_, taken)| taken).filter(|it| **it).count() > MOST_NAMES
-        && readers != Readers::NoneYet
-    {
+    let all = parts.iter().flat_map(|(save, taken)| save.manifest.names.iter().zip(taken));
+    let weight: usize = all.filter(|(_, is_taken)| **is_taken).map(|(it, _)| it.weight()).sum();
+    if weight > MOST_NAMES && readers != Readers::NoneYet {
         let by_path = if parts.len() > 1 { "load each save by its own path, or " } else { "" };
         return Err(refused(format!(
             "{} has over {MOST_NAMES} names in all; {by_path}use `moorings run --checkpoint`",
@@ -53,22 +53,20 @@ pub(super) fn load(employer: &Worker, directory: &Path, readers: Readers) -> Res
     }
     let path = if let [(only, _)] = parts[..] { &only.path } else { directory };
     let mut loaded = Saved { path: path.into(), names: Vec::new(), values: 0, nbytes: 0 };
-    let (mut bodies, mut held_values) = (Vec::new(), Vec::new());
+    let (mut all, mut bodies, mut held_values) = (Vec::new(), Vec::new(), Vec::new());
     let mut crew = Crew::hire(employer)?;
     for (save, taken) in parts {
         let names = with_payloads(save)?.into_iter().zip(taken);
         let names = Vec::from_iter(names.filter_map(|(name, is_taken)| is_taken.then_some(name)));
         let values = put_values(&mut crew, save, &names)?;
         bodies.extend(put_bodies(&mut crew, save, &names, &values)?);
-        loaded.names.extend(names.iter().map(|(it, _)| it.name.clone()));
-        loaded.nbytes += names.iter().map(|(it, _)| it.nbytes as u64).sum::<u64>();
+        all.extend(names.iter().map(|(it, _)| *it));
         held_values.extend(values.into_iter().flatten());
     }
     let (_bodies, held): (Vec<_>, Vec<_>) = bodies.into_iter().unzip();
-    let names = Vec::from_iter(loaded.names.iter().cloned().zip(held));
     let by = if let Readers::Any { by } = readers { by } else { None };
-    for set in names.chunks(MOST_NAMES) {
-        employer.publish_together(set.into(), by, UNTIL_CLOSED)?;
+    for set in sets_of(&all, held) {
+        employer.publish_together(set, by, UNTIL_CLOSED)?;
     }
     let visit = match (&beside, &family.saves[..]) {
         (Some((others, is_aside)), [picked]) => {
@@ -79,10 +77,36 @@ pub(super) fn load(employer: &Worker, directory: &Path, readers: Readers) -> Res
     memory::remember_load(employer, &selection, &home)?;
     marks::remember(employer, &visit)?;
     selection.remarks.iter().for_each(|it| remark(it));
+    loaded.names.extend(all.iter().map(|it| it.name.clone()));
     loaded.names.sort();
+    loaded.nbytes = all.iter().map(|it| it.nbytes()).sum();
     loaded.values = held_values.len();
     loaded.nbytes += held_values.iter().map(Handle::nbytes).sum::<u64>();
     Ok(loaded)
+}
+
+/// What is committed in each entry of the log. `held` is for each of the names' objects.
+fn sets_of(
+    names: &[&Name],
+    held: Vec<Vec<protocol::Handle>>,
+) -> Vec<Vec<(String, Part, Vec<protocol::Handle>)>> {
+    let (mut sets, mut held) = (Vec::<Vec<_>>::new(), held.into_iter());
+    for name in names {
+        let mut parts = Vec::new();
+        match &name.stream {
+            Some(stream) => {
+                parts.push((Part::Stream(stream.image().into()), Vec::new()));
+                parts.extend((0..name.objects().count()).map(Part::OfStream).zip(&mut held));
+            }
+            None => parts.extend(held.next().map(|it| (Part::Whole, it))),
+        }
+        let parts = parts.into_iter().map(|(part, held)| (name.name.clone(), part, held));
+        match sets.last_mut().filter(|set| set.len() + parts.len() <= MOST_NAMES) {
+            Some(set) => set.extend(parts),
+            None => sets.push(parts.collect()),
+        }
+    }
+    sets
 }
 
 struct Source {
@@ -124,15 +148,18 @@ fn open(employer: &Worker, directory: &Path) -> Result<Source> {
     }
 }
 
-/// Checks the file that has them all.
-pub(super) fn with_payloads(save: &Found) -> Result<Vec<(&Name, Payload)>> {
+/// Each name, with a payload for each of its objects. It checks the file that has them all.
+pub(super) fn with_payloads(save: &Found) -> Result<Vec<(&Name, Vec<Payload>)>> {
     let objects = files::read(&save.path, OBJECTS_FILE)?;
     let mut rest = &objects[..];
-    let names = save.manifest.names.iter().map(|it| {
+    let mut next = |nbytes| {
         let offset = (objects.len() - rest.len()) as u64;
-        let crc32 = crc32fast::hash(rest.split_off(..it.nbytes)?);
-        Some((it, Payload { offset, nbytes: it.nbytes, crc32 }))
-    });
+        Some(Payload { offset, nbytes, crc32: crc32fast::hash(rest.split_off(..nbytes)?) })
+    };
+    let names =
+        save.manifest.names.iter().map(|name| {
+            Some((name, name.objects().map(|it| next(it.nbytes)).collect::<Option<_>>()?))
+        });
     (names.collect::<Option<Vec<_>>>())
         .filter(|_| rest.is_empty() && crc32fast::hash(&objects) == save.manifest.names_crc32)
         .ok_or_else(|| damaged(&save.path, OBJECTS_FILE, FAILS_CHECKSUM))
@@ -144,11 +171,12 @@ pub(super) fn with_payloads(save: &Found) -> Result<Vec<(&Name, Payload)>> {
 fn put_values(
     crew: &mut Crew,
     save: &Found,
-    names: &[(&Name, Payload)],
+    names: &[(&Name, Vec<Payload>)],
 ) -> Result<Vec<Option<Handle>>> {
     let values = &save.manifest.values;
     let mut is_held = vec![false; values.len()];
-    names.iter().flat_map(|(it, _)| &it.handles).for_each(|&at| is_held[at] = true);
+    let objects = names.iter().flat_map(|(it, _)| it.objects());
+    objects.flat_map(|it| &it.handles).for_each(|&at| is_held[at] = true);
     for (at, value) in values.iter().enumerate().rev() {
         value.handles.iter().for_each(|&inner| is_held[inner] |= is_held[at]);
     }
@@ -166,20 +194,22 @@ fn put_values(
     Ok(handles)
 }
 
-/// Gives each name's body, and all that its ticket is to hold.
+/// Gives each object's body, and all that its ticket is to hold.
 fn put_bodies(
     crew: &mut Crew,
     save: &Found,
-    names: &[(&Name, Payload)],
+    names: &[(&Name, Vec<Payload>)],
     values: &[Option<Handle>],
 ) -> Result<Vec<(Handle, Vec<protocol::Handle>)>> {
     let (mut objects, mut items, mut lists) = (Vec::new(), Vec::new(), Vec::new());
-    for &(Name { name, handles, nbytes }, payload) in names {
-        note_step();
-        let (start, listed) = start_of_body(&handles_to(handles, values)?)?;
-        items.push(Item { nbytes: (start.len() + nbytes) as u64, group: None });
-        objects.push(Object { name: name.clone(), start, payload });
-        lists.push(listed);
+    for (name, payloads) in names {
+        for (object, &payload) in name.objects().zip(payloads) {
+            note_step();
+            let (start, listed) = start_of_body(&handles_to(&object.handles, values)?)?;
+            items.push(Item { nbytes: (start.len() + object.nbytes) as u64, group: None });
+            objects.push(Object { name: name.name.clone(), start, payload });
+            lists.push(listed);
+        }
     }
     let done = crew.run_by_room(&items, |places| {
         let objects = places.iter().map(|&at| objects[at].clone()).collect();
@@ -189,7 +219,7 @@ fn put_bodies(
         let held = body.listed()?.into_iter().chain(listed).collect();
         Ok((body, held))
     };
-    in_order(done, names.len()).zip(lists).map(with_list).collect()
+    in_order(done, objects.len()).zip(lists).map(with_list).collect()
 }
 
 fn in_order(done: Vec<Done>, count: usize) -> impl Iterator<Item = Handle> {

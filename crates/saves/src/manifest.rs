@@ -5,14 +5,16 @@
 
 use std::{
     collections::BTreeSet,
+    ops::RangeInclusive,
     path::{Component, Path},
 };
 
 use moorings_client::{Description, Error, Order, Result, layers::refused};
 use moorings_ipc::check_published_name;
+use moorings_types::meaning::StreamImage;
 use serde::{Deserialize, Serialize};
 
-use super::{Saved, lineage::Lineage};
+use super::{Saved, lineage::Lineage, stream::Stream};
 
 pub(super) const FILE: &str = "manifest.json";
 /// A manifest with no values. It says what the save held, should the manifest be damaged.
@@ -20,11 +22,12 @@ pub(super) const OUTLINE_FILE: &str = "outline.json";
 /// The names' objects, end to end.
 pub(super) const OBJECTS_FILE: &str = "names.bin";
 
-const VERSION: u64 = 3;
+const VERSION: u64 = 4;
 /// How the manifest of every version begins.
 const START: &str = r#"{"format": "moorings-save", "version": "#;
 
-/// So many are committed in one entry of the log, which every node applies in one turn.
+/// So many are committed in one entry of the log, which every node applies in one turn. Each of a
+/// stream's items and states counts as one.
 pub(super) const MOST_NAMES: usize = 50_000;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -41,6 +44,16 @@ pub(super) struct Manifest {
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Name {
     pub name: String,
+    /// A stream's is empty.
+    #[serde(flatten)]
+    pub object: Object,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stream: Option<Stream>,
+}
+
+/// Its bytes are the next so many of the file of objects.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Object {
     pub nbytes: usize,
     pub handles: Vec<usize>,
 }
@@ -104,6 +117,33 @@ pub(super) enum Kind {
     Python,
 }
 
+impl Name {
+    /// With no stream, it has one object.
+    pub fn new(name: String, stream: Option<StreamImage>, mut objects: Vec<Object>) -> Self {
+        match stream {
+            Some(image) => {
+                Self { name, object: Object::default(), stream: Some(Stream::new(image, objects)) }
+            }
+            None => Self { name, object: objects.pop().unwrap_or_default(), stream: None },
+        }
+    }
+
+    /// In the order of the file of objects.
+    pub fn objects(&self) -> impl Iterator<Item = &Object> {
+        let own = self.stream.is_none().then_some(&self.object);
+        own.into_iter().chain(self.stream.iter().flat_map(Stream::objects))
+    }
+
+    /// How much it counts towards [`MOST_NAMES`].
+    pub fn weight(&self) -> usize {
+        self.objects().count() + usize::from(self.stream.is_some())
+    }
+
+    pub fn nbytes(&self) -> u64 {
+        self.objects().map(|it| it.nbytes as u64).sum()
+    }
+}
+
 impl Value {
     pub fn new(stored: Stored, meta: &[u8], handles: Vec<usize>) -> Result<Self> {
         let description = Description::from_meta(meta)?;
@@ -162,28 +202,31 @@ impl Manifest {
         }
         let manifest: Self = serde_json::from_slice(bytes)
             .map_err(|why| damaged(save, FILE, &format!("is malformed ({why})")))?;
-        if version != manifest.version_and_prefix().0 {
+        if !manifest.versions_and_prefix().0.contains(&version) {
             return Err(damaged(save, FILE, "is not of the version that it gives"));
         }
         manifest.flaw().map_or(Ok(manifest), |flaw| Err(damaged(save, FILE, flaw)))
     }
 
     pub fn outline(&self) -> Self {
-        let name = |it: &Name| Name { name: it.name.clone(), handles: Vec::new(), ..*it };
+        let name = |it: &Name| {
+            let object = Object { nbytes: it.object.nbytes, handles: Vec::new() };
+            Name { name: it.name.clone(), object, stream: None }
+        };
         let (lineage, names) = (self.lineage.clone(), self.names.iter().map(name).collect());
         Self { lineage, names, values: Vec::new(), ..*self }
     }
 
-    fn version_and_prefix(&self) -> (u64, &str) {
+    fn versions_and_prefix(&self) -> (RangeInclusive<u64>, &str) {
         match &self.lineage {
-            None => (1, ""),
-            Some(AnyLineage::Version2(it)) => (2, &it.prefix),
-            Some(AnyLineage::Version3(it)) => (3, &it.prefix),
+            None => (1..=1, ""),
+            Some(AnyLineage::Version2(it)) => (2..=2, &it.prefix),
+            Some(AnyLineage::Version3(it)) => (3..=VERSION, &it.prefix),
         }
     }
 
     fn flaw(&self) -> Option<&'static str> {
-        let (Self { names, values, .. }, (_, prefix)) = (self, self.version_and_prefix());
+        let (Self { names, values, .. }, (_, prefix)) = (self, self.versions_and_prefix());
         let are_before = |handles: &[usize], end| handles.iter().all(|place| *place < end);
         let is_inside = |file: &str| {
             Path::new(file).components().all(|part| matches!(part, Component::Normal(_)))
@@ -191,9 +234,11 @@ impl Manifest {
         if !values.iter().all(|value| is_inside(&value.stored.file)) {
             Some("names a file outside the save")
         } else if !values.iter().enumerate().all(|(at, value)| are_before(&value.handles, at))
-            || !names.iter().all(|name| are_before(&name.handles, values.len()))
+            || !names.iter().flat_map(Name::objects).all(|it| are_before(&it.handles, values.len()))
         {
             Some("has a handle to no earlier value")
+        } else if !names.iter().flat_map(|it| &it.stream).all(Stream::is_sound) {
+            Some("has a stream whose items and cursors don't fit together")
         } else if !names.iter().all(|it| it.name.starts_with(prefix)) {
             Some("has a name outside its prefix")
         } else if !names.is_sorted_by(|a, b| a.name < b.name)
@@ -206,11 +251,11 @@ impl Manifest {
     }
 
     pub fn summary(self, path: &Path) -> Saved {
-        let objects: usize = self.names.iter().map(|name| name.nbytes).sum();
+        let objects: u64 = self.names.iter().map(Name::nbytes).sum();
         Saved {
             path: path.into(),
             values: self.values.len(),
-            nbytes: self.values.iter().map(|it| it.stored.nbytes).sum::<u64>() + objects as u64,
+            nbytes: self.values.iter().map(|it| it.stored.nbytes).sum::<u64>() + objects,
             names: self.names.into_iter().map(|it| it.name).collect(),
         }
     }
@@ -244,7 +289,8 @@ mod tests {
         let meta = [&array.to_meta()[..], b"@torch"].concat();
         let value = Value::new(stored, &meta, Vec::new()).unwrap();
         assert_eq!(value.meta(), meta);
-        let name = Name { name: "../\"sst\"".into(), nbytes: 2, handles: vec![0, 0] };
+        let name =
+            Name::new("../\"sst\"".into(), None, vec![Object { nbytes: 2, handles: vec![0, 0] }]);
         Manifest {
             lineage: Some(AnyLineage::Version3(Lineage::default())),
             names_crc32: 1,
@@ -274,7 +320,7 @@ mod tests {
             |it| it.values[0].stored.file = "0/../../secret".into(),
             |it| it.values[0].stored.file = "/secret".into(),
             |it| it.values[0].handles.push(0),
-            |it| it.names[0].handles.push(1),
+            |it| it.names[0].object.handles.push(1),
             |it| it.names[0].name.push('\n'),
             |it| it.names.extend(manifest().names),
         ];

@@ -10,7 +10,8 @@ use std::{
 };
 
 use aws_lc_rs::digest::{SHA256, digest};
-use moorings_client::{Result, Worker, layers::Edition, layers::nonsense};
+use moorings_client::{Result, Worker, layers::nonsense};
+use moorings_types::meaning::Meaning;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -50,9 +51,9 @@ pub(super) enum Mark {
         born: Option<Duration>,
         prefix: String,
     },
-    /// The fingerprint of the very editions that it published as its job began.
+    /// The fingerprint of the very objects and streams that it had as its job began.
     BeganWith(String),
-    /// The fingerprint of a prefix and its editions. Its number is when the cluster last saved those.
+    /// The fingerprint of a prefix and what its names mean. Its number is when the cluster last saved those.
     Saved(String),
 }
 
@@ -86,13 +87,13 @@ impl Mark {
     }
 
     pub fn began_with_these_names(employer: &Worker) -> Result<Self> {
-        let editions = employer.editions("", Duration::ZERO, false, UNTIL_CLOSED)?;
-        let bytes = postcard::to_stdvec(&editions).expect("they are plain data");
+        let meanings = employer.meanings("", Duration::ZERO, UNTIL_CLOSED)?;
+        let bytes = postcard::to_stdvec(&meanings).expect("they are plain data");
         Ok(Self::BeganWith(fingerprint(&bytes)))
     }
 
-    pub fn saved(prefix: &str, editions: &[(String, Edition)]) -> Self {
-        let bytes = postcard::to_stdvec(&(prefix, editions)).expect("they are plain data");
+    pub fn saved(prefix: &str, meanings: &[(String, Meaning)]) -> Self {
+        let bytes = postcard::to_stdvec(&(prefix, meanings)).expect("they are plain data");
         Self::Saved(fingerprint(&bytes))
     }
 

@@ -177,7 +177,7 @@ pub(super) fn visit_for(
         && picked.lineage.cluster == cluster
         && kept.names_under(prefix).all(|it| common.contains(&it));
     kept.names.retain(|it| !history.names.contains(it));
-    let published = employer.editions("", Duration::ZERO, false, UNTIL_CLOSED)?.into_iter();
+    let published = employer.meanings("", Duration::ZERO, UNTIL_CLOSED)?.into_iter();
     kept.names.extend(published.map(|it| it.0).filter(|it| !picked.has(it)));
     kept.names = kept.names_under(prefix).collect();
 

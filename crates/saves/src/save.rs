@@ -4,9 +4,9 @@ use std::{path::Path, time::Duration};
 
 use moorings_client::{
     Error, ErrorKind, Handle, Result, Worker, awake_time,
-    layers::{HeldEdition, is_about_the_edition, refused, unreadable},
+    layers::{HeldObject, is_about_the_edition, refused, unreadable},
 };
-use moorings_types::{TicketId, ValueId};
+use moorings_types::{TicketId, ValueId, meaning::StreamImage, streams};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
@@ -33,8 +33,12 @@ const CATCH_UP_WITHIN: Duration = Duration::from_secs(120);
 
 const PROBE_BYTES: usize = 8 << 10;
 
-/// What a name means: its payload, and its handles.
-type Object = (Vec<u8>, Vec<Handle>);
+/// A name, with the payload and the handles of each of its objects.
+struct Held {
+    name: String,
+    stream: Option<StreamImage>,
+    objects: Vec<(Vec<u8>, Vec<Handle>)>,
+}
 
 /// Who must see the directory. It may be on one host's own disk, as under a mount that has gone.
 #[derive(Clone, Copy, PartialEq)]
@@ -80,7 +84,7 @@ pub(super) fn save(
     let mut memory = Memory::recall(employer, &family, directory, prefix)?;
     let (saved, objects) = hold_names(employer, prefix, is_checkpoint)?;
     memory.date(employer, &saved)?;
-    let names = Vec::from_iter(objects.iter().map(|(name, _)| &**name));
+    let names = Vec::from_iter(objects.iter().map(|it| &*it.name));
     let Succession {
         lineage,
         rival,
@@ -176,15 +180,19 @@ fn would_load(employer: &Worker, family: &Family, names: &[&str]) -> bool {
 fn write(
     employer: &Worker,
     path: &Path,
-    objects: Vec<(String, Object)>,
+    held: Vec<Held>,
     lineage: Lineage,
     sharing: Sharing,
 ) -> Result<Manifest> {
     let (mut values, mut names, mut payloads) = (Values::default(), Vec::new(), Vec::new());
-    for (name, (payload, handles)) in objects {
-        let handles = values.add(handles).map_err(|error| unreadable(&name, error))?;
-        names.push(Name { name, nbytes: payload.len(), handles });
-        payloads.extend(payload);
+    for Held { name, stream, objects } in held {
+        let add = |(payload, handles): (Vec<u8>, _)| {
+            let handles = values.add(handles).map_err(|error| unreadable(&name, error))?;
+            payloads.extend(&payload);
+            Ok(manifest::Object { nbytes: payload.len(), handles })
+        };
+        let objects = objects.into_iter().map(add).collect::<Result<_>>()?;
+        names.push(Name::new(name, stream, objects));
     }
     let values = values.write(employer, path, sharing).map_err(for_the_caller)?;
     let manifest = write_manifest(path, Contents { names, payloads, values }, lineage)?;
@@ -251,53 +259,79 @@ fn for_the_caller(mut error: Error) -> Error {
     error
 }
 
-/// The names as they are at one index of the log. If an edition is freed before it is held, they are
-/// listed again, and only those that have changed are read. Meanwhile old editions are made to linger.
+/// The names as they are at one index of the log. If an object is freed before it is held, they are
+/// listed again, and only the new objects are read. Meanwhile old ones are made to linger.
 /// No long object is fetched until all are held.
-fn hold_names(
-    employer: &Worker,
-    prefix: &str,
-    is_checkpoint: bool,
-) -> Result<(Mark, Vec<(String, Object)>)> {
+fn hold_names(employer: &Worker, prefix: &str, is_checkpoint: bool) -> Result<(Mark, Vec<Held>)> {
+    type Listed = (streams::Object, Option<TicketId>);
     let (began, mut outrun_for) = (awake_time(), Duration::ZERO);
-    let mut known = FxHashMap::<TicketId, Result<HeldEdition>>::default();
+    let mut known = FxHashMap::<TicketId, Result<HeldObject>>::default();
     loop {
-        let editions = employer.editions(prefix, outrun_for, true, UNTIL_CLOSED)?;
-        if editions.len() > MOST_NAMES && !is_checkpoint {
+        let meanings = employer.meanings(prefix, outrun_for, UNTIL_CLOSED)?;
+        let weights =
+            meanings.iter().map(|(_, it)| it.objects.len() + usize::from(it.stream.is_some()));
+        if let weight = weights.sum::<usize>()
+            && weight > MOST_NAMES
+            && !is_checkpoint
+        {
+            let counting = if weight > meanings.len() {
+                ", counting the items and states of streams"
+            } else {
+                ""
+            };
             return Err(refused(format!(
-                "a save can have {MOST_NAMES} names, and not {}; save a prefix at a time, or publish more under each name",
-                editions.len()
+                "a save can have {MOST_NAMES} names, and not {weight}{counting}; save a prefix at a time, or publish more under each name"
             )));
         }
+        // An object with no ticket has no values, and its bytes are in the list.
+        let all =
+            meanings.iter().flat_map(|(name, it)| it.objects.iter().map(move |it| (name, it)));
+        let ticketed = Vec::from_iter(all.filter_map(|(name, it)| Some((it.1?, name, it))));
         let (mut current, mut unread) = (FxHashMap::default(), Vec::new());
-        for edition @ (name, (ticket, _)) in &editions {
+        for listed @ (ticket, name, _) in &ticketed {
             match known.remove(ticket) {
-                // A failure counts only if the name has not been replaced meanwhile.
+                // A failure counts only if the name still has that object.
                 Some(Err(error)) => return Err(unreadable(name, error)),
                 Some(object) => _ = current.insert(*ticket, object),
-                None => unread.push(edition),
+                None => unread.push(listed),
             }
         }
         known = current;
-        known.extend(in_parallel(CALLS_AT_ONCE, &unread, |(name, edition)| {
+        known.extend(in_parallel(CALLS_AT_ONCE, &unread, |(ticket, name, object)| {
             note_step();
-            let held = if_about_the_edition(employer.hold_edition(name, *edition, UNTIL_CLOSED))?;
-            Ok((edition.0, held))
+            Ok((*ticket, if_about_the_edition(employer.hold_object(name, object, UNTIL_CLOSED))?))
         })?);
         if known.values().all(Result::is_ok) {
-            let rests = in_parallel(CALLS_AT_ONCE, &editions, |(_, (ticket, _))| {
+            let rests = in_parallel(CALLS_AT_ONCE, &ticketed, |(ticket, ..)| {
                 note_step();
                 let held = known[ticket].as_ref().map_err(Error::clone)?;
                 if_about_the_edition(held.fetch_rest(UNTIL_CLOSED))
             })?;
             if rests.iter().all(Result::is_ok) {
-                let saved = Mark::saved(prefix, &editions);
-                let objects = editions.into_iter().zip(rests).map(|((name, (ticket, _)), rest)| {
-                    Ok((name, known.remove(&ticket).expect("all are held")?.open(rest?)?))
+                let mut rests = rests.into_iter();
+                let mut open = |name: &str, listed: &Listed| match listed.1 {
+                    Some(ticket) => {
+                        let (held, rest) =
+                            known.remove(&ticket).zip(rests.next()).expect("all are held");
+                        held?.open(rest?)
+                    }
+                    None => {
+                        let held = employer.hold_object(name, listed, UNTIL_CLOSED)?;
+                        held.fetch_rest(UNTIL_CLOSED).and_then(|rest| held.open(rest))
+                    }
+                };
+                let saved = Mark::saved(prefix, &meanings);
+                let held = meanings.into_iter().map(|(name, meaning)| {
+                    let objects = meaning.objects.iter().map(|it| open(&name, it));
+                    Ok(Held {
+                        objects: objects.collect::<Result<_>>()?,
+                        stream: meaning.stream,
+                        name,
+                    })
                 });
-                return Ok((saved, objects.collect::<Result<_>>()?));
+                return Ok((saved, held.collect::<Result<_>>()?));
             }
-            for ((_, (ticket, _)), rest) in editions.iter().zip(rests) {
+            for ((ticket, ..), rest) in ticketed.iter().zip(rests) {
                 known.extend(rest.err().map(|error| (*ticket, Err(error))));
             }
         }

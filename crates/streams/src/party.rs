@@ -121,7 +121,7 @@ impl Party {
             Refusal::TooManyCursors => too_many_cursors(name),
             Refusal::NoSuchCursor => format!("{name:?} has no such cursor"),
             Refusal::Closed => format!(
-                "{name:?} is no longer open here, since it was closed or unpublished, its cursor was \
+                "{name:?} is no longer open here, since it was closed, unpublished or loaded, its cursor was \
                  removed, another team has opened it, or another worker has taken this one's name; \
                  open it again, unless the work has passed to another"
             ),

@@ -7,6 +7,7 @@
 mod body;
 mod encoding;
 mod ids;
+pub mod meaning;
 mod room;
 mod slab;
 pub mod streams;

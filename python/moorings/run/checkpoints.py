@@ -24,14 +24,11 @@ from .signals import pause
 WARNED = "warned"
 # The command's exit code for a save that is whole, but beside a rival's.
 SET_ASIDE = 3
-# Its exit code for a salvage that has left out streams, which no save can hold, and nothing else.
-ALL_BUT_STREAMS = 4
 # Those for a salvage that has written every name, or some.
-SALVAGED = 0, 3, ALL_BUT_STREAMS
+SALVAGED = 0, 3
 # A recovery that nothing holds up takes 4 s.
 RECOVERY_SECONDS = 6
 ANSWER_SECONDS = 10
-GLANCE_SECONDS = 1
 PATIENCE_VARIABLE = "MOORINGS_SAVE_PATIENCE"
 PATIENCE_SECONDS = 300
 LONGEST_PAUSE_SECONDS = 30
@@ -82,7 +79,6 @@ class Checkpoint:
         """Only Ctrl-C stops it. A batch system's signals leave time in which it may finish.
 
         If the log is lost or in doubt, the names are salvaged first, as the SIGKILL may be near.
-        If it has a stream, they can only be salvaged.
         """
         code = salvaged = None
         with making_do(arbiter.address):
@@ -90,20 +86,10 @@ class Checkpoint:
                 log = state_of_log(arbiter, is_first_try=tried == 0)
                 if log in ("lost", "in doubt") and salvaged not in SALVAGED:
                     salvaged = run("salvage", self._folder)
-                if log == "in doubt" and salvaged in (0, ALL_BUT_STREAMS):
+                if log == "in doubt" and salvaged == 0:
                     break  # A silent host may yet come back, but a doubt stays.
                 if (code := run("save", self._folder)) in (0, SET_ASIDE):
                     break
-                if log == "has streams" or (tried == 0 and log == "sound" and has_streams(arbiter)):
-                    if salvaged not in SALVAGED:
-                        salvaged = run("salvage", self._folder)
-                    if salvaged == ALL_BUT_STREAMS:
-                        raise NotSaved(
-                            "the command left a stream, which no save can hold, so its items and "
-                            "states are lost. Any other names were only salvaged, and no job goes "
-                            f"on from {self._folder} until you keep or remove that salvage. "
-                            "Unpublish each stream before the command ends"
-                        )
         if code == SET_ASIDE:
             raise Refused("the command's names were set aside, and the next job will not have them")
         if code != 0 and salvaged in SALVAGED:
@@ -136,9 +122,7 @@ class Checkpoint:
             pause_seconds = min(2 * pause_seconds, LONGEST_PAUSE_SECONDS)
 
 
-def state_of_log(
-    arbiter: KeptArbiter, is_first_try: bool
-) -> Literal["sound", "lost", "in doubt", "has streams"]:
+def state_of_log(arbiter: KeptArbiter, is_first_try: bool) -> Literal["sound", "lost", "in doubt"]:
     """A first try gives a recovery its time. It asks nothing, as that waits for any silent host."""
     deadline = time.monotonic() + (RECOVERY_SECONDS if is_first_try else 0)
     while arbiter._is_recovering:
@@ -151,17 +135,7 @@ def state_of_log(
         status = json.loads(_native.status(arbiter.address, ANSWER_SECONDS))
     except (Error, OSError):
         return "lost"
-    if status["in_doubt"]:
-        return "in doubt"
-    return "has streams" if status["streams"] else "sound"
-
-
-def has_streams(arbiter: KeptArbiter) -> bool:
-    """It does not wait for a silent host. The next try does."""
-    try:
-        return bool(json.loads(_native.status(arbiter.address, GLANCE_SECONDS))["streams"])
-    except (Error, OSError):
-        return False
+    return "in doubt" if status["in_doubt"] else "sound"
 
 
 @contextlib.contextmanager

@@ -25,7 +25,7 @@ pub use crate::{
     connect::{Greeted, exchange, greet, socket_at},
     copy::no_memory,
     error::{nonsense, refused},
-    published::{Edition, HeldEdition, is_about_the_edition, unreadable},
+    published::{HeldObject, is_about_the_edition, unreadable},
     session::teams::Ending,
     stowed::{Contents, Stowed, StreamCall},
     task::{POLL_INTERVAL, is_running as is_in_task, sleep, without_pausing},

@@ -132,7 +132,7 @@ impl Session {
             Outcome::Nothing
             | Outcome::Worker(_)
             | Outcome::Nodes(_)
-            | Outcome::Editions(_)
+            | Outcome::Meanings(_)
             | Outcome::Stream(_)
             | Outcome::Marks(_) => {}
             Outcome::WasPublished(_) | Outcome::Published(_) | Outcome::Names(_) => {}

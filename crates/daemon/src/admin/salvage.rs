@@ -16,6 +16,7 @@ use moorings_ipc::{
 };
 use moorings_protocol::{
     Body, ClusterId, Handle, Host, ValueId, View,
+    meaning::Meaning,
     table::{
         Table,
         roster::{Generation, fork_from},
@@ -66,9 +67,7 @@ struct Extract {
     /// Every process that may have a table or a store.
     addresses: BTreeSet<String>,
     /// The table's index, and its names.
-    names: Option<(u64, Vec<(String, Handle)>)>,
-    /// The names of the streams at that index.
-    streams: Vec<String>,
+    names: Option<(u64, Vec<(String, Meaning)>)>,
 }
 
 impl Extract {
@@ -83,21 +82,18 @@ impl Extract {
             liveness.strays().values().chain(&roster.left_out).chain(&liveness.opinions.frozen);
         Self {
             addresses: known.map(|it| &it.address).chain(others).cloned().collect(),
-            names: after.is_none_or(|it| it.leads_to(table)).then(|| (*index, names_in(table))),
-            streams: table.published.streams().starting("").map(|it| it.0.into()).collect(),
+            names: after
+                .is_none_or(|it| it.leads_to(table))
+                .then(|| (*index, table.published.meanings(""))),
         }
     }
 
     fn merge(&mut self, other: Self) {
         self.addresses.extend(other.addresses);
         if other.names.as_ref().map(|it| it.0) > self.names.as_ref().map(|it| it.0) {
-            (self.names, self.streams) = (other.names, other.streams);
+            self.names = other.names;
         }
     }
-}
-
-fn names_in(table: &Table) -> Vec<(String, Handle)> {
-    table.published.editions("").map(|(name, it)| (name.into(), it.body)).collect()
 }
 
 /// What only the loop of a frozen node has. Its log's thread follows the cluster that went on without it.
@@ -204,11 +200,13 @@ fn survey<'a>(
     }
     let names = found.names.unwrap_or_default().1;
     let frozen = kept.map(|Kept { table, last_copies }| {
-        let mut earlier_names = names_in(&table);
-        earlier_names.retain(|it| names.binary_search(it).is_err());
+        let mut earlier_names = table.published.meanings("");
+        earlier_names.retain(|(name, meaning)| {
+            !names.binary_search_by(|it| it.0.cmp(name)).is_ok_and(|at| names[at].1 == *meaning)
+        });
         Frozen { last_copies, earlier_names }
     });
-    Ok((Remains { cluster: position.cluster, names, streams: found.streams, frozen }, stores))
+    Ok((Remains { cluster: position.cluster, names, frozen }, stores))
 }
 
 struct Stores<'a> {

@@ -50,8 +50,7 @@ pub enum Waiting {
     },
     List {
         prefix: String,
-        with_editions: bool,
-        refuses_streams: bool,
+        with_meanings: bool,
         read: Option<ReadId>,
     },
     Marks {

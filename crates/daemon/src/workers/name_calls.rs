@@ -6,6 +6,7 @@
 use moorings_ipc::{Address, Call, Failure, Holder, Outcome, PublishedCall, check_published_name};
 use moorings_protocol::{
     Misuse, Reason, WorkerId,
+    meaning::Part,
     published::{self, EVERY_NAME, Proposal},
     table::{self, ReadId},
 };
@@ -66,7 +67,14 @@ impl CallHandler<'_> {
                 let change = self.names.publications.change(self.host, name.clone(), proposal);
                 Waiting::Change { name, change: change.ok_or(Misuse)? }
             }
-            PublishedCall::OneOfSet { name, handles, count, by } => {
+            PublishedCall::OneOfSet { name, part, handles, count, by } => {
+                if let Part::Stream(image) = &part {
+                    image
+                        .cursors
+                        .iter()
+                        .try_for_each(|it| check_published_name(&it.name))
+                        .map_err(|_| Misuse)?;
+                }
                 self.host.node().ok_or(Misuse)?.check_publishable(key.0, &handles)?;
                 let proposal = Proposal { required: handles.len(), handles, by, stream: None };
                 let change = self
@@ -74,7 +82,7 @@ impl CallHandler<'_> {
                     .publications
                     .change(self.host, name.clone(), proposal)
                     .ok_or(Misuse)?;
-                self.names.publications.add_to_set(change, key.0, count);
+                self.names.publications.add_to_set(change, (key.0, count), part);
                 Waiting::Change { name, change }
             }
             PublishedCall::LookUp { name, outrun_for } => {
@@ -83,16 +91,11 @@ impl CallHandler<'_> {
             }
             PublishedCall::List { prefix } => {
                 let read = Some(self.read());
-                Waiting::List { prefix, with_editions: false, refuses_streams: false, read }
+                Waiting::List { prefix, with_meanings: false, read }
             }
-            PublishedCall::Editions { prefix, outrun_for, refuses_streams } => {
+            PublishedCall::Meanings { prefix, outrun_for } => {
                 self.names.publications.note_outrun(self.host, EVERY_NAME, outrun_for, self.now);
-                Waiting::List {
-                    prefix,
-                    with_editions: true,
-                    refuses_streams,
-                    read: Some(self.read()),
-                }
+                Waiting::List { prefix, with_meanings: true, read: Some(self.read()) }
             }
             PublishedCall::Marks { starts, raises } => {
                 let table = self.host.table().ok_or(Misuse)?;
@@ -136,13 +139,8 @@ impl CallHandler<'_> {
                 }
                 Ok(Outcome::Published(edition))
             }
-            Some(Waiting::List { prefix, with_editions: true, refuses_streams, read: None }) => {
-                let editions = table.published.editions(prefix);
-                let editions = editions.map(|(name, it)| (name.into(), (it.ticket.id, it.body)));
-                match streams.starting(prefix).next().filter(|_| *refuses_streams) {
-                    Some((name, _)) => Err(failures::stream_in_save(name)),
-                    None => Ok(Outcome::Editions(editions.collect())),
-                }
+            Some(Waiting::List { prefix, with_meanings: true, read: None }) => {
+                Ok(Outcome::Meanings(table.published.meanings(prefix)))
             }
             Some(Waiting::List { prefix, read: None, .. }) => {
                 let objects = table.published.editions(prefix).map(|(name, _)| name);

@@ -9,6 +9,7 @@
 mod lingering;
 mod progress;
 mod publications;
+mod set;
 mod streaming;
 mod transaction;
 

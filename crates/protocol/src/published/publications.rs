@@ -14,10 +14,12 @@ use super::{
     Action, Failure, Proposal, Reply, Transaction, Verdict,
     lingering::{self, Lingering},
     progress::Progress,
+    set,
 };
 use crate::{
     CallId, Event, GroupId, Handle, Host, HostEvent, NODE_ITSELF, NodeId, Settings, TicketId, Time,
     WorkerId,
+    meaning::Part,
     streams::Answer,
     table::{
         self, OpId, ReadId,
@@ -75,6 +77,7 @@ struct Job {
     op: Option<OpId>,
     /// The worker whose set it is in, and how many are.
     set: Option<(WorkerId, usize)>,
+    part: Part,
 }
 
 impl Publications {
@@ -131,10 +134,10 @@ impl Publications {
         ChangeId(number)
     }
 
-    /// Makes a publish that has just begun one of the worker's set of `count`, which are committed in
+    /// Makes a change that has just begun one of the worker's set of `count`, which are committed in
     /// one entry. If one of them fails, the rest wait until they are abandoned.
-    pub fn add_to_set(&mut self, ChangeId(number): ChangeId, worker: WorkerId, count: usize) {
-        self.jobs.entry(number).and_modify(|job| job.set = Some((worker, count)));
+    pub fn add_to_set(&mut self, ChangeId(number): ChangeId, set: (WorkerId, usize), part: Part) {
+        self.jobs.entry(number).and_modify(|job| (job.set, job.part) = (Some(set), part));
     }
 
     /// Nobody waits any more, so no verdict follows. Says what the caller may be told.
@@ -291,17 +294,11 @@ impl Publications {
             return;
         }
         let ready = self.sets.remove(&worker).unwrap_or_default();
-        let (mut intents, mut fence) = (Vec::new(), None);
-        for number in &ready {
-            if let Some(Action::Submit(Op::Commit { intent, body, by })) =
-                self.jobs[number].transaction.action()
-            {
-                intents.push((intent, body));
-                fence = fence.or(by);
-            }
+        let jobs = ready.iter().map(|number| &self.jobs[number]);
+        match set::commit_of(jobs.map(|job| (&job.transaction, &job.part))) {
+            Some(op) => _ = self.committing.insert(host.submit(table::Op::Published(op)), ready),
+            None => ready.into_iter().for_each(|job| self.reply(job, Reply::Withdrawn, host)),
         }
-        let op = host.submit(table::Op::Published(Op::CommitAll { intents, by: fence }));
-        self.committing.insert(op, ready);
     }
 
     /// Says whether the job was waiting for the rest of its set.
@@ -353,7 +350,10 @@ impl Publications {
 
     fn add(&mut self, transaction: Transaction, has_caller: bool) -> u64 {
         self.last_job += 1;
-        self.jobs.insert(self.last_job, Job { transaction, has_caller, op: None, set: None });
+        self.jobs.insert(
+            self.last_job,
+            Job { transaction, has_caller, op: None, set: None, part: Part::Whole },
+        );
         self.last_job
     }
 
@@ -377,7 +377,9 @@ impl Publications {
         match job.transaction.action() {
             Some(Action::Read) => _ = self.reads.insert((host.read(), number)),
             Some(Action::Submit(op)) => match (job.set, &op) {
-                (Some(set), Op::Commit { .. }) => self.await_set(set, number, host),
+                (Some(set), Op::Commit { .. } | Op::Remove { .. }) => {
+                    self.await_set(set, number, host)
+                }
                 _ => {
                     let op = *job.op.insert(host.submit(table::Op::Published(op)));
                     self.ops.insert(op, number);

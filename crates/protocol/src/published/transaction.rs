@@ -89,6 +89,7 @@ pub enum Failure {
     Fenced,
     InDoubt,
     IsStream,
+    IsObject,
     NotSaved(Reason),
     /// It was abandoned after its change had been sent.
     Unknown,
@@ -268,6 +269,7 @@ impl Transaction {
             Reply::Applied(OpResult::Fenced, _) => Failure::Fenced,
             Reply::Applied(OpResult::InDoubt, _) => Failure::InDoubt,
             Reply::Applied(OpResult::IsStream, _) => Failure::IsStream,
+            Reply::Applied(OpResult::IsObject, _) => Failure::IsObject,
             Reply::Failed(reason) => Failure::NotSaved(reason),
             _ => Failure::Abandoned,
         };

@@ -17,11 +17,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     names::Names,
-    streams::{self, Aftermath, Party, Streams},
+    streams::{self, Aftermath, Kept, Party, Streams},
 };
 use crate::{
     Flaw, GroupId, Handle, NodeId, Settings, TicketId, WorkerId,
-    streams::{Answer, Refusal, Request},
+    meaning::{Meaning, StreamImage},
+    streams::{Answer, Object, Refusal, Request},
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,6 +54,15 @@ pub struct Edition {
     pub body: Handle,
 }
 
+/// A stream that a load gives back.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Restored {
+    pub name: String,
+    pub image: StreamImage,
+    /// The intent and the body of each of its objects.
+    pub objects: Vec<(TicketId, Handle)>,
+}
+
 /// A change `by` a worker is made only if that still has its own name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Op {
@@ -76,9 +86,11 @@ pub enum Op {
         name: String,
         time: Duration,
     },
-    /// Commits all of these intents, each with its body, or none. The sweep ends what they displace.
+    /// Commits all of these intents, each with its body, and restores these streams, or does nothing.
+    /// The sweep ends what they displace.
     CommitAll {
         intents: Vec<(TicketId, Handle)>,
+        streams: Vec<Restored>,
         by: Option<WorkerId>,
     },
     /// Raises each mark to at least its number.
@@ -104,6 +116,8 @@ pub enum OpResult {
     Stale,
     /// The name is a stream's.
     IsStream,
+    /// The name is an object's, so no stream is restored there.
+    IsObject,
     /// Unless the stream has taken the intent, that is still for its node to end.
     Stream {
         answer: Answer,
@@ -143,6 +157,19 @@ impl Published {
         let onward = self.editions.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
         let onward = onward.map(|(name, edition)| (&**name, edition));
         onward.take_while(move |(name, _)| name.starts_with(prefix))
+    }
+
+    /// What each name that starts so means, in order.
+    pub fn meanings(&self, prefix: &str) -> Vec<(String, Meaning)> {
+        let objects = self.editions(prefix).map(|(name, Edition { ticket, body })| {
+            let objects = vec![(Object::Value(*body), Some(ticket.id))];
+            (name.to_owned(), Meaning { stream: None, objects })
+        });
+        let streams = self.streams.starting(prefix);
+        let streams = streams.filter_map(|(name, it)| Some((name.to_owned(), it.meaning()?)));
+        let mut all = Vec::from_iter(objects.chain(streams));
+        all.sort_by(|(a, _), (b, _)| a.cmp(b));
+        all
     }
 
     pub fn mark(&self, key: &str) -> Option<u64> {
@@ -203,11 +230,6 @@ impl Published {
                 OpResult::Noted
             }
             Op::Commit { intent, .. } if self.is_for_a_stream(*intent) => OpResult::IsStream,
-            Op::CommitAll { intents, .. }
-                if intents.iter().any(|it| self.is_for_a_stream(it.0)) =>
-            {
-                OpResult::IsStream
-            }
             Op::Stream { party, .. } if party.worker.node != node => OpResult::Stale,
             Op::Stream { party, request, intent } => {
                 match self.objection_to(*party, request, names, is_in_doubt) {
@@ -226,13 +248,8 @@ impl Published {
                 OpResult::Stream { answer: Answer::Done, has_taken: false }
             }
             Op::Commit { intent, body, .. } => self.commit(*intent, *body, effects),
-            Op::CommitAll { intents, .. } => {
-                let is_its = |id: &TicketId| id.maker.node == node && self.intents.contains_key(id);
-                if !intents.iter().all(|(id, _)| is_its(id)) {
-                    return OpResult::Stale;
-                }
-                intents.iter().for_each(|&(id, body)| _ = self.commit(id, body, effects));
-                OpResult::Changed(None)
+            Op::CommitAll { intents, streams, .. } => {
+                self.commit_all(node, intents, streams, effects)
             }
             Op::Remove { name, .. } => {
                 let old = self.editions.remove(name);
@@ -349,6 +366,35 @@ impl Published {
         effects.extend(news.map(super::Effect::Published));
         self.discards.extend(after.discards.into_iter().map(|discard| (discard.1.id, discard)));
         outcome
+    }
+
+    fn commit_all(
+        &mut self,
+        node: NodeId,
+        intents: &[(TicketId, Handle)],
+        streams: &[Restored],
+        effects: &mut Vec<super::Effect>,
+    ) -> OpResult {
+        let mut all = intents.iter().chain(streams.iter().flat_map(|it| &it.objects));
+        if intents.iter().any(|it| self.is_for_a_stream(it.0)) {
+            return OpResult::IsStream;
+        } else if streams.iter().any(|it| self.editions.contains_key(&it.name)) {
+            return OpResult::IsObject;
+        } else if !all.all(|(id, _)| id.maker.node == node && self.intents.contains_key(id)) {
+            return OpResult::Stale;
+        }
+        for Restored { name, image, objects } in streams {
+            let keep = |(id, body): &(_, _)| Kept {
+                object: Object::Value(*body),
+                ticket: self.intents.remove(id).map(|(_, ticket)| ticket),
+            };
+            let objects = objects.iter().map(keep).collect();
+            self.change_streams(Some(node), effects, |it, after| {
+                it.restore(name, image, objects, after)
+            });
+        }
+        intents.iter().for_each(|&(id, body)| _ = self.commit(id, body, effects));
+        OpResult::Changed(None)
     }
 
     fn commit(&mut self, id: TicketId, body: Handle, effects: &mut Vec<super::Effect>) -> OpResult {

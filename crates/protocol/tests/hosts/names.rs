@@ -45,7 +45,11 @@ fn a_set_of_names_appears_at_once_or_not_at_all() {
         let add = |hosts: &mut Hosts, name| {
             let body = hosts.put(0);
             let change = hosts.change(0, name, Some(body)).unwrap();
-            hosts.all[0].publications.add_to_set(change, worker(0), 3);
+            hosts.all[0].publications.add_to_set(
+                change,
+                (worker(0), 3),
+                moorings_protocol::meaning::Part::Whole,
+            );
             hosts.run(seconds(1));
             change
         };

@@ -15,7 +15,7 @@ use moorings_client::{
     layers::{refused, socket_at},
 };
 use moorings_ipc::salvage::{Ending, Frozen, Remains};
-use moorings_types::{self as protocol, ClusterId, ValueId};
+use moorings_types::{self as protocol, ClusterId, ValueId, meaning::Meaning};
 use rustc_hash::FxHashSet;
 
 use self::{source::Source, writer::Writer};
@@ -38,8 +38,6 @@ pub struct Salvaged {
     /// Absent if no name is complete.
     pub saved: Option<Saved>,
     pub incomplete: Incomplete,
-    /// How many of those are streams.
-    pub streams: usize,
     /// Only from a frozen node.
     pub last_copies: Option<LastCopies>,
     /// The addresses of the nodes that did not answer.
@@ -65,31 +63,25 @@ pub struct LastCopies {
 pub fn salvage(address: Option<&Path>, directory: &Path) -> Result<Salvaged> {
     let directory = for_every_host(directory)?;
     check_is_empty(&directory)?;
-    let (source, Remains { cluster, names, streams, frozen }) = Source::open(socket_at(address)?)?;
+    let (source, Remains { cluster, names, frozen }) = Source::open(socket_at(address)?)?;
     let mut salvage = Salvage { directory, cluster, source, saved_ids: FxHashSet::default() };
-    let (saved, mut incomplete) = salvage.save(names, IfBusy::Refuse, Unfinished::commit)?;
-    incomplete.extend(streams.iter().cloned().map(left_out));
+    let (saved, incomplete) = salvage.save(names, IfBusy::Refuse, Unfinished::commit)?;
     let last_copies = frozen.map(|it| salvage.write_last_copies(it)).transpose()?;
     let has_last_copies = last_copies.as_ref().is_some_and(|it| it.unreadable.is_empty());
     let Ending { silent, is_salvaged } = salvage.source.end(has_last_copies)?;
     let last_copies = last_copies.map(|it| LastCopies { is_salvaged, ..it });
-    Ok(Salvaged { saved, incomplete, streams: streams.len(), last_copies, silent })
+    Ok(Salvaged { saved, incomplete, last_copies, silent })
 }
 
 /// In place of a job's last save. It goes beside the job's saves, and none loads until somebody has chosen.
 pub fn salvage_checkpoint(address: Option<&Path>, directory: &Path) -> Result<Salvaged> {
     let directory = for_every_host(directory)?;
-    let (source, Remains { cluster, names, streams, .. }) = Source::open(socket_at(address)?)?;
+    let (source, Remains { cluster, names, .. }) = Source::open(socket_at(address)?)?;
     let mut salvage = Salvage { directory, cluster, source, saved_ids: FxHashSet::default() };
-    let (saved, mut incomplete) =
+    let (saved, incomplete) =
         salvage.save(names, IfBusy::Wait, |it| it.leave_as_salvage(cluster))?;
-    incomplete.extend(streams.iter().cloned().map(left_out));
     let Ending { silent, .. } = salvage.source.end(false)?;
-    Ok(Salvaged { saved, incomplete, streams: streams.len(), last_copies: None, silent })
-}
-
-fn left_out(stream: String) -> (String, Error) {
-    (stream, refused("it is a stream, and a save can't hold one"))
+    Ok(Salvaged { saved, incomplete, last_copies: None, silent })
 }
 
 struct Salvage {
@@ -103,14 +95,14 @@ struct Salvage {
 impl Salvage {
     fn save(
         &mut self,
-        names: Vec<(String, protocol::Handle)>,
+        names: Vec<(String, Meaning)>,
         if_busy: IfBusy,
         commit: impl FnOnce(&Unfinished) -> Result<PathBuf>,
     ) -> Result<(Option<Saved>, Incomplete)> {
         let unfinished = Unfinished::begin(&self.directory, if_busy)?;
         let (mut writer, mut incomplete) = (Writer::new(&unfinished.path)?, Vec::new());
-        for (name, body) in names {
-            let added = unless_lost(writer.add_name(&name, body, &mut self.source))?;
+        for (name, meaning) in names {
+            let added = unless_lost(writer.add_name(&name, meaning, &mut self.source))?;
             incomplete.extend(added.err().map(|why| (name, why)));
         }
         let (contents, ids) = writer.finish()?;

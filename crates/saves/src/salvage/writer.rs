@@ -6,7 +6,7 @@ use moorings_client::{
     Error, ErrorKind, Result,
     layers::unheld::{self, Bytes, Containers, Value},
 };
-use moorings_types::{self as protocol, ValueId};
+use moorings_types::{self as protocol, ValueId, meaning::Meaning, streams::Object};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::source::Source;
@@ -39,24 +39,27 @@ impl<'a> Writer<'a> {
     }
 
     /// If it fails, the files that it has written are removed.
-    pub fn add_name(
-        &mut self,
-        name: &str,
-        body: protocol::Handle,
-        source: &mut Source,
-    ) -> Result<()> {
-        let bytes = source.read(body.value, 0..body.size)?;
-        let (payload, values, mut containers) = unheld::open(&bytes).ok_or_else(|| {
-            Error::new(ErrorKind::ValueLost, format!("its object, {}, makes no sense", body.value))
-        })?;
-        let count = self.ids.len();
-        let handles = self
-            .add_values(values, &mut containers, source)
-            .inspect_err(|_| self.go_back_to(count))?;
-        self.contents.names.push(Name { name: name.into(), nbytes: payload.len(), handles });
-        self.contents.payloads.extend(payload);
-        self.bodies.push(body.value);
+    pub fn add_name(&mut self, name: &str, meaning: Meaning, source: &mut Source) -> Result<()> {
+        let before = (self.ids.len(), self.contents.payloads.len(), self.bodies.len());
+        let objects = meaning.objects.iter().map(|(object, _)| self.add_object(object, source));
+        let objects = objects.collect::<Result<_>>().inspect_err(|_| self.go_back_to(before))?;
+        self.contents.names.push(Name::new(name.into(), meaning.stream, objects));
         Ok(())
+    }
+
+    fn add_object(&mut self, object: &Object, source: &mut Source) -> Result<manifest::Object> {
+        let bytes = match object {
+            Object::Inline(bytes) => bytes.to_vec(),
+            Object::Value(body) => {
+                self.bodies.push(body.value);
+                source.read(body.value, 0..body.size)?
+            }
+        };
+        let (payload, values, mut containers) = unheld::open(&bytes)
+            .ok_or_else(|| Error::new(ErrorKind::ValueLost, "its object makes no sense"))?;
+        let handles = self.add_values(values, &mut containers, source)?;
+        self.contents.payloads.extend(payload);
+        Ok(manifest::Object { nbytes: payload.len(), handles })
     }
 
     /// Also gives the ids of all the stored values that are in it.
@@ -115,7 +118,9 @@ impl<'a> Writer<'a> {
         ids.iter().map(|id| self.places[id]).collect()
     }
 
-    fn go_back_to(&mut self, count: usize) {
+    fn go_back_to(&mut self, (count, payloads, bodies): (usize, usize, usize)) {
+        self.contents.payloads.truncate(payloads);
+        self.bodies.truncate(bodies);
         self.ids.drain(count..).for_each(|(id, _)| _ = self.places.remove(&id));
         for value in self.contents.values.drain(count..) {
             _ = fs::remove_file(self.save.join(value.stored.file));

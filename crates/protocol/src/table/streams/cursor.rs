@@ -18,7 +18,7 @@ pub struct Cursor {
     pub(super) lent: BTreeSet<u64>,
     pub(super) returned: BTreeMap<u64, History>,
     /// Items that were dropped after they had come back. The next loan tells of them.
-    untold: u64,
+    pub(super) untold: u64,
     pub(super) state: Option<Kept>,
     /// How many states it has had.
     pub(super) stores: u64,

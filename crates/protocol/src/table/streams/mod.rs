@@ -10,6 +10,7 @@
 //! - Every party's node is a member, and a party whose worker had a name goes with that name.
 
 mod cursor;
+mod image;
 mod reading;
 mod stream;
 mod writing;
@@ -22,7 +23,8 @@ pub use stream::Stream;
 
 use super::published::PublishedTicket;
 use crate::{
-    Flaw, NodeId, WorkerId,
+    Flaw, NodeId, TicketId, WorkerId,
+    meaning::StreamImage,
     streams::{Answer, Object, Refusal, Reply, Request},
 };
 
@@ -38,6 +40,12 @@ pub struct Party {
 pub struct Kept {
     pub object: Object,
     pub ticket: Option<PublishedTicket>,
+}
+
+impl Kept {
+    fn for_readers(&self) -> (Object, Option<TicketId>) {
+        (self.object.clone(), self.ticket.as_ref().map(|it| it.id))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -123,8 +131,7 @@ impl Streams {
             Answer::Lent(_) if kept.is_none() => Answer::Refused(Refusal::InDoubt),
             _ => answer,
         };
-        let object = kept.map(|it| (it.object.clone(), it.ticket.as_ref().map(|it| it.id)));
-        Reply { answer, object, cursor: cursor.map(String::from) }
+        Reply { answer, object: kept.map(Kept::for_readers), cursor: cursor.map(String::from) }
     }
 
     /// `ticket` is taken only if the request's object is.
@@ -171,6 +178,20 @@ impl Streams {
         stream.dissolve(&mut change);
         change.closed.iter().for_each(|party| _ = self.parties.remove(party));
         true
+    }
+
+    /// In place of any stream of that name, whose parties are closed.
+    pub(super) fn restore(
+        &mut self,
+        name: &str,
+        image: &StreamImage,
+        objects: Vec<Kept>,
+        after: &mut Aftermath,
+    ) {
+        self.remove(name, after);
+        let stream =
+            Stream::restored(image, objects, &mut Change { name, after, closed: Vec::new() });
+        self.by_name.insert(name.into(), stream);
     }
 
     /// It has gone, or lost its name.

@@ -19,7 +19,7 @@ pub(super) struct Reader {
     pub cursor: Option<String>,
     hold: u32,
     /// The place of each item that it has, by the read that got it.
-    loans: BTreeMap<u64, (u64, History)>,
+    pub loans: BTreeMap<u64, (u64, History)>,
     /// Its last read, and what came with that.
     read: u64,
     told: u64,

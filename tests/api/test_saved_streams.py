@@ -1,0 +1,116 @@
+"""Streams in saves, loads, salvages and checkpoints."""
+
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from moorings import Refused, Timeout
+from support import await_empty, command, eventually, sample_streams
+from support.sample_streams import LONG, NAMES, rest_of
+
+
+@pytest.mark.parametrize("verb", ["save", "salvage"])
+def test_streams_go_on_in_another_cluster(cluster, a, b, start, connect, tmp_path, verb):
+    _loan = sample_streams.publish(a, b)
+    _plot = a.reader("only a plot has this open")
+    command(verb, tmp_path / "saves", node=cluster.nodes[0])
+    later = connect(start(2).nodes[0])
+    assert later.load(tmp_path / "saves") == NAMES
+    sample_streams.check(later)
+    for name in NAMES:
+        later.unpublish(name)
+    await_empty(later)
+
+
+def test_a_load_replaces_a_stream_and_closes_its_parties(a, b, tmp_path):
+    with a.writer("s", cursors=["x"]) as out:
+        out.append(a.put("saved"))
+    a.save(tmp_path / "saves")
+    out, reader = a.writer("s"), b.reader("s", cursor="x")
+    out.append("later")
+    reader.read().done(state="later")
+    a.load(tmp_path / "saves")
+    for call in lambda: out.append(1), reader.read:
+        with pytest.raises(Refused, match="loaded"):
+            call()
+    with b.reader("s", cursor="x") as reader:
+        with reader.read() as item:
+            assert (reader.state, item.body.fetch()) == (None, "saved")
+        with pytest.raises(Timeout):  # The first writer's end is forgotten.
+            reader.read(timeout=0)
+    del item
+    a.unpublish("s")
+    await_empty(a)
+
+
+def test_a_load_that_meets_a_name_of_the_other_kind_changes_nothing(a, tmp_path):
+    a.publish("kept", 1)
+    a.publish("s", 2)
+    a.save(tmp_path / "object")
+    a.unpublish("s")
+    with a.writer("s", cursors=["x"]) as out:
+        out.append("item")
+    a.save(tmp_path / "stream")
+    a.publish("kept", 3)
+    with pytest.raises(Refused, match="is a stream"):
+        a.load(tmp_path / "object")
+    assert rest_of(a, "s", "x") == (None, [(0, 1, 0, "item")])
+    a.unpublish("s")
+    a.publish("s", 4)
+    with pytest.raises(Refused, match="is a published object"):
+        a.load(tmp_path / "stream")
+    assert (a.lookup("kept"), a.lookup("s")) == (3, 4)
+
+
+def test_a_save_of_a_busy_stream_has_its_items_and_state_at_one_moment(a, b, c, tmp_path):
+    stop, totals = threading.Event(), []
+
+    def write():
+        with a.writer("s", keep=20, cursors=["x"]) as out:
+            while not stop.is_set():
+                out.append(a.put(np.ones(3)), timeout=LONG)
+
+    def count():
+        with b.reader("s", cursor="x") as reader:
+            while item := reader.read(timeout=LONG):
+                item.done(state=b.put(item.number + 1))
+                totals.append(item.number)
+
+    with ThreadPoolExecutor() as pool:
+        both = pool.submit(write), pool.submit(count)
+        try:
+            eventually(lambda: totals, LONG)
+            for number in range(3):
+                c.save(tmp_path / f"saves-{number}")
+        finally:
+            stop.set()
+        for it in both:
+            it.result()
+    for number in range(3):
+        c.load(tmp_path / f"saves-{number}")
+        with c.writer("s", keep=20):
+            appended = c.stats()["streams"]["s"]["appended"]
+        state, rest = rest_of(c, "s", "x")
+        assert [it[::3] for it in rest] == [(n, [1, 1, 1]) for n in range(state.fetch(), appended)]
+
+
+JOB = """
+import moorings
+worker = moorings.connect()
+with worker.writer("s", cursors=["x"], resume=True) as out:
+    for step in range(3):
+        out.append(worker.put(step + 1), step=step)
+reader = worker.reader("s", cursor="x")
+item = reader.read()
+item.done(state=(reader.state or 0) + item.body.fetch())
+print("total", reader.state)
+"""
+
+
+def test_jobs_that_only_do_items_each_go_on_from_the_last(tmp_path):
+    for total in 1, 3, 6:
+        done = command("run", "--checkpoint", tmp_path, "--", sys.executable, "-c", JOB)
+        assert f"total {total}" in done.stdout

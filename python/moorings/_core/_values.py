@@ -25,6 +25,7 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 from .. import _foreign, _native, _pickling
 from .._compat import _comparisons
 from .._native import Handle
+from .._values import Masking
 from ..errors import BadIndex, Error, Refused
 from . import _buffers, _signals, _slabs
 
@@ -46,23 +47,6 @@ READ_ONLY_ERRORS = ValueError, TypeError, BufferError, RuntimeError, AssertionEr
 
 class NoDLPack(Refused, BufferError):
     """Callers of `__dlpack__` fall back on another way after a `BufferError`."""
-
-
-class Masking(NamedTuple):
-    """The rest of a masked array's layout. Its mask follows its elements, in the same order."""
-
-    order: Literal["C", "F"]
-    mask_start: int | None
-    fill_value: Any
-    is_hard: bool
-
-    def assemble(self, read: Callable[[int, Any], NDArray[Any]], dtype: Any) -> Any:
-        """`read` gives the array of a dtype that starts at some byte."""
-        import numpy
-
-        data, start = read(0, dtype), self.mask_start
-        mask = None if start is None else read(start, numpy.ma.make_mask_descr(dtype))
-        return _pickling.masked(data, mask, self.fill_value, self.is_hard)
 
 
 class Layout(NamedTuple):
